@@ -11,6 +11,8 @@ more is compiled with 64-bit types on. If a rule needs them while they are off, 
 `position_type` raises, and `ShardContext.run` refuses the operation by name and line. So does an `argmax` whose result is
 too narrow, and a device that would route 2^31 lookups.
 
+Under a cap, the search also tried every number up to the dimension's size to find its divisors. It now stops at the root.
+
 **Test.** `tests/rules/test_long_dimensions.py`. It runs reductions of a long iota, and lookups, slices and random positions
 on the last of 65,536 devices. Sorts, `top_k` and exchanges are only compiled at that size, and long FFTs and ragged matmuls
 are not tested.

@@ -19,6 +19,7 @@ from meshcut.ir.settings import own_settings
 from meshcut.passes.tiling.tiles import Tiling
 from meshcut.rules import ShardContext, rule_for
 from meshcut.sharding import Mesh
+from meshcut.sharding.mesh import divisors
 
 LONG = 2**31 + 1001
 
@@ -120,3 +121,7 @@ def test_updates_too_many_to_put_in_order_are_refused_by_name():
     with pytest.raises(BadInput, match='uses "scatter"'):
         function = lambda x, ids: x.at[ids].set(ids)  # noqa: E731
         compile_function(function, [INDICES, ids], {"d": 64}, P("d"), None, Options(cache=False))
+
+
+def test_the_ways_to_cut_a_long_dimension_are_found_without_trying_each_count():
+    assert divisors(2**40) == [2**power for power in range(1, 41)]

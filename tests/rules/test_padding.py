@@ -10,8 +10,10 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.backends import blocks
 from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.compiler import Options, compile_job
 from tests.harnesses import splitting
 from tests.harnesses.test_harnesses import one_of_each_group
 from tests.support import partitioned
@@ -61,8 +63,26 @@ def test_a_share_of_jaxs_harnesses(shard, monkeypatch):
 
 @pytest.mark.parametrize("dtype", [np.float32, jnp.bfloat16, jnp.int4, np.bool_, np.complex64])
 def test_the_padding_of_a_result_is_zero_as_after_a_restore(dtype, monkeypatch):
-    x = np.ones((5, 7), np.float32)
-    problem = partitioned.problem_of(lambda x: x.astype(dtype), [x], {"a": 4, "b": 2}, [P("a", "b")], [P("a", "b")])
+    def function(x):
+        return (-x).astype(dtype), (-x).T.astype(dtype).T
+
+    x, spec = np.ones((5, 7), np.float32), P("a", "b")
+    problem = partitioned.problem_of(function, [x], {"a": 4, "b": 2}, [spec], [spec] * 2)
     monkeypatch.setattr(blocks, "join", lambda stack, *_: stack)
-    (stack,) = partitioned.run_poisoned(partitioned.propagated_program(problem), [x])
-    assert np.count_nonzero(stack) == x.size
+    stacks = partitioned.run_poisoned(partitioned.propagated_program(problem), [x])
+    assert list(map(np.count_nonzero, stacks)) == [x.size] * 2
+
+
+def test_zeroing_it_takes_no_copy_of_the_state():
+    def step(state, ids):
+        rows = state["frozen"][ids]
+        return state | {"sparse": state["sparse"].at[ids].add(rows), "dense": state["dense"] * 0.9 + 1}, {}
+
+    def peak_bytes(rows):
+        def init(key):
+            return {name: jnp.zeros((rows, 32)) for name in ("frozen", "sparse", "dense")}
+
+        job = meshcut.Job({"d": 3}, init, lambda n: np.zeros(6, np.int32), step, state_rules={"": P("d")})
+        return compile_job(job, Options(cache=False)).bundle.functions["step"].peak_bytes
+
+    assert peak_bytes(3_000_001) < 1.01 * peak_bytes(3_000_000)

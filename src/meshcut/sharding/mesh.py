@@ -173,4 +173,5 @@ def prime_factors(n: int) -> list[int]:
 @cache
 def divisors(n: int) -> list[int]:
     """Returns the divisors of `n` above 1, which are the numbers of shards that a mesh of `n` devices can make."""
-    return [divisor for divisor in range(2, n + 1) if n % divisor == 0]
+    small = [each for each in range(1, math.isqrt(n) + 1) if n % each == 0]
+    return sorted({*small, *(n // each for each in small)} - {1})
