@@ -283,6 +283,16 @@ def test_a_tie_survives_the_same_function_on_both_sides(function, tie, monkeypat
     assert meshcut.jit(count_maxima, mesh, (jax.P(), jax.P("x")))(draw(24, 64), draw(64, 24) * 4) == 64
 
 
+def test_a_product_is_rounded_alike_for_a_difference_and_for_a_matmul(monkeypatch):
+    def distance(w, x, projection):
+        h = x @ w * 1.7
+        return jnp.sqrt(h - h @ projection)
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(distance, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P(), jax.P("x"), jax.P()))
+    assert not np.any(function(draw(32, 32), draw(64, 32), np.eye(32, dtype=np.float32)))
+
+
 def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
     primitive = Primitive("keep_the_largest")
     primitive.def_abstract_eval(lambda h: h)
