@@ -180,8 +180,8 @@ activation. Following gradients from their seed would have lost those that arriv
 
 ## What the rules do not cover
 
-- XLA may fuse a large value into two readers that meet in a normalization or through a matmul, as it may under `jax.jit`. It matters if a mean
-  has a single term that is not zero. The exception for a softmax [is gone](bugs/attention_with_huge_logits_is_nan.md).
+- XLA may fuse a large value into two readers that meet in a normalization or through a matmul, as it may under `jax.jit`. A product that a sum reads
+  [is stored](bugs/tie_after_the_same_function_is_lost.md), and so are [a softmax's logits](bugs/attention_with_huge_logits_is_nan.md).
 - A large channel that is constant over the batch may come out of a normalization as ±1e-5 and not as 0, and a ReLU may follow. Any sharding of the sum can do the same.
 - Two *different* decisions may still disagree at a near tie, as an `argmax` in the forward pass and the gradient of a `max` in the backward
   pass. So may a scalar comparison that XLA repeats in two fusions. Each outcome is then one that one device could have reached.

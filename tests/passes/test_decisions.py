@@ -444,6 +444,12 @@ def test_two_scans_over_a_custom_vjp_that_recomputes_are_compiled():
     assert_as_unfused(jax.grad(lambda w, x: (scanned(layer, scanned(layer, x, w), -w) ** 2).mean()), [])
 
 
+def test_a_custom_vjp_that_recomputes_may_have_an_integer_in_a_scans_carry():
+    layer = recomputed_by_hand(lambda carry, w: (jnp.tanh(carry[0] @ w) * carry[1], carry[1] + 1))
+    function = jax.grad(lambda weights, x: scanned(layer, (x, jnp.arange(WIDTH) % 2), weights)[0].sum())
+    assert_as_unfused(function, [in_microbatches])
+
+
 @pytest.mark.timeout(120)
 @pytest.mark.parametrize("second", ["tanh", "sin"])
 def test_a_value_is_replaced_only_by_another_copy_of_itself_whatever_the_analysis_says(second, monkeypatch):
