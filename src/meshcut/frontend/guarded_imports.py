@@ -46,6 +46,8 @@ def _install_hook() -> None:
         place = Path(os.path.abspath(folder))
         if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in chosen:
             raise ImportError("Python's own finders serve this folder")
+        if os.path.isfile(folder) and not _GuardedFinder.objection(folder):
+            raise ImportError("This is a trusted archive, or a script that `runpy` asks about")
         with contextlib.suppress(ImportError):
             if not _GuardedFinder.objection((archive := zipimport.zipimporter(folder)).archive):
                 return archive
