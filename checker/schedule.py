@@ -64,7 +64,7 @@ DIRECTORY_FAULTS = ["wrong-directory", "copied-directory", "swapped-directory"]
 CUTS_WITH_PAUSES = ["cut-with-brief-pauses"]
 """So is this."""
 LOST_DISK_FAULTS = ["lost-holder", "read-only-disk", "dead-leader-disk"]
-"""And these, which share a run on the layout whose spare takes over soon."""
+"""And so are these."""
 OTHER_FLAGS = ["standby-with-other-flags"]
 """And this, which has a run to itself because the run remembers the flags."""
 MEMORY_FAULTS = ["diverge-in-memory"]
@@ -140,7 +140,8 @@ def draw_scenarios(
     cuts = random.Random(f"{seed}-cuts")
     scenarios += _in_runs(f"{seed}-cuts", _draw_singles(CUTS_WITH_PAUSES, rounds, only, ordinary, cuts), cuts)
     disks = random.Random(f"{seed}-disks")
-    scenarios += _in_runs(f"{seed}-disks", _draw_singles(LOST_DISK_FAULTS, rounds, only, stalling, disks), disks)
+    losses = _draw_singles(LOST_DISK_FAULTS, rounds, only, ordinary + stalling, disks)
+    scenarios += _in_runs(f"{seed}-disks", losses, disks)
     flags = random.Random(f"{seed}-flags")
     scenarios += _in_runs(f"{seed}-flags", _draw_singles(OTHER_FLAGS, rounds, only, ordinary, flags), flags)
     memory = random.Random(f"{seed}-memory")

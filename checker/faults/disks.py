@@ -170,7 +170,11 @@ def corrupt_disk(cluster: Cluster):
     yield from _returns_with(cluster, any_machine(cluster), lambda disk: _spoil_all(cluster, disk, spoil))
 
 
-@fault("read-only-disk", local_disks)
+def _needs_every_local_disk(layout: Layout) -> bool:
+    return layout.local_disks and not layout.spares
+
+
+@fault("read-only-disk", _needs_every_local_disk)
 def read_only_disk(cluster: Cluster):
     """An agent comes back on a disk that it can only read. It cannot save, but the run must resume."""
     machine = cluster.machines[2]
@@ -207,12 +211,15 @@ def dead_leader_disk(cluster: Cluster):
     cluster.start(leader)
 
 
-@fault("lost-holder", local_disks)
+@fault("lost-holder", _needs_every_local_disk)
 def lost_holder(cluster: Cluster):
     """A machine loses its power and its disk after its part of a save, while another's worker is still in a sync."""
-    workers, late = cluster.workers(), any_worker(cluster)
+    workers = cluster.workers()
     ring = list(dict.fromkeys(worker.machine for worker in workers))
-    machine = ring[ring.index(late.machine) - 1]  # The one before it holds none of its copies.
+    # The machine before the late one holds none of its copies. It must not be the leader, which is to be tempted.
+    before = {worker: ring[ring.index(worker.machine) - 1] for worker in workers}
+    late = cluster.random.choice([worker for worker in workers if before[worker] is not cluster.leader()])
+    machine = before[late]
     trapped(cluster, late.machine, late.pid, shim.SYNC, SIGSTOP)
     time.sleep(1.5)
     strike = on_machine(cluster, machine)
