@@ -82,13 +82,17 @@ def decomposition_for(op: Op) -> Callable[..., Any] | None:
     return on_bits(op) or widened(op) if op.name in RULES else implementation(op)
 
 
+def has_built_in_rule(name: str) -> bool:
+    """Returns whether a primitive has a rule of Meshcut's own, and not the user's or none."""
+    return str(getattr(RULES.get(name), "__module__", "")).startswith("meshcut.")
+
+
 def users_code_for(op: Op) -> list[Any]:
     """Returns what decides an operation's results and is in neither the operation, JAX nor Meshcut.
 
     That is a rule which the user registered, and the definition of their own primitive. A fingerprint must cover both.
     """
-    maker = RULES.get(op.name)
-    code: list[Any] = [] if maker is None or str(getattr(maker, "__module__", "")).startswith("meshcut.") else [maker]
+    code: list[Any] = [RULES[op.name]] if op.name in RULES and not has_built_in_rule(op.name) else []
     if op.primitive is not None and not fingerprint(op.primitive).is_exact:
         code += [op.primitive.impl, lowering_of(op.primitive)]
         if definition := implementation(op):

@@ -18,7 +18,7 @@ from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import Op, Value
 from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE
-from meshcut.rules.registry import RULES
+from meshcut.rules.registry import RULES, has_built_in_rule
 from meshcut.sharding import ReduceOp
 
 
@@ -99,8 +99,7 @@ def wraps_code(op: Op) -> bool:
 
 def is_opaque(op: Op) -> bool:
     """Returns whether an operation has a rule of the user's own, so that nothing is known of what it does inside."""
-    maker = RULES.get(name_of(op))
-    return maker is not None and not getattr(maker, "__module__", "").startswith("meshcut.")
+    return name_of(op) in RULES and not has_built_in_rule(name_of(op))
 
 
 def gives_whole_numbers(op: Op) -> bool:

@@ -17,7 +17,7 @@ import jax
 from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.transfers import ShardMapCollectives, Token
 from meshcut.planner.cost import transfer_seconds
-from meshcut.rules.registry import RULES
+from meshcut.rules.registry import has_built_in_rule
 from meshcut.rules.rounding import name_of, wraps_code
 from meshcut.spmd import Body, Branch, Compute, Instruction, PipelinedScan, Program, WhileLoop
 from meshcut.spmd.memory import block_bytes
@@ -140,5 +140,5 @@ def _is_irregular(instruction: Instruction) -> bool:
     if not isinstance(instruction, Compute):
         return any(_is_irregular(each) for body in bodies_of(instruction) for each in body.instructions)
     name = name_of(instruction.op)
-    is_users = wraps_code(instruction.op) or not getattr(RULES.get(name), "__module__", "").startswith("meshcut.")
+    is_users = wraps_code(instruction.op) or not has_built_in_rule(name)
     return is_users or name.startswith(IRREGULAR_NAMES) or instruction.rule.work.kind in IRREGULAR_WORK
