@@ -36,7 +36,7 @@ def test_the_examples_run(page, tmp_path):
 def test_every_link_leads_somewhere():
     pages = [
         *ROOT.glob("*.md"),
-        *(page for folder in ("docs", "journal", "examples", "benchmarks") for page in (ROOT / folder).glob("*.md")),
+        *(page for folder in ("docs", "journal", "examples", "benchmarks") for page in (ROOT / folder).rglob("*.md")),
     ]
     links = [
         (page, link) for page in pages for link in re.findall(r"\]\((?!http|#)([\w./-]+)[^)]*\)", page.read_text())

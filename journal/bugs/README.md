@@ -1,0 +1,125 @@
+# Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+Those that are still open are in the README's [known issues](../../README.md#known-issues).
+
+## Saved
+
+- [A standby led by the flags that it had started with](standby_deletes_commits_with_stale_keep.md)
+- [A member that lost its disk founds the cluster again](etcd_new_flag_outlives_the_disk.md)
+- [Commits were reported that nobody could read](commits_go_on_without_run_record.md)
+- [A stop during `--from-step 0` gave up every commit](stop_during_from_step_0_deletes_commits.md)
+- [Two agents in one directory counted one file as two copies](two_agents_keep_both_copies_on_one_disk.md)
+- [A step was committed although a machine with its copies had been lost](commit_believes_silent_machine.md)
+- [A run ended well with one copy, long after it had seen a holder die](run_ends_with_one_copy_after_known_loss.md)
+- [Shards that had been cut short were committed](recount_accepts_emptied_shards.md)
+- [A log that had gone back was believed](shorter_log_goes_back_silently.md)
+- [A member deletes the only copy of another history](etcd_deletes_the_last_copy_of_a_longer_log.md)
+- [Five members lose a commit with two disks](five_etcd_members_lose_commit.md)
+- [A power cut tore a finished Orbax export](orbax_export_torn_by_power_cut.md)
+- [Orbax could not read some exports](orbax_export_cannot_be_read_back.md)
+- [With many kept commits, a lost machine stopped the steps for half a minute](long_history_stops_training_after_a_lost_machine.md)
+- [The death of the leader's own disk stopped every commit](leaders_dead_disk_stops_all_commits.md)
+- [A read-only disk could not offer its copies](read_only_disk_cannot_offer_its_copies.md)
+- [`train --etcd` crashed on a full disk](full_disk_crashes_resume_on_local_disks.md)
+- [A copy of another member's disk keeps the log down](etcd_disk_of_another_member_stalls.md)
+- [A cancelled resume left `serve` and `export` with different addresses](cancelled_resume_breaks_export.md)
+- [A lost generation made the intact commits before it unusable](lost_log_tail_blocks_going_back.md)
+- [A flipped bit in one member's key looks like damage](flipped_etcd_key_fakes_damage.md)
+- [A disk that was emptied under its agent never pinned a commit again](emptied_disk_never_pins_again.md)
+- [A finished run whose shards were gone ended with 0](finished_run_without_shards_exits_0.md)
+- [A leader that slept reported an old commit](replaced_leader_reports_an_old_commit.md)
+
+## Answers
+
+- [`decide_once` replaced an array by an unrelated one](gradient_penalty_wrong_under_cap.md)
+- [A `custom_vjp` that recomputes gave a wrong gradient, with no cap or flag](custom_vjp_wrong_gradient_as_written.md)
+- [Two scans over a `custom_vjp` that recomputes never finished compiling](recomputing_custom_vjp_hangs.md)
+- [A saved mask guarded a recomputed value](guarded_sqrt_gives_nan_under_cap.md)
+- [Attention was NaN once its logits passed 2e9](attention_with_huge_logits_is_nan.md)
+- [A tie was lost after the same function on both sides](tie_after_the_same_function_is_lost.md)
+- [Positions wrapped along a dimension of 2^31](long_dimension_wraps.md)
+- [Each share of a split 16-bit sum was rounded](float16_matmul_overflows_in_its_shares.md)
+- [Convolutions, `ragged_dot` and kernels rounded each share of a sum](narrow_partials_beyond_matmuls.md)
+- [The gradient of a bfloat16 table followed the mesh](bf16_embedding_gradient_depends_on_mesh.md)
+- [Two matmuls of mixed types crashed or were wrong](mixed_matmul_types_go_wrong.md)
+- [A long reduction that was no plain sum ran one term after another](long_reduction_runs_serially.md)
+- [The user's optimization barrier was dropped](optimization_barrier_dropped.md)
+- [Padding changed the bits of real elements](padding_changes_bits_after_resume.md)
+- [`lax.rng_uniform` started again after a resume](rng_uniform_restarts_on_resume.md)
+- [The sign of a matmul's NaN depended on the processor](nan_sign_depends_on_processor.md)
+- [A Pallas kernel wrote to its input twice](pallas_input_written_twice.md)
+- [A Pallas kernel's loop never ended on padding](pallas_loops_for_ever_on_padding.md)
+- [A constant PRNG key crashed the compiler](constant_key_crashes_compiler.md)
+- [A proposal that did not apply ended planning](unrolled_llama_ends_planning.md)
+- [A decomposition ignored a new parameter](random_streams_internal_error.md)
+- [Analyses recursed for each operation](long_sum_in_loop_recursion_error.md)
+- [Planning time doubled with each layer in nested branches](nested_branches_plan_for_ever.md)
+- [The planner's sharding was taken for the user's](planned_sharding_taken_for_batch.md)
+- [A primitive that calls itself was not split](nested_library_primitive_is_not_split.md)
+
+## Inputs
+
+- [A step was committed half from each machine's data](machines_that_disagree_on_trips_are_committed.md)
+- [Machines with different batches trained different replicas](replicas_that_disagree_are_committed.md)
+- [A corpus that had lost a file passed the data check](missing_token_file_goes_unnoticed.md)
+- [A batch that drew from one generator was accepted](batch_with_its_own_generator_passes_the_check.md)
+- [Sparse batches hid a change of data](sparse_batch_hides_other_data.md)
+- [A batch with its leaves in another order was fed by name](reordered_batch_is_fed_by_name.md)
+- [Allowing another mesh let a changed step through](mesh_change_hides_a_changed_step.md)
+- [A second call in one process ran the first call's code](second_train_in_a_process_runs_stale_code.md)
+- [A module that was imported late was not frozen](module_imported_late_is_not_frozen.md)
+- [A resume missed an edit to a user's primitive](resume_misses_an_edited_primitive.md)
+- [An unfinished download left layers random](unfinished_download_starts_from_random_layers.md)
+- [`--init-from` changed values that did not fit](init_from_changes_values_that_do_not_fit.md)
+- [`meshcut.jit` dropped half of each process's batch](jit_drops_half_of_each_process_batch.md)
+- [`meshcut.jit` crashed on int4 arguments](jit_crashes_on_int4_arguments.md)
+- [An evaluation's metrics could not be read in several processes](jit_evaluation_metrics_are_unreadable.md)
+- [`meshcut.train` computed on the GPU that worker 0 needs](train_from_python_computes_on_the_gpu.md)
+- [A corpus of over a thousand files could not be trained on](thousand_token_files_cannot_train.md)
+- [A large NumPy scalar in a batch ended the run](int64_scalar_in_batch_ends_the_run.md)
+- [A GPU run could not be resumed without `--target`](gpu_plan_without_target_flag_fails.md)
+
+## Security
+
+- [Another user deletes every commit through etcd](stranger_deletes_every_commit_through_etcd.md)
+- [A forged log entry made a resume run a program](stranger_runs_code_through_etcd.md)
+- [A forged log entry created files outside the run](log_entry_creates_files_outside_the_run.md)
+- [An agent imported another user's module](agent_imports_a_strangers_module.md)
+- [A run took over a directory that another user had made first](run_adopts_a_strangers_directory.md)
+- [Another user changed committed weights through JAX's coordination service](stranger_changes_weights_on_jax_engine.md)
+- [Eight bytes to Gloo's port ended a run](stranger_ends_jax_run_through_gloo.md)
+- [Idle connections ended a native run](idle_connections_end_a_native_run.md)
+- [Idle connections took a native worker over its memory bound](idle_connections_break_memory_bound.md)
+
+## Memory
+
+- [A long dimension was taken for a mesh](long_dimension_is_taken_for_a_mesh.md)
+- [Attention with sinks was refused at four times the memory that it needs](attention_with_sinks_falsely_refused.md)
+
+## Failures
+
+- [The shared-memory ring deadlocked with no fault](ring_splits_an_element_and_deadlocks.md)
+- [A full disk under TensorBoard hung `train`](full_disk_with_tensorboard_hangs_train.md)
+- [A full disk under the log file ended the run's history](full_disk_with_log_file_ends_history.md)
+- [A blocked standard error stopped all supervision](blocked_output_stops_supervision.md)
+- [A full log file ended a member of etcd](full_log_file_ends_etcd_member.md)
+- [Lost output changed the exit code](lost_output_changes_exit_code.md)
+- [`train` crashed for a user with no home directory](no_home_directory_crashes_train.md)
+
+## Slurm
+
+- [Slurm was told that an unfinished job had completed](lost_node_completes_unfinished_job.md)
+
+## Found along the way
+
+- [The compile cache and etcd used a directory of another user's](compile_cache_and_etcd_trust_a_strangers_directory.md)
+- [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
+- [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
+- [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
+- [An event could reach another run's history](event_written_to_a_swapped_directory.md)
+- [An export could not reach an old commit that had been healed onto other machines](export_misses_a_healed_commit.md)
+- [Healing hid a change to an older commit's data](header_check_renews_a_stamp.md)
+- [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
+- [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
+- [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
