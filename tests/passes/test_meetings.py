@@ -242,6 +242,7 @@ GUARDED = {
     "root of a sum": lambda d: jnp.sqrt(1e-20 + jnp.where(d > 0, d, 0).reshape(*d.shape[:2], -1, 2).sum(3)).repeat(
         2, 2
     ),
+    "root of a long sum": lambda d: jnp.sqrt(1e-6 + jnp.where(d > 0, d * 200, 0).sum(1, keepdims=True)),
     "branch": lambda d: sum(lax.cond((e := d[0, n, 0]) > 0, jnp.sqrt, jnp.sin, e) for n in range(8)) + d,
 }
 
