@@ -178,6 +178,23 @@ The same review had two wrong gradients. We took every product in a backward pas
 activation again, as in `exp(y * k - lse)`. A backward pass is linear in its gradients, so what it feeds to any other function now counts as an
 activation. Following gradients from their seed would have lost those that arrive as arguments. And a power since the last matmul now makes a softmax steep.
 
+## A simpler design was built, and lost
+
+After [`decide_once` replaced an array by an unrelated one](bugs/gradient_penalty_wrong_under_cap.md), we built the alternative, as commit 55dfd0e of the branch
+`decide-simple`. A recomputed region makes its decisions again from its own floats, as `jax.checkpoint` does. Whatever crosses between the passes of a loop is
+stored, and the user's own code gets no substitutions. It is 524 lines shorter.
+
+| | These rules | The simpler design |
+|---|---|---|
+| Model fuzzer, seeds 1000000 to 1000011 | No wrong answer, and 71 clean cases | The same |
+| 60 steps with second derivatives or recomputing `custom_vjp`s, under forced rewrites | No wrong answer; 6 declined | The same |
+| The eight scripts of these bugs | All pass | Seven pass. The guarded root fits none of its four caps |
+| Tests in which the gradient must follow the forward pass's decisions at a near tie | All pass | 21 get a wrong gradient |
+| Other tests of passes | All pass | 15 fail: 4 pipelines are refused, 7 tilings save too little or repeat too much, 2 batch normalizations are stored, and 2 look at what is stored |
+| The 18B decoder on 64x8, with and without checkpoints | 28.3 and 27.5 GB | The same |
+
+The fuzzer discards inputs that are near a tie, so it cannot see the one way in which the two differ in their answers. We kept the rules.
+
 ## What the rules do not cover
 
 - XLA may fuse a large value into two readers that meet in a normalization or through a matmul, as it may under `jax.jit`. A product that a sum reads

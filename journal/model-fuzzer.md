@@ -29,6 +29,14 @@ as clean: a refusal does not. Two caps can lead to one plan, so the totals also 
 Seeds from 1,000,000 on also draw second derivatives (a gradient penalty, or a gradient through an inner step), two gradients in a row, a `custom_vjp`
 that calls `jax.vjp`, a constant key, and guarded roots and logarithms of rounding noise. The earlier seeds keep the models that they always drew.
 
+Their first campaigns were small, and had a watchdog of 60 core-seconds in place of 200:
+
+| Code | Seeds | Result |
+|---|---|---|
+| 43807c4 | 9 of 1000000 to 1000009 | 7 wrong answers in 2 models, both with a guarded singularity, and 1 compile past the watchdog |
+| With the guards fixed | 18 of 1000000 to 1000019 | No wrong answer. 3 models [crashed the compiler](bugs/integer_in_custom_vjp_crashes_compiler.md), and 4 had a compile past the watchdog |
+| With that crash fixed | 1000010 to 1000018 | No failure |
+
 97% of the seeds run in the fuzzer's own process, 96% of those with LLVM's optimizations off. The rest are jobs on real workers.
 Most capped cases forbid microbatches, which the search otherwise prefers to recomputation. Jobs are planned after a nearly equal model, and run from the cache. Half of the cases disturb the last bits of every copy of a float.
 
@@ -67,7 +75,7 @@ and one of 492 on nine devices took 45, so the size of the program was never the
 A typical case takes 1 to 4 core-seconds, and the reference 2 to 3 for each model. Refusals build several plans, declined flags
 give no case, and disturbed bits double XLA's time. On an overloaded machine, a *clean* case therefore came to 4 to 5.5 core-seconds,
 against an aim of 2 to 3. With the best-first search, 64 models gave 350 clean cases in 2,640 core-seconds, which is 7.5 each.
-That includes ten unfinished models, and leaves out the workers' own processes. CI runs seeds 0 to 4, and for each rewrite one model for which the search must choose it.
+That includes ten unfinished models, and leaves out the workers' own processes. CI runs seeds 0 to 4 and 1000016, and for each rewrite one model for which the search must choose it.
 
 ## What it found at first
 

@@ -14,3 +14,4 @@ or a division together with another copy, that value is stored. It ends only at 
 
 **What failed.** The first version followed only elementwise operations and the compared value itself, which leaves out a guard by `lax.cond`, a guard
 that tests `1 - c * c`, and a sum between the guard and the root. Following everything stored the input of a normalization behind a leaky ReLU, hence the exception for a variance.
+That first let any small sum with an epsilon through, and `sqrt(1e-6 + where(d > 0, d, 0).sum(1))` was NaN. It must now be made of squares.

@@ -72,7 +72,7 @@ def test_the_fuzzer_finds_a_share_of_a_sum_that_is_rounded(monkeypatch):
     assert list(run_cases(model, ON_TWO, cases, seed=0))[-1].kind == Kind.WRONG
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", [*range(5), 1_000_016])
 def test_drawn_models(seed):
     outcomes = list(run_seed(seed))
     assert [each for each in outcomes if each.kind in FAILURES | {Kind.ILL_CONDITIONED}] == []
