@@ -10,7 +10,7 @@ import time
 import pytest
 
 from meshcut import rpc
-from tests.runtime.commands import RANKS, STEPS, Command, eventually, train
+from tests.runtime.commands import JOB, RANKS, STEPS, Command, eventually, train
 from tests.runtime.hosts import Hosts
 from tests.support.needs import needs_etcd, needs_namespaces
 
@@ -177,6 +177,31 @@ def test_a_finished_run_whose_machines_stay_away_is_not_called_done_and_its_addr
         address = (lab.run_dir(0) / "address").read_text()
         assert "could not be verified" in lab.start(0).refusal(exit_code=1)
         assert (lab.run_dir(0) / "address").read_text() == address
+
+
+HELD_COMPILING = """
+import pathlib, runpy, sys, time
+if "train" in sys.argv and "host1" in sys.argv:
+    (held := pathlib.Path(__file__).with_name("held")).touch()
+    while held.exists():
+        time.sleep(0.05)
+build = runpy.run_path({job!r})["build"]
+"""
+
+
+@needs_etcd
+def test_a_standby_on_its_own_disk_ends_well_if_the_run_ends_while_it_compiles(tmp_path):
+    job, held = tmp_path / "held.py", tmp_path / "held"
+    job.write_text(HELD_COMPILING.format(job=str(JOB)))
+    with Lab(tmp_path, hosts=3, coordinators=2, job_flags=("--workers", 0), job=job, steps=2) as lab:
+        lab.start_etcd()
+        standby = lab.start(1)
+        eventually(held.exists)
+        lab.job_flags = ()
+        lab.start(2)
+        digest = lab.start(0).result()["state_digest"]
+        held.unlink()
+        assert standby.result()["state_digest"] == digest
 
 
 def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):

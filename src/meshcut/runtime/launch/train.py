@@ -135,6 +135,10 @@ def _launch(
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
     try:
+        # A standby that the run's end overtakes is like any other: the copies were counted while this command ran.
+        may_be_repeat = not (cluster.etcd and cluster.has_standbys) or _is_done(
+            training, open_run_log(training, cluster)
+        )
         prepared = _check(training, cluster, source, secret, reporter)
     except Interrupted:
         if agent and os.path.getsize(admitted.path):  # Its workers may be training already, under another coordinator.
@@ -152,7 +156,7 @@ def _launch(
     reporter.compiled(bundle)
 
     latest, damage = log.as_proposed().latest, None
-    is_done = latest is not None and latest.step >= training.steps
+    is_done = _is_done(training, log)
     if latest and is_done and not cluster.etcd:
         damage = _confirm_last_commit(training, cluster, log)
         # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
@@ -167,7 +171,8 @@ def _launch(
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path)
-    config = msgspec.structs.replace(setup.config, verifies_last_commit=is_done and bool(cluster.etcd), damage=damage)
+    verifies = is_done and may_be_repeat and bool(cluster.etcd)
+    config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
@@ -185,6 +190,11 @@ def _launch(
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
+
+
+def _is_done(training: Training, log: checkpoint.CommitLog) -> bool:
+    latest = log.as_proposed().latest
+    return latest is not None and latest.step >= training.steps
 
 
 def _verify_from_own_disk(training: Training, log: checkpoint.CommitLog, why: str) -> None:
