@@ -13,5 +13,5 @@ been started. The special case for a founder that starts late is gone: it rejoin
 **Test.** `test_new_founds_nothing_when_the_others_are_silent` and
 `test_a_member_that_has_run_is_no_founder_when_its_disk_is_lost` in `tests/checkpoint/test_etcd_recovery.py`.
 
-**Cost.** Waiting members have one more request. A member that has never been started counts as a lost disk: it cannot be told
-from one.
+**Cost.** Waiting members have one more request. [Another entry](etcd_never_started_member_founds_again.md) covers a member
+that has never been started.

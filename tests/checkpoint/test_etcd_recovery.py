@@ -16,6 +16,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint.etcd import supervisor, wal
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.data_dir import DataDir
+from meshcut.checkpoint.etcd.log_comparison import serving_log_end
 from meshcut.checkpoint.etcd.members import Members
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
@@ -38,12 +39,12 @@ def cluster(tmp_path):
 
 
 @contextlib.contextmanager
-def supervised(cluster, *indices):
+def supervised(cluster, *indices, new=False):
     """Runs `meshcut etcd` for these members."""
-    addresses = cluster.members.addresses
+    addresses, flags = cluster.members.addresses, [*cluster.flags, *["--new"] * new]
     with contextlib.ExitStack() as stack:
         for index in indices:
-            stack.enter_context(background("etcd", cluster.data_dir(index), *cluster.flags, "--me", addresses[index]))
+            stack.enter_context(background("etcd", cluster.data_dir(index), *flags, "--me", addresses[index]))
         yield
 
 
@@ -114,6 +115,7 @@ def test_a_rebuilt_cluster_keeps_the_entries_beyond_the_last_commit_mark(cluster
 
 def test_two_lost_disks_do_not_rebuild_the_cluster_from_the_third(cluster):
     """The third may have missed a commit."""
+    eventually(lambda: not wal.never_run(cluster.data_dir(0)))
     cluster.kill(0, 1, 2)
     me, *others = cluster.members.addresses
     for ends, rebuilds in [((wal.NO_LOG, wal.NO_LOG), False), ((wal.NO_LOG, wal.GIVEN_UP), True)]:
@@ -283,6 +285,57 @@ def test_new_founds_nothing_when_the_others_are_silent(cluster):
     shutil.rmtree(cluster.data_dir(0))
     with pytest.raises(InterruptedError, match="waits for the others"):
         cluster.start(0, new=True, say=interrupt)
+
+
+def lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path):
+    cluster.kill(0, 1, 2)
+    for index in range(3):
+        shutil.rmtree(cluster.data_dir(index))
+    cluster.start_together(0, 1, new=True)
+    cluster.wait_for(0, 1)
+    commit_one(cluster, tmp_path)
+    cluster.kill(1)
+    shutil.rmtree(cluster.data_dir(1))
+
+
+def start_member_1_beside_founder_2(cluster, say):
+    with serving_log_end(wal.NO_LOG, cluster.members.addresses[2], cluster.members._tls, set()):
+        cluster.start(1, new=True, say=say)
+
+
+def test_new_founds_nothing_once_a_member_has_been_found_running(cluster, tmp_path):
+    """Its supervisor stops it before it compares logs, and that moment of silence is no consent."""
+    lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
+    rounds = iter(range(3))
+
+    def has_majority(_):
+        if (turn := next(rounds, None)) is None:
+            raise InterruptedError
+        if turn == 1:
+            cluster.kill(0)
+        return False
+
+    with mock.patch("meshcut.checkpoint.etcd.members.has_majority", has_majority), pytest.raises(InterruptedError):
+        start_member_1_beside_founder_2(cluster, print)
+
+
+@pytest.mark.xfail(strict=True, reason="It looks just like the first start of two members out of three.")
+def test_new_founds_nothing_while_the_only_member_with_data_is_down(cluster, tmp_path):
+    lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
+    cluster.kill(0)
+    with pytest.raises(InterruptedError):
+        start_member_1_beside_founder_2(cluster, interrupt)
+
+
+def test_a_member_that_has_never_run_is_no_lost_disk(cluster, tmp_path):
+    lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
+    cluster.kill(0)
+    assert "--force-new-cluster" in decide(cluster, wal.NO_LOG, wal.NO_LOG)
+    with supervised(cluster, 0):
+        eventually(lambda: cluster.members._ends_of_others(cluster.members.addresses[1]))
+        with supervised(cluster, 1, 2, new=True):
+            cluster.wait_for(0, 1, 2)
+            assert steps(tmp_path, cluster.settings()) == [1]
 
 
 def test_a_member_that_has_run_is_no_founder_when_its_disk_is_lost(tmp_path, monkeypatch):
