@@ -5,11 +5,13 @@ from pathlib import Path
 from unittest import mock
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 import pytest
 from jax.interpreters import mlir
 from jax.sharding import PartitionSpec as P
 
+import meshcut
 from meshcut.errors import BadInput
 from meshcut.rules import registry
 from tests.support.at_scale import assert_holds_a_share
@@ -52,3 +54,14 @@ def test_without_a_rule_only_small_arrays_run(page):
     assert [op.name for op in problem_of(unknown.bind, [POINTS], {"x": 2}).unsplit] == ["unknown"]
     with pytest.raises(BadInput, match=r'test_adding_a_rule.py:\d+ uses "unknown"'):
         problem_of(lambda x: unknown.bind(x), [MANY_POINTS], {"x": 2})
+
+
+@pytest.mark.parametrize("dtype", [np.int8, jnp.bfloat16])
+def test_a_primitive_that_always_rounds_its_sum_is_split_only_in_other_ways(page, dtype):
+    """Each half of the sum is too large for bfloat16 to hold exactly, and the halves nearly cancel."""
+    product = page["define"]("rounding", lambda a, b: (a.T.astype(np.float32) @ b).astype(jnp.bfloat16))
+    meshcut.rule(product)(lambda op: meshcut.Rule.einsum(op, "ki,kj->ij", reduce_op=meshcut.ReduceOp.SUM))
+    a, b = np.ones((64, 4), dtype), np.repeat([101, -100], 32)[:, None].astype(dtype)
+    a[0] = 2
+    mesh = jax.make_mesh((2,), ("x",), devices=jax.devices()[:2])
+    assert (meshcut.jit(product.bind, mesh, P("x"))(a, b) == 133).all()

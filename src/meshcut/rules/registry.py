@@ -4,6 +4,7 @@ The front end first asks `decomposition_for`. If that returns JAX code, the code
 and its own operations are treated in the same way. The planner then asks `rule_for` about every operation that is left.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -17,7 +18,8 @@ from meshcut.ir import Op, Value
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.settings import applied
 from meshcut.jax_compat import lowering_of
-from meshcut.rules.factors import Rule, factors_of
+from meshcut.rules.context import with_wide_terms
+from meshcut.rules.factors import Dim, Factor, Rule, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
 from meshcut.sharding import ReduceOp
 
@@ -108,6 +110,8 @@ def rule_for(op: Op) -> Rule | None:
     found = _own_rule(op)
     if found and not found.why_whole:
         _validate(op, found)
+        if not has_built_in_rule(op.name) and _would_round_terms(op, found):
+            return _without_terms(found)
         return replace(found, linear=()) if found.linear and any(map(_has_narrow_range, op.operands)) else found
     largest = max((*op.operands, *op.results), key=lambda value: value.type.bytes)
     if largest.type.bytes >= REPLICATION_LIMIT_BYTES:
@@ -140,6 +144,37 @@ def fallback_rule(op: Op) -> Rule:
 def _own_rule(op: Op) -> Rule | None:
     with applied(op.context):
         return RULES[op.name](op) if op.name in RULES else None
+
+
+def _would_round_terms(op: Op, found: Rule) -> bool:
+    """Returns whether a primitive must make float32 terms and cannot, as when its result is always bfloat16."""
+    reduce_op = ReduceOp.SUM if found.linear else found.reduce_op
+    terms = [result.type.as_terms(reduce_op) for result in op.results]
+    if found.lower or terms == [result.type for result in op.results]:
+        return False
+    wide = with_wide_terms(op, found, terms)
+    try:
+        with applied(op.context):
+            bind = partial(op.primitive.bind, **op.primitive.get_bind_params(wide.params))
+            traced = jax.make_jaxpr(bind)(*(jax.ShapeDtypeStruct(*each.type) for each in wide.operands))
+    except Exception:  # The primitive is the user's, and may refuse these types in any way.
+        return True
+    return [(aval.shape, aval.dtype) for aval in traced.out_avals] != terms
+
+
+def _without_terms(found: Rule) -> Rule:
+    """Returns a rule that forbids the splits of another which would leave a result partial."""
+    summed = {slot for port in found.ports[len(found.operands) :] for slot in port.partial}
+    factors = {
+        factor: Factor(factor.size, lambda shards: 0 if shards == 1 else math.inf) if slot in summed else factor
+        for slot, factor in enumerate(found.factors)
+    }
+
+    def renamed(dim: Dim) -> Dim:
+        return type(dim)(map(factors.__getitem__, dim)) if isinstance(dim, tuple) else dim and factors[dim]
+
+    operands, results = ([list(map(renamed, dims)) for dims in side] for side in (found.operands, found.results))
+    return replace(found, operands=operands, results=results, linear=())
 
 
 def _has_narrow_range(value: Value) -> bool:
