@@ -5,12 +5,13 @@ import py_compile
 import stat
 import subprocess
 import sys
+from importlib import metadata
 from pathlib import Path
 from py_compile import PycInvalidationMode
 
 import pytest
 
-from meshcut import rpc
+from meshcut import corpus, rpc
 from meshcut.checkpoint import lock_run
 from meshcut.checkpoint.formats.export import export_destination
 from meshcut.compiler.cache import BUNDLES
@@ -101,6 +102,53 @@ def test_a_strangers_link_is_followed_neither_to_a_secret_nor_by_an_export(scrat
             use(scratch / "link")
 
 
+def test_an_export_stays_out_of_a_strangers_directory_where_its_draft_could_be_swapped(scratch):
+    as_stranger('mkdir -m 777 "$1/out"', scratch)
+    for folder in ("out", "missing"):
+        with pytest.raises(BadInput, match="Another user"):
+            export_destination(scratch / folder / "weights.safetensors")
+    (scratch / "own").symlink_to("new")
+    (scratch / "old").touch()
+    (scratch / "old").chmod(0o666)
+    assert [export_destination(scratch / name).name for name in ("new", "own", "old")] == ["new", "new", "old"]
+
+
+def test_an_export_is_not_led_astray_by_a_link_that_comes_and_goes(scratch, precious, monkeypatch):
+    as_stranger('ln -s "$2" "$1/link"', scratch, precious)
+    readlink = os.readlink
+
+    def read_and_remove(path):
+        target = readlink(path)
+        os.unlink(path)
+        return target
+
+    with monkeypatch.context() as patch, pytest.raises(BadInput):
+        patch.setattr(os, "readlink", read_and_remove)
+        export_destination(scratch / "link")
+
+
+def test_the_hash_of_a_corpus_is_neither_read_from_nor_written_to_a_strangers_cache(scratch, precious, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    monkeypatch.setattr(corpus, "SETTLED_AFTER_S", -1)
+    (tokens := scratch / "tokens").write_bytes(bytes(corpus.LEAST_CACHED_BYTES))
+    true_hash, before = corpus.hash_file(str(tokens)), precious.read_bytes()
+    (entry,) = (scratch / "cache/meshcut/file-hashes").iterdir()
+    os.chown(scratch / "cache", STRANGER, STRANGER)
+    entry.write_text("a" * 64)
+    assert corpus.hash_file(str(tokens)) == true_hash
+    entry.unlink()
+    entry.symlink_to(precious)
+    assert corpus.hash_file(str(tokens)) == true_hash and precious.read_bytes() == before
+
+
+@pytest.mark.processes
+def test_slurm_is_not_told_to_write_its_output_where_a_stranger_could_put_a_link(scratch, precious):
+    flags = "--mesh", "data=1,model=1", "--steps", "1", "--run-dir", "run", "--secret-file", precious, "--dry-run"
+    command = [sys.executable, "-P", "-m", "meshcut.cli", "submit", JOB, *flags, "--etcd", "https://127.0.0.1:1"]
+    result = subprocess.run(command, cwd=scratch, capture_output=True, text=True)
+    assert result.returncode == 2 and "--sbatch=--output" in result.stderr
+
+
 def test_nothing_is_loaded_from_or_kept_in_a_strangers_cache(scratch, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
     BUNDLES.put("key", b"machine code")
@@ -179,3 +227,44 @@ def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that
     result = subprocess.run([sys.executable, "-c", LOADER, scratch / "project/job.py"], capture_output=True, text=True)
     assert result.stdout == "ours\n" and not (tmp_path / "harm").exists(), result.stderr
     assert f"does not import {scratch}/wave.py" in result.stderr
+
+
+CALLER = """
+import sys
+import tests.support.stranger
+from meshcut.frontend.load import JobSpec, load_job
+from meshcut.runtime.input.job_code import job_imports
+
+with job_imports(sys.argv[1]):
+    load_job(JobSpec(sys.argv[1]), {"d": 1})
+"""
+
+
+def printed_by(job: str, scratch: Path) -> str:
+    """Loads a job in a public directory as a notebook does, which has already imported a module of the user's."""
+    (scratch / "job.py").write_text(job)
+    command = [sys.executable, "-c", CALLER, scratch / "job.py"]
+    return subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True).stdout
+
+
+@pytest.mark.processes
+def test_a_call_from_python_imports_no_module_of_a_strangers(scratch):
+    as_stranger("""echo 'print("theirs")' > "$1/wave.py" """, scratch)
+    assert printed_by("import wave; print('ours')", scratch) == "ours\n"
+
+
+@pytest.mark.processes
+def test_a_strangers_module_does_not_hide_ones_own_of_the_same_name(scratch):
+    (scratch / "parts").mkdir()
+    for name in ("helper.py", "other.py", "parts/part.py"):
+        (scratch / name).write_text("print('ours')")
+    as_stranger('cd "$1"; mkdir helper; touch helper/__init__.py other.so parts.py', scratch)
+    assert printed_by("import helper, other, parts.part", scratch) == "ours\n" * 3
+
+
+@pytest.mark.processes
+def test_a_stranger_can_neither_register_a_plugin_nor_forge_a_version(scratch):
+    plant = """mkdir "$1"; cd "$1"; printf 'Name: jaxlib\\nVersion: 0' > METADATA; printf "$2" > entry_points.txt"""
+    as_stranger(plant, scratch / "jaxlib-0.dist-info", "[jax_plugins]\\ntheirs = this")
+    job = "from importlib.metadata import *; print(version('jaxlib'), 'theirs' in entry_points().names)"
+    assert printed_by(job, scratch) == f"{metadata.version('jaxlib')} False\n"

@@ -15,7 +15,9 @@ import jax
 import numpy as np
 import xxhash
 
+from meshcut.errors import BadInput
 from meshcut.ir.keys import to_stored
+from meshcut.permissions import make_own_directory
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -64,6 +66,11 @@ def hash_file(path: str) -> str:
     cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", "file-hashes")
     entry = cache / xxhash.xxh3_128_hexdigest(repr((os.path.realpath(path), stamp)).encode())
     is_cached = size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S
+    try:
+        if is_cached:
+            make_own_directory(cache, 0o700)
+    except (OSError, BadInput):
+        is_cached = False
     with contextlib.suppress(OSError, ValueError):
         if is_cached and (text := entry.read_text())[:32] * 2 == text != "":
             return text[:32]
@@ -73,7 +80,6 @@ def hash_file(path: str) -> str:
             hasher.update(chunk)
     with contextlib.suppress(OSError):
         if is_cached and stamp_of(path) == stamp:
-            cache.mkdir(mode=0o700, parents=True, exist_ok=True)
             entry.write_text(hasher.hexdigest() * 2)  # Twice, so that a torn or damaged entry shows.
     return hasher.hexdigest()
 

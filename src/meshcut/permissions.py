@@ -11,7 +11,9 @@ The job's folder, the secret, the run directory, etcd's directory and the compil
 """
 
 import contextlib
+import errno
 import grp
+import math
 import os
 import pwd
 import stat
@@ -27,6 +29,10 @@ _UNMAPPED_UID = 65534
 """The owner that NFS and user namespaces show for everyone whom they cannot name."""
 
 
+class _Exposed(Exception):
+    """Says how a stranger controls a path."""
+
+
 def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
     """Returns how a stranger controls the path, and what to do about it, or None if none does.
 
@@ -36,7 +42,12 @@ def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
     if "*" in _trusted_names():
         return None
     with contextlib.suppress(OSError):
-        return _first_exposure(Path(path).absolute(), may_be_missing)
+        try:
+            end = _follow(path, math.inf if may_be_missing else 0)
+        except _Exposed as problem:
+            return str(problem)
+        if end.stat().st_mode & stat.S_IWOTH and _is_public(end) and (end.is_dir() or end.is_file()):
+            return f"every user may write to {end}. Choose another place, or run: chmod o-w {end}"
     return None
 
 
@@ -48,10 +59,29 @@ def belongs_to_a_stranger(path: str | Path) -> bool:
         return True
 
 
+def is_open_to_strangers(directory: str | Path) -> bool:
+    """Returns whether a stranger could choose what a new name in the directory leads to."""
+    return bool(exposure(Path(directory, ".no such name")))
+
+
 def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
     """Raises BadInput if a stranger controls the path."""
     if problem := exposure(path, may_be_missing):
-        raise BadInput(f"Another user could act as you through {path}: {problem}")
+        raise _refusal(path, problem)
+
+
+def resolve_own_path(path: str | Path) -> Path:
+    """Returns where a file that is to be replaced or created really is. It raises BadInput if a stranger has a say.
+
+    The links that it follows are those that it checks. Between two looks, a stranger's could come and go.
+    """
+    try:
+        if "*" not in _trusted_names():
+            with contextlib.suppress(OSError):
+                return _follow(path, most_missing=1)
+    except _Exposed as problem:
+        raise _refusal(path, str(problem)) from None
+    return Path(os.path.realpath(path))
 
 
 def make_own_directory(path: str | Path, mode: int = 0o775) -> None:
@@ -76,23 +106,29 @@ def no_follow(path: str | Path, flags: int) -> int:
     return os.open(path, flags | os.O_NOFOLLOW, 0o666)
 
 
-def _first_exposure(path: Path, may_be_missing: bool) -> str | None:
-    rest, here, links = list(path.parts[1:]), Path("/"), 0
+def _refusal(path: str | Path, problem: str) -> BadInput:
+    return BadInput(f"Another user could act as you through {path}: {problem}")
+
+
+def _follow(path: str | Path, most_missing: float) -> Path:
+    """Returns where a path leads, or raises _Exposed. Only this many of its last names may be free for the taking."""
+    rest, here, links = list(Path(path).absolute().parts[1:]), Path("/"), 0
     while rest and links <= _MOST_LINKS:
         if (name := rest.pop(0)) == "..":
             here = here.parent
             continue
         is_public = _is_public(here)
         if is_public and not here.stat().st_mode & stat.S_ISVTX:
-            return f"every user may replace what is in {here}. Choose another place, or run: chmod o-w {here}"
+            raise _Exposed(f"every user may replace what is in {here}. Choose another place, or run: chmod o-w {here}")
         try:
             found = (here / name).lstat()
         except FileNotFoundError:
-            is_anybodys = is_public and not may_be_missing
-            return f"any user could make {here / name}. Choose another place." if is_anybodys else None
+            if is_public and len(rest) >= most_missing:
+                raise _Exposed(f"any user could make {here / name}. Choose another place.") from None
+            return here.joinpath(name, *rest)
         if is_public and not _is_trusted(found.st_uid):
             owner = _name_of(found.st_uid)
-            return (
+            raise _Exposed(
                 f"{here / name} belongs to {owner}, and any user could have made it. Choose another place or, if you "
                 f"share it on purpose, set {TRUSTED_VARIABLE}={owner} on every machine."
             )
@@ -101,9 +137,9 @@ def _first_exposure(path: Path, may_be_missing: bool) -> str | None:
             rest, here, links = [*target.parts[1:], *rest], Path("/"), links + 1
         else:
             here /= name
-    if here.stat().st_mode & stat.S_IWOTH and _is_public(here) and (here.is_dir() or here.is_file()):
-        return f"every user may write to {here}. Choose another place, or run: chmod o-w {here}"
-    return None
+    if links > _MOST_LINKS:
+        raise OSError(errno.ELOOP, os.strerror(errno.ELOOP))
+    return here
 
 
 def _is_public(path: Path) -> bool:

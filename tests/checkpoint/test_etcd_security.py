@@ -1,5 +1,7 @@
 """etcd obeys only those who know its secret, and an etcd that would obey anyone is used only on request."""
 
+import contextlib
+import socket
 import subprocess
 import sys
 
@@ -81,6 +83,21 @@ def test_another_user_finds_no_way_into_the_documented_etcd(tmp_path):
     command = ["unshare", "--net", sys.executable, "-c", STRANGER, tmp_path]
     done = subprocess.run(command, capture_output=True, text=True)
     assert "ways in: []" in done.stdout, done.stdout + done.stderr
+
+
+@pytest.mark.xfail(raises=checkpoint.LogUnavailable, reason="etcd never drops a connection that has proved nothing")
+def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path):
+    port, secret = free_ports(2), tmp_path / "secret"
+    rpc.Secret.read_or_create(secret)
+    settings = checkpoint.Etcd.of([f"https://127.0.0.1:{port}"], "run", secret)
+    flags = tmp_path / "etcd", "--members", f"127.0.0.1:{port}", "--secret-file", secret
+    command = ["sh", "-c", 'ulimit -n 400; exec "$@"', "sh", sys.executable, "-m", "meshcut.cli", "etcd", *flags]
+    with subprocess.Popen(command) as member, contextlib.ExitStack() as stack:
+        stack.callback(member.kill)
+        EtcdCluster(settings, retry_for_s=120).call("/kv/range", {"key": "AA=="})
+        for _ in range(450):
+            stack.enter_context(socket.create_connection(("127.0.0.1", port), 10))
+        EtcdCluster(settings, retry_for_s=3).call("/kv/range", {"key": "AA=="})
 
 
 def test_a_run_in_an_etcd_without_tls_is_refused_until_the_network_is_trusted(tmp_path, monkeypatch):

@@ -14,7 +14,7 @@ from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
 from meshcut.errors import BadInput, DoesNotFit, no_refusals
 from meshcut.hardware import find_target
-from meshcut.permissions import make_own_directory, no_follow
+from meshcut.permissions import is_open_to_strangers, make_own_directory, no_follow
 from meshcut.runtime.launch import slurm
 from meshcut.sharding import Mesh
 
@@ -52,6 +52,12 @@ def submit(
         raise BadInput(f"`meshcut submit` does not take {refused[0]}. {_REFUSED[refused[0]]}")
     if "--etcd" in given and secret_file is None:
         raise BadInput("With --etcd, machines do not share DIR. Name a --secret-file that all of them can read.")
+    names_output = any(option.startswith(("--output", "-o")) for option in sbatch or ())
+    if "--etcd" in given and not names_output and is_open_to_strangers(Path.cwd()):
+        raise BadInput(
+            f"With --etcd, Slurm writes its output in {Path.cwd()}, where another user could put a link to any file of "
+            "yours. Submit from a directory of your own, or name a file in one with --sbatch=--output=FILE."
+        )
     run_dir = run_dir.absolute()
     if queued := slurm.queued_jobs(run_dir):
         raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")

@@ -2,7 +2,8 @@
 
 The job's folder comes first on `sys.path`, on every machine. It may be /tmp, or be missing on an agent's machine, where
 anyone could then make it. So each module is checked as it is imported, unless it comes from a place that the user had
-put on `sys.path` before the job was loaded.
+put on `sys.path` before the job was loaded. Packages' metadata is not looked for in such a folder either, since
+an entry point there names a module for JAX to import, and a version there would hide the true one.
 """
 
 import contextlib
@@ -11,12 +12,13 @@ import logging
 import os
 import sys
 import zipimport
-from importlib import machinery
+from collections.abc import Iterator
+from importlib import machinery, metadata, util
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure
+from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ def guard_imports(job_file: str) -> None:
     """
     _GuardedFinder.trusts_colleagues = not exposure(job_file)
     _install_hook()
+    sys.path_importer_cache.pop(str(Path(job_file).resolve().parent), None)  # An earlier look may have left Python's.
 
 
 @functools.cache
@@ -53,7 +56,17 @@ def _install_hook() -> None:
                 return archive
         return _GuardedFinder(folder, *_LOADERS)
 
+    def is_safe(entry: str) -> bool:
+        return os.path.abspath(entry) in chosen or not (is_open_to_strangers(entry) or _GuardedFinder.objection(entry))
+
+    def discover(cls: type, **query: Any) -> Any:
+        if not query.get("context") and "path" not in query:
+            query["path"] = list(filter(is_safe, sys.path))
+        return discover_anywhere(**query)
+
     sys.path_hooks.insert(0, finder_for)
+    discover_anywhere = metadata.Distribution.discover
+    metadata.Distribution.discover = classmethod(discover)  # type: ignore[method-assign, assignment]
 
 
 class _GuardedFinder(machinery.FileFinder):
@@ -69,15 +82,32 @@ class _GuardedFinder(machinery.FileFinder):
         return exposure(path)
 
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
-        if (spec := super().find_spec(fullname, target)) is None:
+        if (first := super().find_spec(fullname, target)) is None:
             return None
-        for path in [spec.origin] if spec.origin else spec.submodule_search_locations or ():
-            if problem := self.objection(path):
-                logger.warning("Meshcut does not import %s: %s", path, problem)
-                return None
-        if spec.cached and isinstance(spec.loader, machinery.SourceFileLoader) and exposure(spec.cached):
+        if not (problem := self.objection(_place_of(first))):
+            spec: machinery.ModuleSpec | None = first
+        else:
+            logger.warning("Meshcut does not import %s: %s", _place_of(first), problem)
+            spec = next((each for each in self._hidden(fullname) if not self.objection(_place_of(each))), None)
+        if spec and spec.cached and isinstance(spec.loader, machinery.SourceFileLoader) and exposure(spec.cached):
             spec.loader.path_stats = _no_bytecode  # type: ignore[method-assign, assignment]
         return spec
+
+    def _hidden(self, fullname: str) -> Iterator[machinery.ModuleSpec]:
+        """Yields what Python would choose after a package of this name: each kind of file, then a plain folder."""
+        stem = os.path.join(self.path, fullname.rpartition(".")[2])
+        for loader, suffixes in _LOADERS:
+            for file in filter(os.path.isfile, (stem + suffix for suffix in suffixes)):
+                if spec := util.spec_from_file_location(fullname, file, loader=loader(fullname, file)):
+                    yield spec
+        if os.path.isdir(stem):
+            spec = machinery.ModuleSpec(fullname, None)
+            spec.submodule_search_locations = [stem]
+            yield spec
+
+
+def _place_of(spec: machinery.ModuleSpec) -> str:
+    return spec.origin or next(iter(spec.submodule_search_locations or ()))
 
 
 def _no_bytecode(path: str) -> NoReturn:

@@ -17,7 +17,7 @@ from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import refuse_if_exposed
+from meshcut.permissions import exposure, resolve_own_path
 from meshcut.sharding import Box
 
 WINDOW_BYTES = 1 << 25
@@ -31,9 +31,7 @@ def export_destination(out: Path) -> Path:
     An export is renamed into place, which would destroy whatever is there. So this refuses a FIFO or a device, and
     anything that belongs to a run, be it this one or another.
     """
-    path = Path(os.path.realpath(out))
-    if path != Path(os.path.abspath(out)):
-        refuse_if_exposed(out, may_be_missing=True)  # A stranger's link could lead to any of the user's files.
+    path = resolve_own_path(out)
     if os.path.lexists(path) and not (path.is_file() or path.is_dir()):
         raise BadInput(f"{out} is not a regular file, and an export would replace it. Name a regular file.")
     for entry in (path, *path.parents[:-1]):
@@ -56,13 +54,13 @@ def draft_of(path: Path) -> Iterator[Path]:
     deletes the drafts that nobody holds.
     """
     for name in Disk().names(path.parent):
-        if re.fullmatch(rf"\.{re.escape(path.name)}\.draft-[0-9a-f]{{12}}", name):
+        if re.fullmatch(rf"\.{re.escape(path.name)}\.draft-[0-9a-f]{{12}}", name) and not exposure(path.parent / name):
             with contextlib.suppress(OSError), open(path.parent / name / "lock", "r+b") as lock:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 shutil.rmtree(path.parent / name)
     directory = path.with_name(f".{path.name}.draft-{secrets.token_hex(6)}")
     try:
-        directory.mkdir()
+        directory.mkdir(0o775)
         with open(directory / "unlocked", "wb") as lock:
             with contextlib.suppress(OSError):  # Without locks the draft has no `lock`, and no other export deletes it.
                 fcntl.flock(lock, fcntl.LOCK_EX)
