@@ -18,9 +18,9 @@ def rounded(x):
     return barrier(x + MAGIC) - MAGIC
 
 
-def in_a_kernel(x):
+def in_a_kernel(x, function=rounded):
     def kernel(x, out):
-        out[...] = rounded(x[...])
+        out[...] = function(x[...])
 
     rows = pl.BlockSpec((2, 8), lambda i: (i, 0))
     shape = jax.ShapeDtypeStruct(x.shape, x.dtype)
@@ -40,6 +40,17 @@ def test_a_barrier_forces_a_rounding(engine):
     assert (wanted[0] == X.round()).all() and wanted[3].any()
     with meshcut.jit(guarded, {"d": 2}, P("d"), engine=engine) as split:
         jax.tree.map(np.testing.assert_array_equal, split(X), wanted)
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_it_holds_in_the_functions_and_loops_that_a_kernel_calls(engine):
+    helpers = jax.jit(rounded), lambda x: jax.lax.fori_loop(0, 2, lambda _, x: jax.jit(rounded)(x / 2), 2 * x)
+
+    def function(x):
+        return [in_a_kernel(x, helper) for helper in helpers]
+
+    with meshcut.jit(function, {"d": 2}, P("d"), engine=engine) as split:
+        np.testing.assert_array_equal(split(X), [X.round(), (X.round() / 2).round()])
 
 
 @pytest.mark.parametrize("options", [{"microbatches": 2}, {"stages": 2}], ids=str)

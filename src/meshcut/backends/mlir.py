@@ -250,7 +250,8 @@ def ffi_call(
 def inline_calls(module: ir.Module) -> None:
     """Inlines every call into the entry function, so that rewrites can see across JAX's helper functions.
 
-    MLIR's own inliner leaves these calls alone in jaxlib's build.
+    MLIR's own inliner leaves these calls alone in jaxlib's build. As it would, this adds the call's location to that of
+    a barrier, because only the call is in the named scope that tells whose barrier it is.
     """
     symbols = ir.SymbolTable(module.operation)
     calls = operations(main(module), "func.call")
@@ -259,6 +260,8 @@ def inline_calls(module: ir.Module) -> None:
         name = ir.FlatSymbolRefAttr(call.attributes["callee"]).value
         copy = symbols[name].operation.clone(ir.InsertionPoint(module.body)).operation
         calls += operations(copy, "func.call")
+        for op in operations(copy, "func.call", "stablehlo.optimization_barrier"):
+            op.location = ir.Location.callsite(op.location, [call.location])
         block = copy.regions[0].blocks[0]
         for argument, operand in zip(block.arguments, call.operands, strict=True):
             argument.replace_all_uses_with(operand)
