@@ -20,6 +20,7 @@
 
 enum { SYNC = 1, WRITE = 2, SEND = 3, GLOO_HEADER = 4, GLOO_PAYLOAD = 5, LOG_SYNC = 6 };
 enum { DROP = -1, REPEAT = -2, FLIP = -3 };  // Any other action is a signal.
+enum { LEAST_ENTRY_BYTES = 400 };
 
 struct Controls {
   int64_t clock_offset_s, sync_delay_ms, failing_call, failing_only_shards;
@@ -113,7 +114,8 @@ int fdatasync(int fd) {
 
 ssize_t write(int fd, const void* data, size_t size) {
   REAL(write);
-  if (controls->trap_action > 0) spring_trap(SEND, fd);  // OpenSSL sends with this call, as to etcd.
+  // OpenSSL sends to etcd with this call. The short messages are the reads before a commit, and would use up the count.
+  if (controls->trap_action > 0 && size >= LEAST_ENTRY_BYTES) spring_trap(SEND, fd);
   return fails(WRITE, fd) ? -1 : real(fd, data, size);
 }
 
