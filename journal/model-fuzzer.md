@@ -152,7 +152,7 @@ Switching off one part of the test mode at a time showed two faults in it, both 
 In 64033 the cause is XLA's two approximations of `tanh`, which differ by up to 6 last bits. Plain `jax.jit` with the cases' options misses the tolerance by the same factor of 1.2.
 
 Nudging the inputs cannot show that, nor a near-tie between saturated values. So after a mismatch, the judge runs the *reference* 64 times with random rounding errors
-(Monte Carlo arithmetic, `rounding.py`). If every error is within 4 times that spread, the case is *ill-conditioned*: neither clean nor wrong. A campaign fails if over 1% of its models are.
+(Monte Carlo arithmetic, `rounding.py`). If every error is within 4 times that spread, the case is *ill-conditioned*: neither clean nor wrong. A campaign fails if over 1% of its models are, or [any undisturbed case](test-reviews.md#the-model-fuzzers-tolerances).
 The measurement reads nothing from Meshcut, and keeps exact ties, so a lost gradient is still wrong. For 12 of 13 drawn models in float32 or float64 it allows less than the old tolerance,
 and for the other 1.2 times as much. It takes 10 to 50 core-seconds, which is why it is not made beforehand.
 

@@ -59,6 +59,11 @@ def totals(records: Mapping[int, Record]) -> dict[str, Any]:
     def seeds_of(kinds: set[Kind]) -> list[int]:
         return sorted({seed for seed, _, each in outcomes if each["kind"] in kinds})
 
+    def is_failure(outcome: Record) -> bool:
+        """Ill-conditioning may excuse the test mode's noise. Without that, the results are a user's."""
+        is_unexcused = outcome["kind"] == Kind.ILL_CONDITIONED and not outcome["case"]["disturbance"]
+        return outcome["kind"] in FAILURES or is_unexcused
+
     return {
         "models": len(records),
         "cases": dict(Counter(each["kind"] for *_, each in outcomes).most_common()),
@@ -73,7 +78,7 @@ def totals(records: Mapping[int, Record]) -> dict[str, Any]:
         "falsely_refused_seeds": seeds_of({Kind.FALSELY_REFUSED}),
         "ill_conditioned_seeds": seeds_of({Kind.ILL_CONDITIONED}),
         "runaway_seeds": seeds_of({Kind.RUNAWAY}),
-        "failed_seeds": seeds_of(FAILURES),
+        "failed_seeds": sorted({seed for seed, _, each in outcomes if is_failure(each)}),
     }
 
 

@@ -215,12 +215,12 @@ def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
     return refusal
 
 
-def _judge(samples: list[Sample], spreads: Callable[[], Any], results: list[Any], case: Case) -> tuple[Kind, list[str]]:
+def _judge(samples: list[Sample], spreads: Callable[[], Any], results: list[Any]) -> tuple[Kind, list[str]]:
     """Returns the verdict on the results for all the samples, and a line for each mismatch."""
 
     def mismatches(spreads: list[Any]) -> list[str]:
         each = zip(samples, results, spreads, strict=True)
-        return [line for sample, got, spread in each for line in sample.mismatches(got, bool(case.disturbance), spread)]
+        return [line for sample, got, spread in each for line in sample.mismatches(got, spread)]
 
     if not (missed := mismatches([None] * len(samples))):
         return Kind.CLEAN, []
@@ -241,7 +241,7 @@ def _run_case(
             outcome, kind=Kind.RUNNING, passes=passes, plan_hash=plan.plan_hash, peak_bytes=plan.peak_bytes
         )
         yield outcome
-        kind, lines = judge([list(map(np.array, call(*sample.arguments))) for sample in samples], case)
+        kind, lines = judge([list(map(np.array, call(*sample.arguments))) for sample in samples])
         if kind != Kind.WRONG and cap and plan.peak_bytes > cap:
             kind = Kind.OVER_THE_CAP
         yield replace(

@@ -38,14 +38,12 @@ class Precision(NamedTuple):
     pairs: int
     least_tolerance: float
     most_movement: float
-    disturbed_slack: float = 1
-    """How much more error is allowed when the test mode disturbs every result."""
 
 
 PRECISIONS = {
     "float64": Precision(nudge=1e-12, pairs=1, least_tolerance=1e-11, most_movement=1e-7),
     "float32": Precision(nudge=8e-6, pairs=5, least_tolerance=3e-5, most_movement=1e-3),
-    "bfloat16": Precision(nudge=8e-3, pairs=2, least_tolerance=4e-2, most_movement=1e-1, disturbed_slack=2),
+    "bfloat16": Precision(nudge=8e-3, pairs=2, least_tolerance=4e-2, most_movement=1e-1),
 }
 
 
@@ -55,12 +53,10 @@ class Sample(NamedTuple):
     arguments: tuple[Any, Any]
     wanted: dict[str, np.ndarray]
     tolerances: dict[str, float]
-    disturbed_tolerances: dict[str, float]
-    """These also allow for the noise that the test mode adds."""
 
-    def mismatches(self, leaves: list[Any], is_disturbed: bool, spreads: dict[str, float] | None = None) -> list[str]:
+    def mismatches(self, leaves: list[Any], spreads: dict[str, float] | None = None) -> list[str]:
         """Returns a line for each leaf of the results that is wrong, even allowing for any `spreads` that are given."""
-        lines, tolerances = [], self.disturbed_tolerances if is_disturbed else self.tolerances
+        lines, tolerances = [], self.tolerances
         if spreads:  # An infinite spread would excuse any result, even a NaN.
             finite = {name: spread if np.isfinite(spread) else 0 for name, spread in spreads.items()}
             tolerances = {name: max(tolerances[name], MOVEMENTS_ALLOWED * finite[name]) for name in tolerances}
@@ -115,8 +111,7 @@ def _sample(step: Any, arguments: tuple[Any, Any], precision: Precision, rng: np
                 if not (movement := _distance(leaf, wanted[name])) <= precision.most_movement * sizes[name] < math.inf:
                     return None
                 tolerances[name] = max(tolerances[name], MOVEMENTS_ALLOWED * movement)
-    disturbed = {name: precision.disturbed_slack * tolerances[name] for name in sizes}
-    return Sample(arguments, wanted, tolerances, disturbed)
+    return Sample(arguments, wanted, tolerances)
 
 
 def _distance(one: np.ndarray, other: Any) -> float:

@@ -132,6 +132,12 @@ def test_a_hang_is_a_failure_and_while_compiling_it_is_a_runaway():
     assert totals(records).items() >= {"runaway_seeds": [0], "failed_seeds": [0, 1]}.items()
 
 
+def test_ill_conditioning_excuses_only_a_case_with_disturbed_bits():
+    outcomes = enumerate(Outcome(Kind.ILL_CONDITIONED, Case(disturbance=each)) for each in (0, DISTURBANCE))
+    records = {seed: record_of(Result(seed, [outcome], "", timed_out=False)) for seed, outcome in outcomes}
+    assert totals(records).items() >= {"ill_conditioned_seeds": [0, 1], "failed_seeds": [0]}.items()
+
+
 def test_a_hang_or_a_crash_costs_only_its_own_item():
     programs = ["[1]", "exec('while True: pass')", "__import__('os')._exit(1)", "[2]"]
     results = [each[1:] for each in run_in_processes(eval, programs, jobs=1, limit_s=4, reuses=9)]

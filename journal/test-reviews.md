@@ -1,0 +1,50 @@
+# Reviews of changed tests
+
+A test may be replaced only by one as strict. An independent review read every change since 43807c4 to a test that existed then, and to the checker.
+
+## What had become weaker
+
+| Change | Finding |
+|---|---|
+| `kill-coordinator-in-commit` and `pause-leader-in-commit`, with etcd | They strike one of the leader's next six sends. A commit used to be two sends, and now begins with three reads of two sends each, so the trap was spent before the transaction. Nobody had edited the faults. They now count only the sends that carry an entry, and four of them broke no promise. |
+| The postcondition "no barrier is left" | A rule's barriers must be exempt. But the check tells them apart just as the rewrite does, and so cannot see one that is deleted by mistake. Some were, which gave [wrong answers](bugs/optimization_barrier_dropped.md). That is mended. The check still catches a program's barrier that the rewrite overlooks. |
+| Limits on the 18B decoder's traffic, from 94.7 to 133.1 GB | Float32 shares add 38.4 GB to the expert's plan, so the old limit was obsolete. On 64x8 the plan sends 133.3 GB and misses the new one by 0.1%. It is held to the hand plan's 137.1 GB, which leaves 2.9% of room where there was 6%. So that test still finds a regression, but no longer shows that the best expert is beaten there. |
+
+## What is as strict
+
+| Change | Why |
+|---|---|
+| The checker's new faults | Seeds 0 and 1 give every run that they gave before, on both engines, and four more. |
+| `LOG_SYNC`, and one more edit in "an unfenced old generation" | The trap still strikes the log's syncs, and the planted bug must remove the new fence too. The sync of the note is not struck; `test_services.py` holds a leader just before it. |
+| Machines that differ through `batch` | Hashes now find them first. Each test has a twin that alters the batch after hashing, under the same limits. |
+| Two known issues switch hashing off | Both still show their bugs: the aborts came after 27.6 and 37.2 s. |
+| A silent machine's copies; five members that rejoin together; a finished run that ends with 0 unverified; NumPy arguments that are split between processes | The old tests demanded the bugs. The new ones demand the opposite, in the same setting. |
+| "A save is reported before it is copied" is planted without the recount | The recount now stops that bug by itself. The seeds and the promise that must break are the same. |
+| The stuck spare's fault is armed earlier | It strikes the same batch, which the test now asserts. |
+| An idle peer's probe uses a plain listener | That is what a paused worker is. `test_gate.py` holds the real listener to the same 2.5 s. |
+| TLS in the trial cluster, the checker and its witness; `--trust-network` for GPUs | The assertions are the same. Plain etcd, certificates from files and the refusals each keep a test. |
+| `SECOND_OPINION_S`, the model fuzzer's seed 0, its discard of large losses, and exports of a chosen step | These are stricter. |
+| The rows that commands load, golden plans, the kernels' version, and signatures | They follow the code. The digests, and the rows that each loader loads, are unchanged. |
+
+## The model fuzzer's tolerances
+
+We planted two faults in the gradients of drawn models, from seed 1,900,000 on, and left the loss right. One replaces an example by another, and one scales
+every gradient. Of the bfloat16 models, 13 had a reference.
+
+| | bfloat16, 13 models | float32, 12 models |
+|---|---|---|
+| The widest tolerance, as a share of its leaf's largest element | 4 to 37% | under 0.06% |
+| Meshcut's error on two devices, as a share of the tolerance | at most 0.16, and 0.22 to 0.54 with disturbed bits | |
+| What ill-conditioning would excuse, in tolerances | 1.4 to 3.6 | at most 1.2 |
+| A replaced example misses the tolerance | 13 | 12, by over 2,700 times |
+| of which the doubled tolerance passes, and the excuse covers | 2, and 1 | none |
+| Gradients too large by an eighth, or in float32 by 1%, miss it | 11 | 11 |
+| of which the doubled tolerance passes, and the excuse covers | 4, and 3 | none |
+
+**The doubled tolerance for bfloat16 (c716c78) was not justified, and is gone.** The noise that it allowed for is real, but rare. It called a quarter of these faults clean,
+and [did not suffice](model-fuzzer.md) for the deep models that it was meant for. The excuse below measures that noise for each model, and reports the case.
+Without the doubling, all 23 disturbed cases that ran of 12 more bfloat16 models, deep ones or with second derivatives, were clean.
+
+**The excuse of ill-conditioning (4ac2175) is sound in float32, and too generous in bfloat16.** It reads nothing from Meshcut, never calls a case clean, and in float32 hid no fault.
+In bfloat16 it would excuse up to 125% of a leaf, and a campaign allowed it for 1% of its models, which is more than the 3 in 4,649 that showed [a real fault](model-fuzzer.md#the-campaigns).
+So a campaign now fails on any such case whose bits were not disturbed. The disturbed ones are still printed, and should each be replayed.
