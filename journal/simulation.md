@@ -128,7 +128,7 @@ empty file whose name is the log's length. It is written only after the entry is
 never raises a false alarm. Agents pass it to a coordinator that takes over. Still unnoticed: the log and all witnesses
 going back together, and an entry deleted in the moment before it is noted.
 
-**Not closed:** an etcd member with data starts from it when the others have no majority. After a power cut from which one
+**Not closed at the time** (members now [compare their logs](etcd.md)): an etcd member with data starts from it when the others have no majority. After a power cut from which one
 member never returns, an intact disk and an old one look the same to the other two. Waiting for all three would lose the
 tolerance of one dead member, and would still need their Raft logs compared. So an old disk counts as a lost member. If
 two are lost in this way and the log goes back, the witnesses make that an error at the next takeover; they do not repair it.

@@ -21,6 +21,7 @@ A test may be replaced only by one as strict. An independent review read every c
 | A silent machine's copies; five members that rejoin together; a finished run that ends with 0 unverified; NumPy arguments that are split between processes | The old tests demanded the bugs. The new ones demand the opposite, in the same setting. |
 | "A save is reported before it is copied" is planted without the recount | The recount now stops that bug by itself. The seeds and the promise that must break are the same. |
 | The stuck spare's fault is armed earlier | It strikes the same batch, which the test now asserts. |
+| `test_two_lost_disks_…` waits for its member to have run; `test_metrics.py` makes a batch before its grant | Only the setting is completed. The assertions are the same. |
 | An idle peer's probe uses a plain listener | That is what a paused worker is. `test_gate.py` holds the real listener to the same 2.5 s. |
 | TLS in the trial cluster, the checker and its witness; `--trust-network` for GPUs | The assertions are the same. Plain etcd, certificates from files and the refusals each keep a test. |
 | `SECOND_OPINION_S`, the model fuzzer's seed 0, its discard of large losses, and exports of a chosen step | These are stricter. |

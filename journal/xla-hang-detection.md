@@ -63,5 +63,5 @@ One round of every kind on the jax engine, always with seed 102, on an overloade
 | the link monitor and the allocator | 50 to 140 | 99 | the frozen main thread; and a false abort under `bloated-link`, before send buffers were bounded |
 | both of those fixes | 120 to 250 | 104 | one `slow` event came 11.3 s after `stalled-batch-past-limit` began; the worst abort took 8.43 s |
 
-That last violation is open. The event came 6 s after the workers began to wait, but that was 5.3 s after the fault,
+That last violation has since been cured, as bug 14 of [the promise checks](promise-checks.md). The event came 6 s after the workers began to wait, but that was 5.3 s after the fault,
 probably because they first used up the batches that had been made ahead.

@@ -14,3 +14,6 @@ shown.
 
 **Cost.** Not measured. Each float behind a user's barrier is completed and stored, and no cast moves through it. Such
 programs get a new fingerprint.
+
+**What failed.** An independent review found the barrier still deleted inside a `jax.jit` function or a `fori_loop` that a kernel calls, because only the
+call was under the scope. Inlining now adds the call's location to the barrier's: `test_it_holds_in_the_functions_and_loops_that_a_kernel_calls`.

@@ -10,15 +10,23 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
+import jax
+import numpy as np
 import pytest
 
+import meshcut
+from meshcut import rpc
+from meshcut.runtime.os import streams
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.fuzz.models.campaign import record_of, run_seed
 from tests.fuzz.models.cases import Kind
 from tests.runtime.commands import Command, eventually, train
+from tests.runtime.test_cluster import Lab
 from tests.support.campaigns import run_in_processes
-from tests.support.needs import needs_checker, needs_slurm
+from tests.support.needs import needs_checker, needs_etcd, needs_namespaces, needs_slurm
 from tests.support.without_compiler import PREFIX
 
 SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("[a-z]*.py"))
@@ -59,6 +67,25 @@ def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, kind)
     assert kind not in [outcome["kind"] for outcome in record_of(result)["outcomes"]]
 
 
+def plan_transposes_in_stages(count: int) -> list:
+    def layer(x, w):
+        h = x @ w
+        for _ in range(count):
+            h = h.T
+        return jax.nn.relu(h - h.max(-1, keepdims=True)) + jax.nn.softmax(h), None
+
+    step = jax.grad(lambda weights, x: (jax.lax.scan(layer, x, weights)[0] ** 2).mean())
+    meshcut.jit(step, {"d": 2}, stages=2).plan(np.ones((2, 8, 8), np.float32), np.ones((8, 8), np.float32))
+    return []
+
+
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_a_long_chain_of_operations_is_planned_soon(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    (result,) = run_in_processes(plan_transposes_in_stages, [1100], 1, 40, 1)
+    assert not result.failure
+
+
 def test_the_readme_lists_every_script():
     known_issues = (Path(__file__).parents[2] / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in known_issues] == []
@@ -89,3 +116,55 @@ def test_a_long_operation_on_a_gpu_is_not_taken_for_a_hang(tmp_path):
     with train(tmp_path / "run", "--target", "h100", "--stand-in", prefix=prefix, steps=1) as run:
         eventually(lambda: run.events("failure") or run.events("commit"))
         assert not run.events("failure")
+
+
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_a_gpu_that_computes_slowly_is_named(tmp_path):
+    slow = "lambda self, name, x, call=Runner.call: time.sleep(0.3 * (name == 'step')) or call(self, name, x)"
+    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")
+    rpc.Secret.generate().write(tmp_path / "secret")
+    address, run_dir = f"127.0.0.1:{free_ports(1)}", tmp_path / "run"
+    common = "--coordinators", address, "--secret-file", tmp_path / "secret", "--engine", "jax", "--workers", 1
+    flags = "--listen", address, "--target", "h100", "--stand-in"
+    with (
+        train(run_dir, *common, *flags, mesh="data=3,model=1", steps=10**6, prefix=PREFIX) as run,
+        Command("agent", *common, "--machine", "quick", run_dir=run_dir, prefix=PREFIX),
+        Command("agent", *common, "--machine", "late", run_dir=run_dir, prefix=prefix),
+    ):
+        eventually(lambda: len(run.events("step")) > 60)
+        assert "late" in str(run.events("slow"))
+
+
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_the_jax_engine_sends_what_was_planned(tmp_path):
+    with train(tmp_path, "--engine", "jax", steps=20) as run:
+        result = run.result()
+    assert result["measured_sent_bytes"] == result["sent_bytes"]
+
+
+@needs_etcd
+@needs_namespaces
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_commits_are_reported_although_the_leaders_disk_takes_no_events(tmp_path):
+    flags = "--commit-every", 10, "--set", f"hurry={tmp_path / 'never'}"
+    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=flags, steps=10**6) as lab:
+        lab.start_etcd()
+        runs = {f"host{index}": lab.start(index) for index in range(2)}
+        runs["host0"].await_event("commit")
+        leader = runs.pop(runs["host0"].events("leading")[-1]["host"])
+        (standby,) = runs.values()
+        (tmp_path / "dead").symlink_to(tmp_path / "nowhere/events")
+        (tmp_path / "dead").replace(leader.run_dir / "events.jsonl")
+        lost_at = time.time()
+        eventually(lambda: leader.errors.count('"event":"commit"') > 5 or standby.events("commit", lost_at + 1))
+        assert standby.events("commit", lost_at + 1)
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_a_log_file_on_a_hung_mount_holds_up_nothing(tmp_path, monkeypatch):
+    """The thread that prints is the one that restarts a command's processes."""
+    with open(tmp_path / "log", "wb") as log, monkeypatch.context() as patch:
+        patch.setattr(os, "write", lambda _, data: time.sleep(3 * streams.STALL_S) or len(data))
+        began_at = time.monotonic()
+        streams._Impatient(log.fileno()).write(b"a line\n")
+    assert time.monotonic() - began_at < 3 * streams.STALL_S
