@@ -136,6 +136,21 @@ def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path,
         assert len({command.result(exit_code=143)["committed_step"] for command in commands}) == 1
 
 
+@needs_etcd
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_a_standby_gets_the_events_that_the_leaders_disk_refuses(tmp_path, slowly):
+    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
+        lab.start_etcd()
+        commands = [lab.start(0), lab.start(1)]
+        commands[0].await_event("commit")
+        led = int(commands[0].events("leading")[-1]["host"][-1])
+        (link := tmp_path / "link").symlink_to(tmp_path / "nowhere")  # No writer follows a link.
+        link.replace(lab.run_dir(led) / "events.jsonl")
+        refused_at = time.time()
+        eventually(lambda: commands[led].errors.count('"event":"commit"') > 1)
+        eventually(lambda: commands[1 - led].events("commit", refused_at), 10)
+
+
 def test_a_lost_shard_is_named_although_nothing_is_left_to_do_and_other_machines_are_expected(tmp_path):
     with Lab(tmp_path, hosts=1, coordinators=1, job_flags=(), steps=2) as lab:
         with train(lab.run_dir(0), steps=2) as run:
