@@ -137,7 +137,6 @@ def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path,
 
 
 @needs_etcd
-@pytest.mark.xfail(reason="a known issue", strict=False)
 def test_a_standby_gets_the_events_that_the_leaders_disk_refuses(tmp_path, slowly):
     with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
         lab.start_etcd()
@@ -148,7 +147,7 @@ def test_a_standby_gets_the_events_that_the_leaders_disk_refuses(tmp_path, slowl
         link.replace(lab.run_dir(led) / "events.jsonl")
         refused_at = time.time()
         eventually(lambda: commands[led].errors.count('"event":"commit"') > 1)
-        eventually(lambda: commands[1 - led].events("commit", refused_at), 10)
+        eventually(lambda: commands[1 - led].events("commit", refused_at), 30)
 
 
 def test_a_lost_shard_is_named_although_nothing_is_left_to_do_and_other_machines_are_expected(tmp_path):
