@@ -782,3 +782,51 @@ It also saw a coordinator that regained the lead report a stale `failure`, and a
 predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB the plan is ordinary. We have not traced which change to the compiler did that.
 
 **Not checked:** exports after the run for those two jobs; 13 digests and 2 aborts in the campaigns; five members of etcd; any accelerator.
+
+## The independent check of the last round
+
+An independent check held real clusters against [the fixed list of promises](promises.md). It shares no code with `checker/`. Every node is its own
+process, two clients run `export` and `status` throughout, and four clusters and two busy processes share six cores. A full CI shared the machine.
+At 43807c4 it broke eight promises: P6, P30, P43, P46, P47, P48, P56 and P62. Every run is listed, and none was repeated until it passed.
+
+| Run | Commit | Seed | Scenarios | Faults | Steps | Exports | Worst abort | Flagged |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| 1 | ab4c157 | 270105 | all 19, unchanged | 81 | 4,074 | 447 | 8.0 s | P46, P47, P56, P62 |
+| 2 | 0b78aaf | 270106 | 16 added ones | 40 | 2,818 | 238 | 7.0 s, but for P43 | P43, P48; by its own mistakes P47, P56, P62 |
+| 3 | 0b78aaf | 270107 | the two for `--from-step`, mended | 6 | 516 | 58 | 0.2 s | by its own mistake P47 |
+| 4 | with the fix below | 270105 | `dead-disks`, unchanged | 2 | | | | none |
+
+**No run had a wrong bit or lost a commit.** Floats were within 2.3e-7, and no worker passed 82% of `process_bytes`. P6 and P30 now hold, and so does P48 with 600 commits.
+The judge caught all 15 doctored records.
+
+Run 1 has kills, pauses, held threads, cuts, flipped bits, slow links, strangers, skewed batches, losses of power, full, stuck, dead, old, empty and corrupt disks,
+and attempts to outvote etcd. The added scenarios all run without `--trust-network`. They have:
+
+- etcd with TLS, whose members are paused, emptied, outvoted and lose power;
+- a NaN under either policy, with a worker or the leader killed as it appears, and lost disks and power afterwards;
+- `--from-step` to 0 and to a kept step, stopped or killed before its first step, and killed just after it;
+- the workers for GPUs, with CPUs standing in and a fake for the compiler that certifies their memory;
+- a standby with another `--keep`, a read-only disk that has the last copies, and a holder that is lost between its sync and the commit;
+- one machine with other data, from its restart or from the middle of the run, and a loop's trips that change after the batch was hashed.
+
+| Broken | What the record showed | Standing |
+|---|---|---|
+| P43 | With trips changed after hashing, and a long computation next, the abort came after 25 s on the native engine and 35 s on the jax engine. The step was not reported. Run 1 does not show it, only because comparing batches hides it. | Known: `divergence_in_long_step_found_late` |
+| P46 | Overlapping pauses of a machine and the leader aborted a step. | Known: `two_brief_pauses_abort` |
+| P46 | 10 Mbit/s behind a queue of 1,000 packets aborted a step on the native engine. | Known: `slow_link_deep_queue_false_abort` |
+| P47, P56 | A link that drops large packets ended the run, and the spare was not tried. | Known: `lost_large_packets_end_the_run` |
+| P56 | A minute without etcd ended the run. | Known: `minute_without_etcd_ends_run` |
+| P62 | A new leader reported a failure of step 78 after commit 96. | Known: `new_leader_reports_stale_failure` |
+| P47, P61 | After the leader's disk died, exports showed commits again within 28 s, but no `events.jsonl` did. | New, and [fixed](bugs/leaders_dead_disk_hides_its_events.md) |
+| P48 | On stand-ins, the first step after a resume took 18 s, where the check allows 15. | Every recovery [compiles again](../docs/training-on-gpus.md#what-a-worker-does). Nothing waited for data. The flag stands |
+
+**Looking for regressions.** The slow link had not aborted this check at 43807c4. There the same scenario and seed passed once more, and five such faults
+at the leader's link (seed 270108) aborted nothing on either commit. So one abort is all the evidence, and it neither shows nor excludes a regression.
+The stand-ins' scenario at 43807c4, under less load, took 7 to 17.5 s from a resume to the next step, and broke P62.
+
+**Mistakes in the added part.** Run 2 gave `--from-step` to a run with a standby, which is rightly refused with code 2, so those two scenarios never went back. Run 3 uses one coordinator.
+The judge wanted the wrong commit kept before a NaN when `status` raced with the next commit. After going back, it also waited for a commit beyond those that
+had been given up. Both were mended, and the same records were judged again: those flags went, and no other changed.
+
+**Not checked:** a real GPU, and memory on stand-ins; Slurm; five members of etcd; jumps of the clock; a deliberate attacker; any job but one small one, and so
+P5, P7, P9 to P12, P18 to P20, P22, P23, P50 to P52, P54, P63, P65 and P66; a change after hashing that no collective depends on, which nothing would notice.

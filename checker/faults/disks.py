@@ -196,7 +196,7 @@ def _has_quick_spare(layout: Layout) -> bool:
 
 @fault("dead-leader-disk", _has_quick_spare)
 def dead_leader_disk(cluster: Cluster):
-    """The leader's disk fails for good. Its events are lost, so commits show in the saves that the others collect."""
+    """The leader's disk fails for good. Commits show in the saves that the others collect."""
     leader = cluster.leader()
     strike = Strike([leader], lasts=False)
     leader.disk.cut_power()

@@ -20,6 +20,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Orbax could not read some exports](orbax_export_cannot_be_read_back.md)
 - [With many kept commits, a lost machine stopped the steps for half a minute](long_history_stops_training_after_a_lost_machine.md)
 - [The death of the leader's own disk stopped every commit](leaders_dead_disk_stops_all_commits.md)
+- [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
 - [A read-only disk could not offer its copies](read_only_disk_cannot_offer_its_copies.md)
 - [`train --etcd` crashed on a full disk](full_disk_crashes_resume_on_local_disks.md)
 - [A copy of another member's disk keeps the log down](etcd_disk_of_another_member_stalls.md)

@@ -24,9 +24,8 @@ from tests.checkpoint.etcd_cluster import free_ports
 from tests.fuzz.models.campaign import record_of, run_seed
 from tests.fuzz.models.cases import Kind
 from tests.runtime.commands import Command, eventually, train
-from tests.runtime.test_cluster import Lab
 from tests.support.campaigns import run_in_processes
-from tests.support.needs import needs_checker, needs_etcd, needs_namespaces, needs_slurm
+from tests.support.needs import needs_checker, needs_slurm
 from tests.support.without_compiler import PREFIX
 
 SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("[a-z]*.py"))
@@ -140,24 +139,6 @@ def test_the_jax_engine_sends_what_was_planned(tmp_path):
     with train(tmp_path, "--engine", "jax", steps=20) as run:
         result = run.result()
     assert result["measured_sent_bytes"] == result["sent_bytes"]
-
-
-@needs_etcd
-@needs_namespaces
-@pytest.mark.xfail(reason="a known issue", strict=False)
-def test_commits_are_reported_although_the_leaders_disk_takes_no_events(tmp_path):
-    flags = "--commit-every", 10, "--set", f"hurry={tmp_path / 'never'}"
-    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=flags, steps=10**6) as lab:
-        lab.start_etcd()
-        runs = {f"host{index}": lab.start(index) for index in range(2)}
-        runs["host0"].await_event("commit")
-        leader = runs.pop(runs["host0"].events("leading")[-1]["host"])
-        (standby,) = runs.values()
-        (tmp_path / "dead").symlink_to(tmp_path / "nowhere/events")
-        (tmp_path / "dead").replace(leader.run_dir / "events.jsonl")
-        lost_at = time.time()
-        eventually(lambda: leader.errors.count('"event":"commit"') > 5 or standby.events("commit", lost_at + 1))
-        assert standby.events("commit", lost_at + 1)
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True)
