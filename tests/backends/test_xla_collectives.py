@@ -16,6 +16,7 @@ from meshcut.backends.host.platform import HostPlatform
 from meshcut.backends.interface import DeviceFunction
 from meshcut.backends.xla import axes, build
 from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.ir import constrain
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer, Window, num_shards
 from meshcut.target import Target
 from tests.support.partitioned import planned_program, problem_of
@@ -110,16 +111,25 @@ def test_collectives_that_share_no_data_still_wait_for_each_other():
     assert max(longest_chain.values()) == 3
 
 
+@pytest.mark.parametrize("gathers_weights", [False, True])
 @pytest.mark.parametrize("platform", ["cuda", "tpu"])
-def test_a_program_for_512_accelerators_needs_only_standard_collectives(platform):
+def test_a_program_for_512_accelerators_needs_only_standard_collectives(platform, gathers_weights):
+    """Left to itself, the planner may find a plan that gathers nothing."""
+
     def gradient(w, x):
-        return jax.grad(lambda w: jnp.tanh(x @ w).sum())(w)
+        return jax.grad(lambda w: jnp.tanh(x @ w).sum())(constrain(w, P(None, "model")) if gathers_weights else w)
 
     shapes, mesh = [jax.ShapeDtypeStruct((1 << 14, 1 << 14), jnp.bfloat16)] * 2, {"data": 64, "model": 8}
     program = planned_program(problem_of(gradient, shapes, mesh, [P("data", "model"), P("data")], [P("data", "model")]))
     inputs = [Leaf("", each.type.shape, "bfloat16", each.sharding) for each in program.main.params]
     function = DeviceFunction(partial(emit, program), inputs, inputs[:1], 1, program.mesh, Target())
     code = str(build.export(function, platform))
-    assert "stablehlo.all_gather" in code and "stablehlo.reduce_scatter" in code and "custom_call" not in code
+    assert "stablehlo.reduce_scatter" in code and "custom_call" not in code
+    gathers = any(
+        transfer.kind == Kind.ALL_GATHER
+        for each in program.main.walk()
+        for transfer, _ in getattr(each, "transfers", ())
+    )
+    assert gathers >= gathers_weights and ("stablehlo.all_gather" in code) >= gathers
     on_cpus = str(build.lower(function, HostPlatform()).module)
     assert "stablehlo.reduce_scatter" not in on_cpus, "Gloo's gives a wrong sum now and then"
