@@ -1,9 +1,9 @@
 """The main model, unchanged, against the best plans that experts have written for it by hand."""
 
+import jax
 import pytest
 
 import meshcut
-from tests.support.jax_versions import IS_OLDEST
 
 BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
 """What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending
@@ -32,9 +32,9 @@ def unrolled_over_scanned():
 
 
 def test_unrolling_its_layers_adds_under_five_percent_to_the_traffic(unrolled_over_scanned):
-    assert unrolled_over_scanned <= 1.05
+    assert 0.9 <= unrolled_over_scanned <= 1.05
 
 
-@pytest.mark.xfail(not IS_OLDEST, reason="a known issue: the scanned model misses the better plan", strict=True)
+@pytest.mark.xfail(jax.__version_info__ >= (0, 12, 2), reason="a known issue", raises=AssertionError, strict=True)
 def test_scanning_its_layers_misses_no_plan_that_sends_five_percent_less(unrolled_over_scanned):
     assert unrolled_over_scanned >= 0.95
