@@ -795,9 +795,10 @@ At 43807c4 it broke eight promises: P6, P30, P43, P46, P47, P48, P56 and P62. Ev
 | 2 | 0b78aaf | 270106 | 16 added ones | 40 | 2,818 | 238 | 7.0 s, but for P43 | P43, P48; by its own mistakes P47, P56, P62 |
 | 3 | 0b78aaf | 270107 | the two for `--from-step`, mended | 6 | 516 | 58 | 0.2 s | by its own mistake P47 |
 | 4 | with the fix below | 270105 | `dead-disks`, unchanged | 2 | | | | none |
+| 5 | c971de3 | 270109 | all 19, unchanged | 81 | 4,247 | 417 | 17.7 s | P41, P46, P47, P48, P56, P62 |
 
 **No run had a wrong bit or lost a commit.** Floats were within 2.3e-7, and no worker passed 82% of `process_bytes`. P6 and P30 now hold, and so does P48 with 600 commits.
-The judge caught all 15 doctored records.
+In run 1 the judge caught all 15 doctored records.
 
 Run 1 has kills, pauses, held threads, cuts, flipped bits, slow links, strangers, skewed batches, losses of power, full, stuck, dead, old, empty and corrupt disks,
 and attempts to outvote etcd. The added scenarios all run without `--trust-network`. They have:
@@ -819,6 +820,10 @@ and attempts to outvote etcd. The added scenarios all run without `--trust-netwo
 | P62 | A new leader reported a failure of step 78 after commit 96. | Known: `new_leader_reports_stale_failure` |
 | P47, P61 | After the leader's disk died, exports showed commits again within 28 s, but no `events.jsonl` did. | New, and [fixed](bugs/leaders_dead_disk_hides_its_events.md) |
 | P48 | On stand-ins, the first step after a resume took 18 s, where the check allows 15. | Every recovery [compiles again](../docs/training-on-gpus.md#what-a-worker-does). Nothing waited for data. The flag stands |
+
+**Run 5** broke P46 (the two pauses), P47 (the large packets), P56 and P62 as above, and `dead-disks` passed. It also flagged an abort after 17.7 s (P41), and standstills of 17 and 68 s (P48).
+The first two fall in the same 15 s, in which three separate clusters and their recorders wrote nothing, and a client took 14 s. During the third, the only other cluster also wrote nothing,
+and a client took 72 s. That points to stalls of the whole machine, which we have not proved. These flags stand until a run on a quiet machine.
 
 **Looking for regressions.** The slow link had not aborted this check at 43807c4. There the same scenario and seed passed once more, and five such faults
 at the leader's link (seed 270108) aborted nothing on either commit. So one abort is all the evidence, and it neither shows nor excludes a regression.
