@@ -1,3 +1,5 @@
+import copy
+import dataclasses
 import os
 
 import numpy as np
@@ -132,3 +134,27 @@ def test_a_source_identifies_every_record_that_it_has_in_memory(kind):
     numbers = list(range(1000))
     assert hash_of(numbers) == hash_of(numbers.copy())
     assert len({hash_of(each) for each in (numbers, numbers[:-1], [*numbers[:501], 0, *numbers[502:]])}) == 3
+
+
+@dataclasses.dataclass
+class Record:
+    text: str
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ([[1, 23]], [[12, 3]]),
+        ([[1], [2, 3]], [[1, 2], [3]]),
+        ([np.ones(1), np.ones(2)], [np.ones(2), np.ones(1)]),
+        ([Record("a")], [Record("b")]),
+    ],
+)
+def test_corpora_that_differ_have_other_hashes(one, other):
+    assert corpus.hash_dataset(one) == corpus.hash_dataset(copy.deepcopy(one)) != corpus.hash_dataset(other)
+
+
+def test_a_mapped_file_may_have_been_deleted(tmp_path):
+    (mapped := np.memmap(tmp_path / "scratch", np.int32, "w+", shape=4)).fill(7)
+    os.unlink(tmp_path / "scratch")
+    assert corpus.hash_dataset(mapped) == corpus.hash_dataset(np.full(4, 7, np.int32))

@@ -5,9 +5,11 @@ A machine loads only its own rows of a batch, so nobody else could tell that the
 
 import abc
 import contextlib
+import dataclasses
 import os
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,15 +31,22 @@ SAMPLED_RECORDS = 16
 
 Stamp = tuple[int, int, int, int]
 
-_recordings: list[list["Source"]] = []
+_recordings: dict[object, tuple[int, list["Source"]]] = {}
+"""Each open block of `recording_sources`, with its thread."""
 
 
 class Source(abc.ABC):
     """The base class of Meshcut's own `batch` functions."""
 
     def __init__(self) -> None:
-        for recording in _recordings:
-            recording.append(self)
+        for _, sources in list(_recordings.values()):
+            sources.append(self)
+
+    def _note_call(self) -> None:
+        """Records a source that was made earlier, as a notebook's is. Other threads may be serving other jobs."""
+        for thread, sources in list(_recordings.values()):
+            if thread == threading.get_ident() and self not in sources:
+                sources.append(self)
 
     @abc.abstractmethod
     def hash_corpus(self) -> int:
@@ -46,12 +55,17 @@ class Source(abc.ABC):
 
 @contextlib.contextmanager
 def recording_sources() -> Iterator[list[Source]]:
-    """Yields a list that gains each source which is made inside the block, however the job goes on to wrap it."""
-    _recordings.append([])
+    """Yields a list that gains each source which is made or called inside the block, however the job wraps it."""
+    _recordings[block := object()] = threading.get_ident(), []
     try:
-        yield _recordings[-1]
+        yield _recordings[block][1]
     finally:
-        _recordings.pop()
+        del _recordings[block]
+
+
+def hash_corpora(sources: Iterable[Source]) -> set[int]:
+    """Returns the hashes of the sources' corpora. It reads that of a source only once, however often it is given."""
+    return {source.hash_corpus() for source in dict.fromkeys(sources)}
 
 
 def stamp_of(path: str) -> Stamp:
@@ -88,7 +102,7 @@ def hash_dataset(dataset: Any) -> int:
     """Returns a hash of the records at the roots of a dataset, which for Grain lie behind its transformations."""
     hasher = xxhash.xxh3_64()
     for root in _roots(dataset):
-        if isinstance(root, np.memmap) and root.filename:
+        if isinstance(root, np.memmap) and root.filename and os.path.isfile(root.filename):
             hasher.update(f"{root.shape} {hash_file(str(root.filename))}".encode())
         elif isinstance(root, jax.Array) or (isinstance(root, np.ndarray) and not root.dtype.hasobject):
             _add_record(hasher, root)
@@ -117,12 +131,23 @@ def _roots(dataset: Any) -> Iterator[Any]:
 
 def _add_record(hasher: xxhash.xxh3_64, record: Any) -> None:
     """Hashes a record's arrays, numbers and text. Absolute paths are left out, since machines may differ in those."""
-    for leaf in jax.tree.leaves(record):
+    for leaf in _leaves(record):
         if isinstance(leaf, jax.Array):
             leaf = np.asarray(to_stored(leaf))
         if isinstance(leaf, np.ndarray | np.generic) and not leaf.dtype.hasobject and leaf.dtype.kind not in "SU":
+            hasher.update(repr(leaf.shape).encode())
             hasher.update(np.ascontiguousarray(leaf).reshape(-1).view(np.uint8).data)
         elif isinstance(leaf, int | float | bytes) or (isinstance(leaf, str) and not os.path.isabs(leaf)):
-            hasher.update(leaf if isinstance(leaf, bytes) else repr(leaf).encode())
+            hasher.update(b"%d:" % len(leaf) + leaf if isinstance(leaf, bytes) else f"{leaf!r},".encode())
         elif isinstance(leaf, np.ndarray) and leaf.dtype.kind in "SU":
             _add_record(hasher, leaf.tolist())
+    hasher.update(b";")
+
+
+def _leaves(record: Any) -> Iterator[Any]:
+    """Yields a record's leaves, and those of its dataclasses. It goes no deeper, since objects may form a cycle."""
+    for leaf in jax.tree.leaves(record):
+        if dataclasses.is_dataclass(leaf):
+            yield from jax.tree.leaves([getattr(leaf, field.name, None) for field in dataclasses.fields(leaf)])
+        else:
+            yield leaf

@@ -108,6 +108,10 @@ report("evaluation", lambda: np.asarray(evaluate(ones(4096, 512)))[0])
 total = meshcut.jit(jnp.sum, mesh, jax.P("data"))
 report("known", lambda: total(ones(8)) + total(ones(8)))
 report("rows", lambda: total(np.ones(8, np.float32)))
+report("lowered", lambda: total.lower(np.ones(8, np.float32)))
+scaled = meshcut.jit(lambda scale, x: scale * x.sum(), mesh, (None, jax.P("data")))
+report("differentiated", lambda: jax.grad(scaled)(1.0, np.ones(8, np.float32)))
+report("closed_over", lambda: jax.jit(lambda scale: scaled(scale, np.ones(8, np.float32)))(1.0))
 report("new", lambda: total(ones(8 << own)))
 report("both", lambda: total(ones(16)))
 report("crossed", lambda: total(ones(8 << own)))
@@ -137,7 +141,27 @@ def test_processes_that_would_run_different_programs_all_say_so_before_any_colle
     assert first["metric"] == second["metric"] == "128000.0"
     assert first["evaluation"] == second["evaluation"] == f"gave {4096.0 * 512}"
     for each in (first, second):
-        assert re.match("BadInput.*splits a NumPy argument", each["rows"])
+        assert all(re.match("BadInput.*splits a NumPy", each[name]) for name in ("rows", "lowered", "differentiated"))
+        assert each["closed_over"] == "gave 8.0"
         assert all(re.match("ProcessesDisagree.*process 0: .*process 1: ", each[name]) for name in ("new", "crossed"))
         assert [each[name] for name in ("known", "both", "cleared")] == ["gave 16.0", "gave 16.0", "gave 8.0"]
     assert re.match("ProcessesDisagree.*Process 1 did not report", first["alone"])
+
+
+WITH_A_BYSTANDER = """
+import os, sys, jax, jax.numpy as jnp, numpy as np, meshcut
+
+os.environ["MESHCUT_AGREEMENT_TIMEOUT_S"] = "60"
+jax.distributed.initialize(sys.argv[1], 3, int(sys.argv[2]))
+mesh = jax.sharding.Mesh(jax.devices()[:2], ("data",))
+x = jax.make_array_from_callback((2,), jax.NamedSharding(mesh, jax.P("data")), lambda _: np.ones(1, "f"), dtype="f")
+print("\\n=", [float(shard.data) for shard in meshcut.jit(jnp.sum, mesh)(x).addressable_shards])
+"""
+
+
+def test_a_process_with_no_device_in_the_mesh_may_make_the_call_too(tmp_path):
+    (script := tmp_path / "script.py").write_text(WITH_A_BYSTANDER)
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        address = f"127.0.0.1:{unused.getsockname()[1]}"
+    printed = outputs([start(script, address, process, devices=1) for process in range(3)])
+    assert re.findall("^= (.*)", "\n".join(printed), re.MULTILINE) == ["[2.0]", "[2.0]", "[]"]

@@ -28,6 +28,20 @@ def test_a_job_object_trains_and_resumes(tmp_path):
     assert sums == {3: 7 * 3, 4: 7 * 6, 5: 7 * 10}
 
 
+@pytest.mark.processes
+def test_a_job_object_does_not_resume_on_another_corpus(tmp_path):
+    def train(steps, edit=0):
+        np.save(tmp_path / "tokens.npy", np.arange(1000) + edit * (np.arange(1000) == 500))
+        batch = meshcut.data.TokenFiles(tmp_path / "tokens.npy", 2, 4, seed=None)
+        job = meshcut.Job({"data": 1}, lambda key: jnp.int32(0), lambda number: batch(number), lambda x, _: (x, {}))
+        return meshcut.train(job, steps=steps, run_dir=tmp_path / "run", observers=[]).committed_step
+
+    assert train(1) == 1
+    with pytest.raises(meshcut.BadInput, match="the corpus has other values"):
+        train(2, edit=1)
+    assert train(2) == 2
+
+
 ON_A_PRETENDED_GPU = """
 import jax, jax.numpy as jnp, meshcut
 from jax._src import compiler, xla_bridge

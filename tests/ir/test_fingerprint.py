@@ -331,3 +331,33 @@ def test_an_edit_to_the_helper_of_a_callback_is_seen():
         return fingerprint(names["callback"])
 
     assert callback_with(2) == callback_with(2) != callback_with(3)
+
+
+SKIPPED_AS_A_LOG = pytest.mark.xfail(strict=True, reason="It might be a log or a cache (README, Known issues).")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "C = [?]\ndef f(): return C[0]",
+        "C = {0: ?}\ndef f(): return C[0]",
+        "C = {?}\ndef f(): return max(C)",
+        "C = range(?)\ndef f(): return len(C)",
+        "C = [lambda: ?]\ndef f(): return C[0]()",
+        "class C:\n k = property(lambda self: ?)\ndef f(): return C().k",
+        "class C:\n k = ?\n def g(self): return self.k\ndef f(): return C().g()",
+        "class C:\n h = staticmethod(lambda: ?)\n def g(self): return self.h()\ndef f(): return C().g()",
+        "LOG, SEEN, MEMO = [], set(), {}\ndef f(): LOG.append(0); SEEN.add(0); MEMO[0] = 0; return ?",
+        "MEMO = {}\ndef f(): MEMO[0] = 0; return ?",
+        "class C:\n log = []\n def g(self): self.log.append(0)\nc = C()\ndef f(): c.g(); return ?",
+        pytest.param("C, LOG = [?], []\ndef f(): LOG.append(0); return C[0]", marks=SKIPPED_AS_A_LOG),
+    ],
+)
+def test_an_edit_to_what_a_function_reads_is_seen_and_what_it_notes_down_is_not(source):
+    def fingerprint_with(number, calls=0):
+        exec(source.replace("?", str(number)), names := {"__name__": __name__})
+        for _ in range(calls):
+            names["f"]()
+        return fingerprint(names["f"])
+
+    assert fingerprint_with(1) == fingerprint_with(1, calls=1) != fingerprint_with(2)

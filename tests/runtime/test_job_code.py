@@ -94,3 +94,69 @@ def test_an_edit_to_a_module_whose_name_is_computed_ends_the_run_after_a_commit(
     with edited_while_running(tmp_path, "second = importlib.import_module('phases.second')") as run:
         assert "values.py has been edited" in run.refusal(exit_code=1)
         assert run.events("commit")[-1]["step"] == 2
+
+
+WITH_SHARED_SETTINGS = """
+import pathlib, sys
+sys.path.insert(0, str(pathlib.Path(__file__).with_name("src")))
+import jax.numpy as jnp, numpy as np, meshcut, config, model
+
+def build(mesh, size=""):
+    config.size = int(size or config.size)
+    return meshcut.Job(mesh, lambda key: model.init(), np.int32, lambda x, b: (x + b, {}))
+"""
+
+SWEEP = """
+import meshcut
+
+def size(**settings):
+    print(meshcut.plan("job.py", {"d": 1}, settings=settings).compiled.bundle.state[0].shape[0])
+
+"""
+
+
+def sweep(folder, script, library=""):
+    (folder / "src").mkdir()
+    (folder / "job.py").write_text(WITH_SHARED_SETTINGS)
+    (folder / "config.py").write_text("size = 1")
+    (folder / "src/layers.py").write_text("import config\nwidth = lambda: config.size")
+    (folder / "src/model.py").write_text(f"import layers, numpy\ninit = lambda: numpy.ones(layers.width())\n{library}")
+    return subprocess.run([sys.executable, "-c", SWEEP + script], cwd=folder, capture_output=True, text=True)
+
+
+def test_a_library_sees_the_same_copy_of_a_module_as_the_job(tmp_path):
+    result = sweep(tmp_path, "size(size='2'), size(size='3'), size()")
+    assert result.stdout.split() == ["2", "3", "1"] and "afresh" not in result.stderr, result.stderr
+
+
+def test_a_caller_is_told_that_the_job_does_not_see_what_it_assigned_to_a_module(tmp_path):
+    result = sweep(tmp_path, "import config\nsize()\nconfig.size = 5\nsize()")
+    assert result.stdout.split() == ["1", "1"] and result.stderr.count("config.size is 1 for the job, and 5 ") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="Each call imports the job's modules afresh (README, Known issues).")
+def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(tmp_path):
+    result = sweep(tmp_path, "size(), size()", library="import copyreg; copyreg.add_extension('m', str(init), 240)")
+    assert result.stdout.split() == ["1", "1"]
+
+
+WITH_A_GLOBAL = """
+import jax, jax.numpy as jnp, numpy as np, meshcut
+
+def build(mesh):
+    global DEVICES
+    DEVICES = mesh["d"]
+    return meshcut.Job(mesh, lambda key: jnp.int32(0), lambda n: np.int32(DEVICES), step)
+
+devices = jax.jit(lambda: jnp.int32(DEVICES))
+
+def step(x, batch):
+    return x, {"in_step": devices(), "in_batch": batch}
+"""
+
+
+def test_a_resume_on_another_mesh_sees_nothing_that_was_built_for_the_old_one(tmp_path):
+    (job := tmp_path / "job.py").write_text(WITH_A_GLOBAL)
+    for devices in (1, 2):
+        with train(tmp_path / "run", "--allow-change=mesh", job=job, mesh=f"d={devices}", steps=devices) as run:
+            assert run.result()["metrics"] == {"in_step": devices, "in_batch": devices}

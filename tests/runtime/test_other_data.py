@@ -31,6 +31,7 @@ def build(mesh, kind="array", rule="data", waits_at=""):
         "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
         "generator": lambda n: generator.integers(0, 1000, 4),
         "rounds": lambda n: table[n] + np.float32(1e-6 * ("PJRT_NPROC" in os.environ)),
+        "by_process": lambda n: table[n] + os.getpid(),
         "by_mesh": lambda n: table[n] + mesh["data"],
     }[kind]
 
@@ -142,6 +143,13 @@ def test_a_new_loader_must_make_the_batches_that_the_old_one_made(tmp_path, star
 
 def test_a_batch_that_draws_from_one_generator_is_refused(start):
     assert "Two calls of batch(0) gave different values" in start(kind="generator").refusal()
+
+
+def test_a_loader_must_build_the_job_that_the_step_was_traced_from(start):
+    """A vocabulary in the order of a set is another in each process, so the step's constants would not fit a batch."""
+    run = start(kind="by_process")
+    assert "batch(0) has other values than when the command started" in run.refusal(exit_code=1)
+    assert not run.events("step")
 
 
 def test_a_command_that_holds_thousands_of_files_can_train(tmp_path):

@@ -35,10 +35,11 @@ def agreed(mesh: jax.sharding.Mesh, subject: str, work: Callable[[], T], describ
     """Returns the result of `work`, once every process of the mesh has got a result with the same description.
 
     `subject` names the result in errors. If `work` raises, the other processes raise too, and quote the error.
+    A process with no device in the mesh runs nothing, so it takes no part.
     """
     processes = tuple(sorted({device.process_index for device in mesh.devices.flat}))
     client = coordination_client()
-    if len(processes) == 1 or client is None:
+    if len(processes) == 1 or client is None or jax.process_index() not in processes:
         return work()
     _comparisons[processes] += 1
     folder = f"meshcut/jit/{hash(processes):x}/{_comparisons[processes]}"

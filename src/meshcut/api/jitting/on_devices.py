@@ -14,6 +14,7 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 import jax
+import numpy as np
 
 from meshcut import jax_compat
 from meshcut.api.jitting import boundary
@@ -51,7 +52,9 @@ class JitFunction:
 
     def plan(self, /, *args: Any, **kwargs: Any) -> Plan:
         """Returns the plan for these arrays or `jax.ShapeDtypeStruct`s, and runs nothing."""
-        return self.lower(*args, **kwargs).plan
+        call = Call(self._definition.parameters, args, kwargs)
+        with self._lock:
+            return self._specialized(call).plan
 
     def lower(self, /, *args: Any, **kwargs: Any) -> "Lowered":
         """Plans for these arrays or `jax.ShapeDtypeStruct`s. Only a compiled plan is known to fit, so it compiles."""
@@ -100,6 +103,8 @@ class JitFunction:
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         if not jax_compat.jit_would_execute():
+            if jax.distributed.is_initialized():
+                self._check_transformed(Call(self._definition.parameters, args, kwargs))
             return self._nested(*args, **kwargs), None
         call = Call(self._definition.parameters, args, kwargs)
         with self._lock:
@@ -111,6 +116,19 @@ class JitFunction:
                 specialization.refuse_split_host_arrays(call.leaves)
         with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
             return specialization.run(call.leaves)
+
+    def _check_transformed(self, call: Call) -> None:
+        """Refuses a split NumPy argument under `jax.grad` or the like. Under an outer `jit` it is only a constant."""
+        definition = self._definition
+        has_both = all(any(isinstance(leaf, kind) for leaf in call.leaves) for kind in (np.ndarray, jax.core.Tracer))
+        if not has_both or jax_compat.is_staging():
+            return
+        given = call.shardings_of_arguments(definition.in_shardings)
+        meshes = definition.mesh, *(getattr(each, "mesh", None) for each in jax.tree.leaves(given))
+        mesh = next((each for each in meshes if isinstance(each, jax.sharding.Mesh)), None)
+        if mesh is not None and mesh.is_multi_process:
+            shardings = boundary.spelled(call.arguments, given, mesh)
+            boundary.refuse_split_host_arrays(definition.name, call.leaves, shardings)
 
     def _uncompiled(self, /, *args: Any, **kwargs: Any) -> Any:
         """Calls the function as part of an outer one. As in JAX, the outermost `jit` partitions the whole program."""
@@ -180,6 +198,8 @@ class Lowered(_Stage):
 
     def __init__(self, specialization: Specialization, call: Call) -> None:
         super().__init__(specialization, jax.tree.structure((call.args, call.kwargs)))
+        if specialization.mesh.is_multi_process:
+            specialization.refuse_split_host_arrays(call.leaves)
 
     def compile(
         self, compiler_options: Mapping[str, Any] | None = None, *, device_assignment: Sequence[Any] | None = None

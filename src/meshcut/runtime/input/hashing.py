@@ -13,10 +13,11 @@ import numpy as np
 import xxhash
 
 from meshcut.checkpoint import digest
-from meshcut.corpus import Source, recording_sources
+from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.frontend import named_leaves, user_code
 from meshcut.ir.keys import to_stored
+from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, Kind, Totals, totals_of
 
 MOST_SEPARATE_ARRAYS = 16
@@ -72,10 +73,10 @@ def hash_first_batch(job: Any) -> BatchHashes:
 
 def identify(job: Any, sources: Iterable[Source]) -> BatchHashes:
     """Returns the identity of a job's data, given the sources that were made while the job was built."""
-    with recording_sources() as made_on_demand:
+    with recording_sources() as used:
         first = hash_first_batch(job)
     with user_code("reading the corpus", remedy=""):
-        corpora = {source.hash_corpus() for source in (*sources, *made_on_demand)}
+        corpora = job.hash_corpora() if isinstance(job, RemoteJob) else hash_corpora([*sources, *used])
     return ({(("corpus", "the corpus"), 0): digest.combine(corpora)} if corpora else {}) | first
 
 

@@ -14,17 +14,20 @@ import hashlib
 import importlib.abc
 import importlib.machinery
 import importlib.util
+import json
 import os
 import site
 import sys
 import sysconfig
 import threading
 import time
+import warnings
 import zlib
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from types import CodeType, ModuleType
+from typing import Any
 
 import msgspec
 
@@ -127,6 +130,8 @@ class _LastJob:
 _last_job = _LastJob()
 _building = threading.RLock()
 """All threads share `sys.modules`, so they build one job at a time."""
+_LOADED_ONCE = {"jax", "jaxlib", "numpy"}
+"""These may be checkouts, and cannot be loaded twice."""
 
 
 def expire_job_imports() -> None:
@@ -155,16 +160,19 @@ def job_imports(job_file: str | os.PathLike[str] | None) -> Iterator[None]:
             _last_job.path, _last_job.is_current = path, not hidden
             _last_job.modules |= sys.modules.keys() - modules
             _last_job.search_path += [each for each in sys.path if each not in search_path]
-            _unload({_package_of(name) for name in hidden})
+            afresh = _unload({_package_of(name) for name in hidden})
             _last_job.modules -= hidden.keys()
             sys.modules.update(hidden)
+    for name, module in hidden.items():
+        _warn_of_other_values(module, afresh.get(name))
 
 
 def _make_room_for(job_file: Path) -> dict[str, ModuleType]:
     """Unloads the user's packages that may be stale for this job, and returns the modules that were the caller's.
 
     Those beside the job always may be, since they can read settings as they are imported. A library that lies elsewhere
-    may not tolerate a second import, so it stays unless some source was edited or another folder's job imported it.
+    may not tolerate a second import, so it stays unless some source was edited, another folder's job imported it, or
+    it imports a package that goes.
     """
     folder, last = job_file.parent, _last_job
     specs = _loaded_specs()
@@ -180,7 +188,7 @@ def _make_room_for(job_file: Path) -> dict[str, ModuleType]:
         or (is_elsewhere and name in last.modules)
         or importlib.machinery.PathFinder.find_spec(_package_of(name), [str(folder)])
     }
-    unloaded = _unload(stale - {"jax", "jaxlib", "numpy"})  # These may be checkouts, and cannot be loaded twice.
+    unloaded = _unload(_with_importers(stale - _LOADED_ONCE, own))
     callers = {name: module for name, module in unloaded.items() if name not in last.modules}
     last.modules -= unloaded.keys()
     if last.path:
@@ -192,6 +200,43 @@ def _make_room_for(job_file: Path) -> dict[str, ModuleType]:
         last.search_path = kept
     importlib.invalidate_caches()
     return callers
+
+
+def _with_importers(packages: set[str], specs: Mapping[str, importlib.machinery.ModuleSpec]) -> set[str]:
+    """Adds the packages that import any of these, which would otherwise keep the old copy while the job has the new."""
+    others = {name: spec for name, spec in specs.items() if _package_of(name) not in packages | _LOADED_ONCE}
+    importers = set()
+    for name, spec in others.items() if packages else ():
+        text = Path(str(spec.origin)).read_bytes()
+        is_mentioned = any(package.encode() in text for package in packages)  # This saves parsing most files.
+        if is_mentioned and packages & _names_imported_by(name, SourceFile.of(str(spec.origin), text)):
+            importers.add(_package_of(name))
+    return packages | _with_importers(importers, others) if importers else packages
+
+
+def _warn_of_other_values(callers: ModuleType, jobs: ModuleType | None) -> None:
+    """Tells a caller who may have assigned to a module that the job does not see that. No batch loader could."""
+    if not isinstance(callers, ModuleType) or not isinstance(jobs, ModuleType):
+        return
+    theirs, afresh = vars(callers), vars(jobs)
+    is_same_file = theirs.get("__file__") == afresh.get("__file__")
+    for name in sorted(name for name in theirs.keys() & afresh.keys() if is_same_file and not name.startswith("_")):
+        try:
+            seen, own = (json.dumps(each[name], default=_fields_of) for each in (afresh, theirs))
+        except (TypeError, ValueError, RecursionError):  # Only plain data can be compared.
+            continue
+        if seen != own:
+            warnings.warn(
+                f"{callers.__name__}.{name} is {seen:.60} for the job, and {own:.60} in this process. A job file "
+                "runs its modules afresh, so give it `settings`, or pass a meshcut.Job in its place.",
+                stacklevel=1,
+            )
+            return
+
+
+def _fields_of(instance: Any) -> dict[str, Any]:
+    """Returns a dataclass's values without copying them, and raises TypeError for anything else."""
+    return {each.name: getattr(instance, each.name, None) for each in fields(instance)}
 
 
 def _may_be_edited(spec: importlib.machinery.ModuleSpec, started_at: float) -> bool:

@@ -15,6 +15,8 @@ import msgspec
 import numpy as np
 
 from meshcut import rpc
+from meshcut.corpus import hash_corpora, recording_sources
+from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend import Job, named_leaves, user_code
 from meshcut.frontend.retracing import with_checked_batches
@@ -26,7 +28,7 @@ BATCH_TIMEOUT_S = 24 * 3600.0
 
 
 class Request(msgspec.Struct):
-    """Asks for the result of "batch" or "eval_batch" for a step."""
+    """Asks for the result of "batch" or "eval_batch" for a step, or for the hashes of the "corpora"."""
 
     function: str
     step: int
@@ -37,6 +39,7 @@ class Reply(msgspec.Struct):
 
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
+    corpora: set[int] = msgspec.field(default_factory=set)
 
 
 class RemoteJob:
@@ -47,18 +50,26 @@ class RemoteJob:
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches a training batch."""
-        return self._ask(Request("batch", step))
+        return self._fetch(Request("batch", step))
 
     def eval_batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches an evaluation batch."""
-        return self._ask(Request("eval_batch", step))
+        return self._fetch(Request("eval_batch", step))
 
-    def _ask(self, request: Request) -> dict[str, np.ndarray]:
+    def hash_corpora(self) -> set[int]:
+        """Fetches the hashes of the sources that `batch(0)` calls."""
+        return self._ask(Request("corpora", 0)).corpora
+
+    def _fetch(self, request: Request) -> dict[str, np.ndarray]:
+        arrays = self._ask(request).arrays
+        return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in arrays.items()}
+
+    def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
         reply = self._channel.receive()
         if reply.error:
             raise BadInput(reply.error)
-        return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in reply.arrays.items()}
+        return reply
 
 
 @contextlib.contextmanager
@@ -69,7 +80,7 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
 
     async def answer(channel: rpc.Channel) -> None:
         async for request in channel:
-            channel.send(_make(job, request))
+            channel.send(_hash_corpora(job) if request.function == "corpora" else _make(job, request))
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -83,6 +94,19 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
         yield address
     finally:
         stop_serving()
+
+
+def _hash_corpora(job: Job) -> Reply:
+    """Finds the sources as `hashing.identify` does, which the command uses on a resume."""
+    try:
+        with on_host(), user_code("reading the corpus", remedy=""):
+            with recording_sources() as sources:
+                for leaf in named_leaves(job.batch(0)).values():
+                    if isinstance(leaf, Rows):
+                        np.asarray(leaf[:1])
+            return Reply({}, corpora=hash_corpora(sources))
+    except MeshcutError as error:
+        return Reply({}, str(error))
 
 
 def _make(job: Job, request: Request) -> Reply:
