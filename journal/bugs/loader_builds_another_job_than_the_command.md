@@ -11,4 +11,4 @@ of the job is the one that is traced.
 
 **Test.** `test_a_loader_must_build_the_job_that_the_step_was_traced_from`.
 
-**Cost.** One more call of `batch(0)` in the command and in each loader, and 2 kB for each leaf in the program. Not measured.
+**Cost.** 2 kB for each leaf in the program. The time was not measured.

@@ -17,6 +17,7 @@ from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.frontend import named_leaves, user_code
 from meshcut.ir.keys import to_stored
+from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, Kind, Totals, totals_of
 
@@ -60,21 +61,24 @@ def hash_plain_arrays(kind: Kind, arrays: Mapping[str, Any]) -> BatchHashes:
     }
 
 
-def hash_first_batch(job: Any) -> BatchHashes:
-    """Calls `batch(0)` and hashes it. Of a leaf that loads its rows on demand, only the first row is loaded."""
+def hash_first_batch(job: Any, sample: DataSample | None = None) -> BatchHashes:
+    """Calls `batch(0)`, hashes it and fills in `sample`. Of a leaf that loads rows on demand, it loads only one."""
     with user_code("running batch(0)", remedy=""):
         arrays = arrays_of(job.batch(0))
         hashes = hash_plain_arrays("first_batch", arrays)
         for name, array in arrays.items():
+            loaded = array[:1] if isinstance(array, Rows) else array
             if isinstance(array, Rows):
-                hashes |= hash_loaded_rows("first_row", name, array[:1], 0)
+                hashes |= hash_loaded_rows("first_row", name, loaded, 0)
+            if sample is not None:
+                sample[name] = sample_of(loaded)
     return hashes
 
 
-def identify(job: Any, sources: Iterable[Source]) -> BatchHashes:
+def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> BatchHashes:
     """Returns the identity of a job's data, given the sources that were made while the job was built."""
     with recording_sources() as used:
-        first = hash_first_batch(job)
+        first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
         corpora = job.hash_corpora() if isinstance(job, RemoteJob) else hash_corpora([*sources, *used])
     return ({(("corpus", "the corpus"), 0): digest.combine(corpora)} if corpora else {}) | first

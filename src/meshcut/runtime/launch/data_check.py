@@ -17,6 +17,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend import Job
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input import hashing, rehash
+from meshcut.runtime.input.data_sample import DataSample
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
@@ -37,8 +38,9 @@ class DataCheck:
     ) -> None:
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
+        self.sample: DataSample = {}
         with recording_sources() as made_on_demand:
-            self.data_hash = _hash_first_batch(job)
+            self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
         if _hash_first_batch(job) != self.data_hash:
             raise BadInput(
@@ -76,8 +78,8 @@ def _compare(commit: checkpoint.Commit, totals: Totals) -> str | None:
     return find_change(dict(commit.data), totals, commit.step)
 
 
-def _hash_first_batch(job: Job) -> str:
-    return xxhash.xxh3_64_hexdigest(repr(sorted(hashing.hash_first_batch(job).items())).encode())
+def _hash_first_batch(job: Job, sample: DataSample | None = None) -> str:
+    return xxhash.xxh3_64_hexdigest(repr(sorted(hashing.hash_first_batch(job, sample).items())).encode())
 
 
 def _hash_as_a_loader(request: rehash.Request) -> Totals | None:
