@@ -180,8 +180,8 @@ activation. Following gradients from their seed would have lost those that arriv
 
 ## A simpler design was built, and lost
 
-After [`decide_once` replaced an array by an unrelated one](bugs/gradient_penalty_wrong_under_cap.md), we built the alternative, as commit 55dfd0e of the branch
-`decide-simple`. A recomputed region makes its decisions again from its own floats, as `jax.checkpoint` does. Whatever crosses between the passes of a loop is
+After [`decide_once` replaced an array by an unrelated one](bugs/gradient_penalty_wrong_under_cap.md), we built the alternative, as commits 55dfd0e to f1d5091, which the history
+keeps as a side branch. A recomputed region makes its decisions again from its own floats, as `jax.checkpoint` does. Whatever crosses between the passes of a loop is
 stored, and the user's own code gets no substitutions. It is 524 lines shorter.
 
 | | These rules | The simpler design |

@@ -20,7 +20,6 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Orbax could not read some exports](orbax_export_cannot_be_read_back.md)
 - [With many kept commits, a lost machine stopped the steps for half a minute](long_history_stops_training_after_a_lost_machine.md)
 - [The death of the leader's own disk stopped every commit](leaders_dead_disk_stops_all_commits.md)
-- [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
 - [A read-only disk could not offer its copies](read_only_disk_cannot_offer_its_copies.md)
 - [`train --etcd` crashed on a full disk](full_disk_crashes_resume_on_local_disks.md)
 - [A copy of another member's disk keeps the log down](etcd_disk_of_another_member_stalls.md)
@@ -118,9 +117,23 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
 - [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
+- [A member that had never run helped to found a second cluster](etcd_never_started_member_founds_again.md)
 - [An event could reach another run's history](event_written_to_a_swapped_directory.md)
 - [An export could not reach an old commit that had been healed onto other machines](export_misses_a_healed_commit.md)
+- [A fingerprint depended on what the process had traced before](fingerprint_follows_a_cache_of_jaxs.md)
+- [The fingerprint of a rule missed lists, properties and class attributes](fingerprint_misses_lists_and_properties.md)
 - [Healing hid a change to an older commit's data](header_check_renews_a_stamp.md)
+- [Idle connections keep new clients out of etcd (open)](idle_connections_fill_etcd.md)
 - [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
+- [`meshcut.jit` kept a bystander waiting, and dropped rows through `lower`](jit_bystander_waits_and_lower_drops_rows.md)
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
+- [A job with no file resumed on another corpus](job_object_resumes_on_another_corpus.md)
+- [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
+- [In a sweep, a library kept the first call's settings](library_keeps_the_old_copy_of_a_module.md)
+- [A batch loader built another job than the command](loader_builds_another_job_than_the_command.md)
+- [A resume on another mesh traced the step with the old mesh's globals](old_mesh_leaks_into_the_resumed_step.md)
+- [A standby ended with 1 when the run ended while it compiled](overtaken_standby_exits_1.md)
+- [A job in /tmp still obeyed a stranger's files](python_call_imports_a_strangers_module.md)
 - [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
+- [A user's primitive with a 16-bit result was refused](users_primitive_with_narrow_result_refused.md)
+- [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)

@@ -15,3 +15,5 @@ not wait for the devices. One process is unaffected.
 
 **What failed.** A process that dies or pauses inside a user's own loop is still found only by JAX's own heartbeats. Meshcut
 starts no process there, and cannot abort JAX's collectives.
+On JAX 0.12.1, clearing the caches in one process alone still hangs the next call. Plain `jax.jit` hangs there too, so the
+test does not clear them on that release.

@@ -2,7 +2,6 @@
 
 import os
 import re
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +11,7 @@ import numpy as np
 import orbax.checkpoint as ocp
 import pytest
 
+from meshcut.runtime.launch.slurm_job import free_port
 from tests.support.jax_versions import why_no_nnx
 
 pytestmark = pytest.mark.processes
@@ -26,8 +26,7 @@ def start(script, *arguments, devices):
 
 
 def start_two(script, *arguments):
-    with socket.create_server(("127.0.0.1", 0)) as unused:
-        group = ["--coordinator", f"127.0.0.1:{unused.getsockname()[1]}", "--processes", 2]
+    group = ["--coordinator", f"127.0.0.1:{free_port()}", "--processes", 2]
     return [start(script, *arguments, *group, "--process", process, devices=2) for process in range(2)]
 
 
@@ -115,7 +114,7 @@ report("closed_over", lambda: jax.jit(lambda scale: scaled(scale, np.ones(8, np.
 report("new", lambda: total(ones(8 << own)))
 report("both", lambda: total(ones(16)))
 report("crossed", lambda: total(ones(8 << own)))
-if own:
+if own and jax.__version__ != "0.12.1":  # On that release this hangs `jax.jit` too.
     jax.clear_caches()
 report("cleared", lambda: total(ones(8)))
 if own == 0:
@@ -161,7 +160,24 @@ print("\\n=", [float(shard.data) for shard in meshcut.jit(jnp.sum, mesh)(x).addr
 
 def test_a_process_with_no_device_in_the_mesh_may_make_the_call_too(tmp_path):
     (script := tmp_path / "script.py").write_text(WITH_A_BYSTANDER)
-    with socket.create_server(("127.0.0.1", 0)) as unused:
-        address = f"127.0.0.1:{unused.getsockname()[1]}"
+    address = f"127.0.0.1:{free_port()}"
     printed = outputs([start(script, address, process, devices=1) for process in range(3)])
     assert re.findall("^= (.*)", "\n".join(printed), re.MULTILINE) == ["[2.0]", "[2.0]", "[]"]
+
+
+DIFFERENTIATING_ROWS = """
+import sys, jax, jax.numpy as jnp, numpy as np, meshcut
+
+jax.distributed.initialize(sys.argv[2], 2, int(sys.argv[-1]))
+total = meshcut.jit(jnp.sum, jax.sharding.Mesh(jax.devices(), ("data",)), jax.P("data"))
+try:
+    jax.grad(total)(np.ones(8, np.float32))
+except meshcut.BadInput:
+    print("refused")
+"""
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path):
+    (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS)
+    assert all("refused" in output for output in outputs(start_two(tmp_path / "script.py")))

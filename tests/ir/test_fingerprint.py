@@ -361,3 +361,10 @@ def test_an_edit_to_what_a_function_reads_is_seen_and_what_it_notes_down_is_not(
         return fingerprint(names["f"])
 
     assert fingerprint_with(1) == fingerprint_with(1, calls=1) != fingerprint_with(2)
+
+
+def test_what_jax_has_cached_on_a_type_is_no_part_of_it():
+    aval = jax.core.ShapedArray((7, 11, 13), np.float32, weak_type=True)
+    before = describe(aval)
+    aval.strip_weak_type()
+    assert describe(aval) == before
