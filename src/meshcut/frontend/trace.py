@@ -23,7 +23,7 @@ from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
-from meshcut.passes import DecideOnce, Simplify, run_pass
+from meshcut.passes import Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
 
 logger = logging.getLogger(__name__)
@@ -107,7 +107,6 @@ def _to_graph(
             param.name = leaf.name
         infer_phases(graph)
         run_pass(graph, Simplify())
-        run_pass(graph, DecideOnce())
         hashed = fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:

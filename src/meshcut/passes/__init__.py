@@ -1,6 +1,6 @@
 """Passes rewrite a single-device graph into one that computes the same, before the planner chooses shardings.
 
-    traced graph --Simplify, DecideOnce--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
+    traced graph --Simplify--> graph --rewrites--> graph --AddReshardPoints--> the planner's problem
 
 The named passes always run. A *rewrite* is a pass that trades one cost for another, such as memory for
 arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
@@ -14,7 +14,6 @@ CONTRIBUTING.md shows how to add a pass.
 """
 
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
-from meshcut.passes.decide_once import DecideOnce
 from meshcut.passes.remat.branches import RematerializeBranches
 from meshcut.passes.remat.groups import RematerializeGroups
 from meshcut.passes.remat.keep_activations import KeepActivations
@@ -43,7 +42,6 @@ Rewrite = (
 
 __all__ = [
     "AddReshardPoints",
-    "DecideOnce",
     "KeepActivations",
     "MergeRowSlices",
     "Microbatch",

@@ -12,7 +12,7 @@ import msgspec
 from meshcut.errors import BadInput
 from meshcut.ir import Region
 from meshcut.ir.verify import verify_graph
-from meshcut.passes.decisions import mark_originals, verify_decisions
+from meshcut.passes.decisions import mark_originals
 
 logger = logging.getLogger(__name__)
 
@@ -91,7 +91,6 @@ def run_pass(graph: Region, each: Pass) -> None:
     mark_originals(graph)
     each.apply(graph)
     verify_graph(graph, f"the pass {each.name}")
-    verify_decisions(graph, f"the pass {each.name}")
     logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
 
 

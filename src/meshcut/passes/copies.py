@@ -4,14 +4,10 @@ Inside scans, two values are the same if they are equal in the trips that handle
 scan's recomputation relates to the forward scan, whose carries it reads from a stack.
 """
 
-from collections.abc import Callable, Hashable, Sequence
-from functools import partial
-from typing import Any
+from collections.abc import Hashable, Sequence
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
-from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
-from meshcut.passes.tracing import trace
 
 Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""
@@ -22,20 +18,10 @@ def number_values(graph: Region) -> dict[Value, int]:
     return _ValueNumbering(graph).known
 
 
-def mark_equal_operations(graph: Region) -> None:
-    """Gives the same `origin` to operations that compute the same value."""
-    for op, origin in _ValueNumbering(graph).origins.items():
-        op.origin = origin
-
-
 class _ValueNumbering:
     def __init__(self, graph: Region) -> None:
         self._numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
-        self.origins: dict[Op, tuple[int, Context]] = {}
-        self._producers: dict[Value, Op] = {}
-        self._unpacked: dict[int, int] = {}
-        """The number that unpacking each packed mask would get, and the number of that mask."""
         self.visit(graph, ())
 
     def _number(self, *key: Hashable) -> int:
@@ -65,29 +51,6 @@ class _ValueNumbering:
     def _visit_primitive(self, op: Op, context: Context) -> None:
         number = self._number(operation_key(op), *map(self._of, op.operands))
         self._define(op.results, number)
-        self.origins[op] = (number, context)
-        for result in op.results:
-            self._producers[result] = op
-            self.known[result] = self._unpacked.get(self.known[result], self.known[result])
-        if is_packing(op):
-            self._see_through_packing(op)
-
-    def _see_through_packing(self, last: Op) -> None:
-        """Gives a mask's number to what unpacks it, so that the work after that is still known to be a repeat."""
-        packed, mask, dim = last.results[0], last.results[0], last.params["axes"][0] - 1
-        for _ in range(PACKING_STEPS):
-            mask = next(iter(self._producers[mask].operands), mask) if mask in self._producers else mask
-        is_packable = mask.dtype == bool and 0 <= dim < mask.rank and mask.shape[dim] % 8 == 0
-        if is_packable and self._applied(partial(pack, dim), mask) == self.known[packed]:
-            self._unpacked[self._applied(partial(unpack, dim), packed)] = self._of(mask)
-
-    def _applied(self, function: Callable[..., Any], operand: Value) -> int:
-        """Returns the number that the result of some straight-line JAX code would have."""
-        code = trace(function, [operand.type])
-        self.known[code.params[0]] = self._of(operand)
-        for op in code.ops:
-            self._define(op.results, self._number(operation_key(op), *map(self._of, op.operands)))
-        return self._of(code.results[0])
 
     def _visit_loop(self, loop: Loop, context: Context) -> None:
         """Visits the body twice. The first visit, with placeholders for the carries, says how they evolve."""
@@ -109,7 +72,6 @@ class _ValueNumbering:
         evolution = self._number(inside, is_reversed, *tests, results[: loop.num_carry], tuple(map(self._of, initial)))
         if not isinstance(loop, Scan):
             inside = (*context, ("while", evolution))
-            self.origins[loop] = (evolution, context)
         *_, results = visit_with("carry", evolution)
         finals, outputs = loop.split_results(loop.results)
         self._define(finals, "final", evolution)

@@ -14,7 +14,6 @@ from meshcut.ir.build import recomputed, slice_for
 from meshcut.ir.graph import renamed
 from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.copies import number_values
-from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
 from meshcut.passes.simplify import Simplify
 
@@ -30,7 +29,6 @@ class RematerializeBranches(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         for pair in self._chosen_in(graph):
             _rematerialize(pair)
-        decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:
@@ -83,7 +81,7 @@ def _pairs_in(region: Region, numbers: dict[Value, int]) -> list[BranchPair]:
 
 
 def _rematerialize(pair: BranchPair) -> None:
-    forward, backward, dropped = pair
+    forward, backward, _ = pair
     for operand in forward.operands[1:]:
         if operand not in backward.operands[1:]:
             backward.add_operand(operand)
@@ -91,7 +89,7 @@ def _rematerialize(pair: BranchPair) -> None:
         entering = list(zip(backward.operands[1:], second.params, strict=True))
         renaming = dict(zip(first.params, renamed(forward.operands[1:], dict(entering)), strict=True))
         results = dict(zip(forward.results, first.results, strict=True))
-        wanted = {param: results[operand] for operand, param in entering if operand in dropped}
+        wanted = {param: results[operand] for operand, param in entering if operand in results}
         repeated = recomputed(slice_for(first.ops, wanted.values()), renaming)
         second.substitute(dict(zip(wanted, renamed(wanted.values(), renaming), strict=True)))
         second.ops[:0] = repeated

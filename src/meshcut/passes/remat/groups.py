@@ -18,8 +18,6 @@ from jax import lax
 from meshcut.ir import Op, Region, Scan, Value
 from meshcut.ir.build import ScanBuilder
 from meshcut.passes.base import Pass, PassDoesNotApply, chosen_from
-from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
 from meshcut.passes.remat.scans import ScanPair, pairs_in, rematerialize
 from meshcut.passes.simplify import Simplify
@@ -41,10 +39,9 @@ class RematerializeGroups(Pass, frozen=True):
         length, grouped = pair.forward.length, pair.forward.length // self.group * self.group
         miner = _StripMiner(self.group, range(length - grouped, length) if pair.forward.reverse else range(grouped))
         outer = [miner.rewrite(scan, region) for scan in (pair.forward, pair.backward)]
-        for each in list(pairs_in(region, Decisions(graph))):
+        for each in list(pairs_in(region)):
             if [each.forward, each.backward] == outer:
                 rematerialize(each)
-        decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:
@@ -65,8 +62,7 @@ class RematerializeGroups(Pass, frozen=True):
 
 def find_stacks(graph: Region) -> list[tuple[Region, ScanPair]]:
     """Returns the pairs of scans that are long enough for two groups of two, each with its region."""
-    decisions = Decisions(graph)
-    pairs = ((region, pair) for region in graph.walk_regions() for pair in pairs_in(region, decisions))
+    pairs = ((region, pair) for region in graph.walk_regions() for pair in pairs_in(region))
     return [(region, pair) for region, pair in pairs if pair.forward.length >= 4]
 
 

@@ -14,9 +14,8 @@ from typing import NamedTuple
 from meshcut.ir import Barrier, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
 from meshcut.passes.base import Pass, chosen_from
-from meshcut.passes.copies import mark_equal_operations, number_values
+from meshcut.passes.copies import number_values
 from meshcut.passes.dead_code import remove_dead_code
-from meshcut.passes.decide_once import decide_once
 from meshcut.rules import rule_for
 from meshcut.target import Work
 
@@ -30,10 +29,8 @@ class KeepActivations(Pass, frozen=True):
     """Positions in the list that `find_recomputations` returns."""
 
     def apply(self, graph: Region) -> None:
-        mark_equal_operations(graph)
         for each in self._chosen_in(graph):
             _keep(each.original, each.repeat)
-        decide_once(graph)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:

@@ -23,14 +23,8 @@ from meshcut.ir.build import recomputed, slice_for
 from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, chosen_from
-from meshcut.passes.decide_once import decide_once, is_settled
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
 from meshcut.passes.simplify import Simplify
-from meshcut.rules.rounding import is_float
-
-SMALL_FRACTION = 1 / 64
-"""An activation stays saved if it is at most this fraction of the carries, as routing decisions are."""
 
 
 class RematerializeScans(Pass, frozen=True):
@@ -44,7 +38,6 @@ class RematerializeScans(Pass, frozen=True):
     def apply(self, graph: Region) -> None:
         for pair in self._chosen_in(graph):
             rematerialize(pair)
-        decide_once(graph)
         Simplify().apply(graph)  # This drops the old stacks, and lets both scans share one narrow copy of the weights.
 
     def describe(self, graph: Region) -> str:
@@ -87,19 +80,18 @@ class ScanPair:
 
 def find_scan_pairs(graph: Region) -> list[ScanPair]:
     """Returns the pairs of scans that have something to recompute: first those in one region, outermost first."""
-    decisions = Decisions(graph)
-    pairs = [pair for region in graph.walk_regions() for pair in pairs_in(region, decisions)]
+    pairs = [pair for region in graph.walk_regions() for pair in pairs_in(region)]
     for outer in pairs:
-        pairs += _pairs_between(outer.forward.body, outer.backward.body, outer, decisions)
+        pairs += _pairs_between(outer.forward.body, outer.backward.body, outer)
     return [pair for pair in pairs if pair.dropped]
 
 
-def pairs_in(region: Region, decisions: Decisions) -> Iterator[ScanPair]:
+def pairs_in(region: Region) -> Iterator[ScanPair]:
     """Yields the pairs among a region's own scans, even if the first stacks nothing but its carries."""
-    return _pairs_between(region, region, None, decisions)
+    return _pairs_between(region, region, None)
 
 
-def _pairs_between(first: Region, second: Region, outer: ScanPair | None, decisions: Decisions) -> Iterator[ScanPair]:
+def _pairs_between(first: Region, second: Region, outer: ScanPair | None) -> Iterator[ScanPair]:
     stacked_by = {stack: (op, row) for op in first.ops if isinstance(op, Scan) for row, stack in op.outputs}
     if outer:
         stacked_by = {row: stacked_by[stack] for row, stack in outer.dropped.items() if stack in stacked_by}
@@ -111,48 +103,14 @@ def _pairs_between(first: Region, second: Region, outer: ScanPair | None, decisi
                 saved.setdefault(forward, {})[row] = value
         # Gradients that flow on into an optimizer's loop are not activations.
         sources = [each for each in saved if backward.source.is_backward or not each.source.is_backward]
-        yield from (_pair(forward, backward, saved[forward], outer, decisions) for forward in sources)
+        yield from (_pair(forward, backward, saved[forward], outer) for forward in sources)
 
 
-def _pair(forward: Scan, backward: Scan, rows: Renaming, outer: ScanPair | None, decisions: Decisions) -> ScanPair:
-    small_bytes = SMALL_FRACTION * _bytes([carry.param for carry in forward.carries])
-    computed, activations = forward.body.producers(), {carry.param for carry in forward.carries}
-    for op in forward.body.ops:
-        activations.update(() if activations.isdisjoint(op.operands) else op.results)
-    small = {value for value in activations if value.type.bytes <= small_bytes}
-    saved = _still_saved(forward, set(rows.values()), small, decisions)
-    dropped = {row: value for row, value in rows.items() if value in computed and value not in saved}
+def _pair(forward: Scan, backward: Scan, rows: Renaming, outer: ScanPair | None) -> ScanPair:
+    computed = forward.body.producers()
+    dropped = {row: value for row, value in rows.items() if value in computed}
     kept = {value: row for row, value in rows.items() if row not in dropped and value.constant is None}
     return ScanPair(forward, backward, dropped, kept, outer)
-
-
-def _still_saved(forward: Scan, rows: set[Value], small: set[Value], decisions: Decisions) -> set[Value]:
-    """Returns the small values and the outcomes that are not to be recomputed.
-
-    A small value is dropped if keeping it would oblige `decide_once` to keep a large one. That holds for a maximum that
-    a recomputed array meets, and for anything behind a decision that only the backward pass needs.
-    """
-    returned = [*(carry.update for carry in forward.carries), *(row for row, _ in forward.outputs if row not in rows)]
-    needed, behind_needed, behind_others = set(slice_for(forward.body.ops, returned)), set[Value](), set[Value]()
-    for op in forward.body.ops:
-        decides = any(each in decisions.examined for each in Region([], [op], []).walk())
-        if (decides and op not in needed) or not behind_others.isdisjoint(op.operands):
-            behind_others.update(op.results)
-        elif decides or not behind_needed.isdisjoint(op.operands):
-            behind_needed.update(op.results)
-    settled = {value for value in rows & behind_needed if value in decisions.producers and is_settled(value, decisions)}
-    return settled | (small - behind_others - decisions.in_cones - _statistics(forward, small, decisions))
-
-
-def _statistics(forward: Scan, small: set[Value], decisions: Decisions) -> set[Value]:
-    """Returns the values in a scan's body that a recomputed large array could meet exactly, such as a row's sum."""
-    found = set[Value]()
-    for op in forward.body.ops:
-        is_derived = not found.isdisjoint(op.operands)
-        for result in filter(is_float, op.results):
-            if is_derived or (result not in small and decisions.is_computed(result)):
-                found.add(result)
-    return found
 
 
 def rematerialize(pair: ScanPair) -> None:

@@ -23,7 +23,6 @@ from meshcut.ir import Barrier, Op, Region, Value
 from meshcut.ir.build import recomputed, slice_for
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
 from meshcut.passes.simplify import Simplify
 
@@ -47,9 +46,10 @@ class RematerializeSegments(Pass, frozen=True):
             if dropped := _saved_only_for_backward(region.ops[start:stop], users):
                 later = (user for value in dropped for user in users[value] if user and user.source.is_backward)
                 first_use = min(position[user] for user in later)
-                due[first_use].append((region.ops[start:stop], dropped))
+                read = {value for op in region.ops[first_use:] if op.source.is_backward for value in op.operands}
+                read_later = [value for op in region.ops[start:stop] for value in op.results if value in read]
+                due[first_use].append((region.ops[start:stop], read_later))
         _insert_recomputations(region, due)
-        decide_once(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

@@ -67,7 +67,7 @@ def decide_ahead(layers: Layers, batch: Split, decisions: Container[Op]) -> bool
 
     This is loop fission. Such a result, as a stack of quantised weights or of skipped layers for the backward pass, is
     made outside the pipeline. The pipeline would otherwise decide again for itself, in an order of layers that
-    `decide_once` cannot match. Returns whether anything moved.
+    `store_copies` cannot match. Returns whether anything moved.
     """
     scan, region = layers
     inner = [Layers(op, scan.body) for op in scan.body.ops if isinstance(op, Scan)]

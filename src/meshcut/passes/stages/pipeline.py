@@ -8,15 +8,14 @@ from collections import defaultdict
 
 from meshcut.ir import Op, Region
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
-from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import Decisions, mark_originals
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.remat.keep_activations import keep_forward_values
 from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
 from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
+from meshcut.passes.store_copies import store_copies
 from meshcut.passes.tiling import Split
 from meshcut.passes.tiling.loops import write_untiled_results
 from meshcut.passes.tiling.microbatches import split_batch
@@ -53,7 +52,7 @@ class PipelineStages(Pass, frozen=True):
         for region, each in shared.items():
             region.substitute(each.wholes)
         bypass_unchanged_stacks(graph)
-        decide_once(graph)
+        store_copies(graph)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:
@@ -92,9 +91,6 @@ class PipelineStages(Pass, frozen=True):
         before that is complete. It would take a pipeline of its own.
         """
         batch, found = self.find(graph)
-        mark_equal_operations(graph)
         for region in dict.fromkeys(layers.region for layers in found):
             keep_forward_values(region, {value for value in batch.live_out if batch.made[value] is None})
         remove_dead_code(graph)
-        decide_once(graph)
-        mark_originals(graph)

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 
 from meshcut.ir import Region, Value
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.decide_once import decide_once
 from meshcut.passes.simplify import Simplify
+from meshcut.passes.store_copies import store_copies
 from meshcut.passes.tiling import Sites, Split, write_loops
 
 Batch = tuple[tuple[int, int], ...]
@@ -31,7 +31,7 @@ class Microbatch(Pass, frozen=True):
 
     def apply(self, graph: Region) -> None:
         write_loops(self._split(graph))
-        decide_once(graph)
+        store_copies(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

@@ -30,10 +30,10 @@ from meshcut.ir.control_flow import Const
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
-from meshcut.passes.decide_once import decide_once
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
 from meshcut.passes.simplify import Simplify
+from meshcut.passes.store_copies import store_copies
 from meshcut.passes.tiling import Site, Sites, Split, write_loops
 from meshcut.rules import rule_for
 
@@ -70,7 +70,7 @@ class TileTemporaries(Pass, frozen=True, tag="LoopOverPieces"):
             split = Split(sites, each.trips, [(value, each.dim)], {site for site in sites.all if site.op in ops})
             write_loops(split)
             remove_dead_code(graph)
-            decide_once(graph)
+            store_copies(graph)
         Simplify().apply(graph)
 
     def describe(self, graph: Region) -> str:

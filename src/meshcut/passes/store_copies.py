@@ -1,93 +1,65 @@
-"""Makes a graph obey the rules in decisions.py, by reading a value from its first copy in place of a later one.
+"""Stores what one pass of a loop computes for a later pass, which could compute it with other last bits.
 
-It serves every pass that repeats work. Here a forward scan saves its router's choice for a scan that recomputes it:
+    scan { h = f(x); m = max(m, h) }                    hs = scan { h = f(x); m = max(m, h); yield h }
+    scan { h_again = f(x); h_again == m }       ->      scan(hs) { h = hs[trip]; h == m }
 
-    scan { e = argmax(h); ... }                        es = scan { e = argmax(h); ...; yield e }
-    scan { e_again = argmax(h_again); ... }     ->     scan(es) { e_again = es[trip]; ... }
-
-Outcomes are mostly indices, which are small, or masks, which are stored with eight elements to a byte.
+A recomputed region needs none of this. It decides again from its own floats, as `jax.checkpoint` does.
 """
 
+from collections import defaultdict
+from collections.abc import Hashable, Iterator
 from functools import partial
+from typing import NamedTuple
 
 import jax
-import numpy as np
 from jax import lax
 
 from meshcut.ir import Barrier, Cond, Op, Region, Scan, Source, Value, While
 from meshcut.ir.control_flow import Const, Input, Output
-from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.bit_masks import is_packing, pack, packed_dim, unpack
-from meshcut.passes.copies import mark_equal_operations
+from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
-from meshcut.passes.decisions import Conflict, Decisions, has_copies
+from meshcut.passes.decisions import Decisions, has_copies
 from meshcut.passes.float_flow import Nest
-from meshcut.passes.simplify import Simplify
 from meshcut.passes.tracing import call
-from meshcut.rules.rounding import is_float, name_of, outcomes_of
+from meshcut.rules.rounding import name_of
 
 
-class DecideOnce(Pass, frozen=True):
-    """Applies the rules to what the user's own code computes twice, above all inside `jax.checkpoint`.
+class Conflict(NamedTuple):
+    """Two copies of a rounded value."""
 
-    The two copies may be sharded differently, so they are less likely to agree here than on one device. Quantised
-    activations stay recomputed, as the user asked: they are as large as what the checkpoint is meant to drop, and a
-    flip moves one of them to the neighbouring step.
+    first: Value
+    second: Value
+
+
+def store_copies(graph: Region) -> None:
+    """Reads each rounded value from its first copy, or raises PassDoesNotApply if no path leads from there.
+
+    The caller vouches that copies in different loops are equal in the trips that handle the same row.
     """
-
-    def apply(self, graph: Region) -> None:
-        decisions = Decisions(graph).examined
-        if not any(op.source.is_backward or any(value.rank for value in decisions[op]) for op in decisions):
-            return  # This spares the numbering for a step that only compares the norm of its gradients with a limit.
-        mark_equal_operations(graph)
-        for op in filter(_quantises, decisions):
-            op.origin = object()
-        if decide_once(graph, is_users_own=True):
-            Simplify().apply(graph)
-
-
-def _quantises(op: Op) -> bool:
-    is_coarse = all(is_float(each) or (each.dtype.itemsize == 1 and each.dtype != np.bool_) for each in op.results)
-    return is_coarse and name_of(op) in ("ceil", "convert_element_type", "floor", "reduce_precision", "round", "sign")
-
-
-def decide_once(graph: Region, is_users_own: bool = False) -> bool:
-    """Resolves every conflict between copies, and returns whether there was any. It removes dead code if so.
-
-    The caller vouches that copies in different loops are equal in the trips that handle the same row. If one copy has
-    more loops around it than the other, it must be the same in all trips of the outer ones.
-
-    It raises PassDoesNotApply if one copy cannot stand in for the other, unless the user wrote both.
-    """
-    if not has_copies(graph.walk()):
-        return False
-    has_changed = False
-    while True:
+    while has_copies(graph.walk()):
         remove_dead_code(graph)
         decisions = Decisions(graph)
-        conflicts = {conflict.second: conflict for conflict in decisions.conflicts()}
-        if not conflicts:
-            return has_changed
+        firsts = {second: first for first, second in _copies(decisions)}
+        if not firsts:
+            return
         router = _Router(decisions)
-        for conflict in conflicts.values():
-            if conflict.first in conflicts and decisions.position(conflict.first) < decisions.position(conflict.second):
-                continue  # It is about to be replaced itself, and the next round finds what is left.
-            try:
-                router.resolve(conflict)
-            except PassDoesNotApply:
-                if not is_users_own:
-                    raise
-                decisions.producers[conflict.second].origin = object()
-        has_changed = True
+        for second, first in firsts.items():
+            read_by = (user.results if isinstance(user, Op) else [user] for user in decisions.users[second])
+            if not all(results[0] in firsts for results in read_by) or not decisions.users[second]:
+                router.resolve(Conflict(first, second))
 
 
-def is_settled(value: Value, decisions: Decisions) -> bool:
-    """Returns whether a value is stored as compactly as `decide_once` would store it, so that dropping it is futile."""
-    op = decisions.producers[value]
-    if op in decisions.examined:
-        is_needed = value in outcomes_of(op) and decisions.may_vary(decisions.examined[op])
-        return is_needed and packed_dim(value) is None
-    return is_packing(op)
+def _copies(decisions: Decisions) -> Iterator[Conflict]:
+    earlier: dict[Hashable, list[Value]] = defaultdict(list)
+    used = {value for region in decisions.graph.walk_regions() for value in region.users()}
+    for op in (op for op in decisions.nests if op.origin is not None):
+        for position, value in enumerate(op.results):
+            if value in used and decisions.is_rounded(value):
+                copies = earlier[op.origin, position]
+                if first := next((each for each in copies if decisions.both_run(each, value)), None):
+                    yield Conflict(first, value)
+                else:
+                    copies.append(value)
 
 
 class _Router:
@@ -133,7 +105,7 @@ class _Router:
             common.substitute({again: value})
             return
         if (value, len(outer)) not in self._stored:
-            self._stored[value, len(outer)] = _carry_out(value, first, outer[-1][1] if outer else common, outer)
+            self._stored[value, len(outer)] = _carry_out(value, outer)
         stored = self._stored[value, len(outer)]
         if barrier:  # Otherwise XLA would merge the cheap work that follows with the forward pass.
             barrier.operands.append(stored)
@@ -142,8 +114,6 @@ class _Router:
             stored = _insert(partial(lax.index_in_dim, index=0, keepdims=False), stored, common, end, second.source)
         for depth, (op, region) in enumerate(inner):
             stored = _carry_in(stored, op, region, is_stacked=depth >= len(inner) - len(outer))
-        if (dim := packed_dim(value)) is not None:
-            stored = _insert(partial(unpack, dim), stored, home, second, second.source)
         home.substitute({again: stored})
 
 
@@ -167,19 +137,11 @@ def _are_alike(one: tuple[Op, Region], other: tuple[Op, Region]) -> bool:
 
 def _require(holds: bool, conflict: Conflict) -> None:
     if not holds:
-        raise PassDoesNotApply(
-            f'the "{name_of(conflict.decision)}" at {conflict.decision.source} would depend on two copies of one '
-            f"{conflict.first.type}, whose last bits may differ"
-        )
+        raise PassDoesNotApply(f"a {conflict.first.type} cannot be handed from one of its passes to the next")
 
 
-def _carry_out(value: Value, producer: Op, region: Region, nest: Nest) -> Value:
+def _carry_out(value: Value, nest: Nest) -> Value:
     """Returns a value outside of `nest` that holds this one, with a leading dimension for each scan."""
-    if (dim := packed_dim(value)) is not None:
-        ops: list[Op] = []
-        value = call(partial(pack, dim), [value], producer.source, ops)
-        after = region.ops.index(producer) + 1
-        region.ops[after:after] = ops
     for op, region in reversed(nest):
         if isinstance(op, Scan):
             op.rewire(outputs=[*op.outputs, Output(value, Value(value.type.stacked(op.length)))])
