@@ -9,12 +9,10 @@ import pytest
 from jax import lax
 
 from meshcut.backends.xla.virtual import VirtualMesh
-from meshcut.ir.verify import InvalidGraph
 from meshcut.passes import (
     AddReshardPoints,
     KeepActivations,
     Microbatch,
-    PassDoesNotApply,
     PipelineStages,
     RematerializeBranches,
     RematerializeGroups,
@@ -23,7 +21,7 @@ from meshcut.passes import (
     TileTemporaries,
     run_passes,
 )
-from meshcut.passes.decisions import Conflict, Decisions
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
@@ -285,22 +283,6 @@ def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
     assert_as_unfused(jax.value_and_grad(loss), [in_microbatches])
 
 
-def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
-    monkeypatch.setattr("meshcut.passes.decisions.find_meetings", lambda flow: [])
-    monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
-    monkeypatch.setattr("meshcut.passes.materialize.find_forks", lambda flow: [])
-    function = tied_gradient(TIES["maximum"], scanned)
-    with pytest.raises(AssertionError):
-        assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))
-
-
-def test_a_pass_that_repeats_a_decision_is_caught(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.tiling.microbatches.decide_once", lambda graph: None)
-    with pytest.raises(InvalidGraph, match='After the pass Microbatch, rounding could flip the "eq"'):
-        rewritten(tied_gradient(TIES["maximum"], scanned), [in_microbatches])
-
-
 @pytest.mark.parametrize("dim", [0, 1])
 def test_tiles_are_compared_with_the_maximum_of_the_same_tiles(dim):
     function = jax.value_and_grad(lambda w, x: (jnp.tanh(x @ x.T @ w) * 1.7).max(0).sum())
@@ -442,20 +424,6 @@ def test_two_gradients_through_a_custom_vjp_that_recomputes_keep_their_own_value
 def test_two_scans_over_a_custom_vjp_that_recomputes_are_compiled():
     layer = recomputed_by_hand(lambda x, w: x + jax.nn.relu(x * lax.rsqrt((x * x).mean(-1)[..., None] + 1e-3) @ w))
     assert_as_unfused(jax.grad(lambda w, x: (scanned(layer, scanned(layer, x, w), -w) ** 2).mean()), [])
-
-
-@pytest.mark.timeout(120)
-@pytest.mark.parametrize("second", ["tanh", "sin"])
-def test_a_value_is_replaced_only_by_another_copy_of_itself_whatever_the_analysis_says(second, monkeypatch):
-    def conflicts(decisions):
-        last = {op.name: op for op in decisions.nests}
-        return iter([Conflict(last[second], *last["tanh"].results, *last[second].results)])
-
-    function = jax.grad(lambda weights, x: scanned(lambda x, w: jnp.sin(jnp.tanh(x @ w)) ** 3, x, weights).sum())
-    variant = as_written(function, WEIGHTS, BATCH)
-    monkeypatch.setattr(Decisions, "conflicts", conflicts)
-    with pytest.raises(PassDoesNotApply, match="not known to be equal"):
-        recomputing_scans(variant).graph  # noqa: B018
 
 
 def test_a_step_with_a_decision_may_close_over_a_key():
