@@ -54,14 +54,20 @@ def read_jaxpr(
 
 
 def value_like(aval: Any) -> Value:
-    """Returns a new value with the shape and dtype of one of JAX's abstract values."""
+    """Returns a new value with the shape and dtype of one of JAX's abstract values.
+
+    The gradient of an integer has the dtype float0, which holds no data. It becomes a boolean, as JAX makes it for XLA.
+    """
     if not hasattr(aval, "dtype") or not hasattr(aval, "shape"):
         raise BadInput(f"The program holds a value of type {aval}, which is not an array. Use plain arrays.")
-    return Value(ArrayType(tuple(map(int, aval.shape)), aval.dtype))
+    dtype = np.dtype(np.bool_) if aval.dtype == jax.dtypes.float0 else aval.dtype
+    return Value(ArrayType(tuple(map(int, aval.shape)), dtype))
 
 
 def constant_like(array: Any, aval: Any) -> Value:
     """Returns a constant that holds `array`, converted to the dtype of an abstract value."""
     value = value_like(aval)
-    value.constant = array if value.type.is_key else np.asarray(array).astype(aval.dtype, copy=False)
+    if aval.dtype == jax.dtypes.float0:
+        array = np.zeros(value.shape, value.dtype)
+    value.constant = array if value.type.is_key else np.asarray(array).astype(value.dtype, copy=False)
     return value
