@@ -113,6 +113,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 
 ## Found along the way
 
+- [A worker whose blocked thread held the interpreter lock was never replaced](blocked_thread_that_holds_the_interpreter_lock.md)
 - [The compile cache and etcd used a directory of another user's](compile_cache_and_etcd_trust_a_strangers_directory.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)

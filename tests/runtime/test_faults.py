@@ -5,6 +5,7 @@ import ctypes
 import os
 import random
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -192,3 +193,36 @@ def test_a_paused_batch_loader_that_is_woken_along_with_the_whole_run_is_kept(ru
         process.resume()
     run.await_event("commit", time.time() + 6)
     assert not is_gone(loader) and not run.events("abort")
+
+
+HOLDING_THE_INTERPRETER = """
+import ctypes, os, sys
+
+def block_once():
+    from meshcut.checkpoint import Shards
+    write = Shards.write
+
+    def blocking_write(self, schema, save, rank, blocks):
+        if rank == 1 and save.step == 6 and not os.path.exists({marker!r}):
+            open({marker!r}, "w").close()
+            sys.setswitchinterval(1e-4)  # Those that wait for the lock then use as much time as on a busy machine.
+            ctypes.PyDLL(None).pause()
+        return write(self, schema, save, rank, blocks)
+
+    Shards.write = blocking_write
+
+os.register_at_fork(after_in_child=lambda: "meshcut.runtime.worker.snapshot" in sys.modules and block_once())
+"""
+
+
+def test_a_worker_whose_blocked_thread_holds_the_interpreter_lock_is_replaced(tmp_path, slowly, hurry, undisturbed):
+    """Its other threads keep waking to ask for the lock, so the kernel shows them at work."""
+    (tmp_path / "sitecustomize.py").write_text(HOLDING_THE_INTERPRETER.format(marker=str(tmp_path / "blocked")))
+    prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with train(tmp_path / "run", *slowly, prefix=prefix) as run:
+        eventually((tmp_path / "blocked").exists)
+        blocked_at = (tmp_path / "blocked").stat().st_mtime
+        run.await_aborts(RANKS - {1}, blocked_at)
+        eventually(lambda: run.events("resume", blocked_at), patience_s=45)
+        hurry.touch()
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
