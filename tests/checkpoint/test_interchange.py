@@ -2,6 +2,9 @@ import contextlib
 import errno
 import json
 import os
+import shutil
+import subprocess
+import sys
 import tracemalloc
 from pathlib import Path
 from unittest import mock
@@ -209,6 +212,41 @@ def test_a_run_starts_from_what_orbax_saved(tmp_path, options):
     }
     leaves = [leaf(MESH, name, x.shape, x.dtype.name, *("data", "model")[: x.ndim]) for name, x in state.items()]
     assert_blocks_load(tmp_path / "3", checkpoint.Schema.of(MESH, leaves), state)
+
+
+@pytest.mark.parametrize("options", [{}, {"use_zarr3": True}, {"use_ocdbt": False}, {"use_compression": False}])
+def test_one_large_orbax_chunk_is_read_with_no_other_process_and_never_held_whole(tmp_path, monkeypatch, options):
+    ocp = pytest.importorskip("orbax.checkpoint")
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (2, 1500, 2000), "float32", "data", None, "model")])
+    ocp.Checkpointer(ocp.PyTreeCheckpointHandler(**options)).save(tmp_path / "0", state := state_at(schema, 1))
+    monkeypatch.setattr(subprocess, "Popen", None)
+    initial, _ = checkpoint.check_weights(str(tmp_path / "0"), schema.leaves)
+    shutil.copytree((tmp_path / "0").rename(tmp_path / "original"), tmp_path / "0")  # As on another machine's disk.
+    block = np.ones(schema.leaves[0].block_shape, "float32")
+    monkeypatch.setitem(sys.modules, "tensorstore", None)  # Its memory is not traced.
+    tracemalloc.start()
+    with checkpoint.reopen_weights(initial, checkpoint.Disk()) as stored:
+        stored.read_block(schema.leaves[0], 3, block)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak_bytes < 2 * checkpoint.SCRATCH_BYTES and block.tobytes() == blocks_of(schema, state, 3)[0].tobytes()
+
+
+@pytest.mark.parametrize("driver", ["zarr", "zarr3"])
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16", "bool"])
+def test_chunks_are_found_in_a_deep_index_inside_shards_and_where_zeros_were_left_out(tmp_path, driver, dtype):
+    tensorstore = pytest.importorskip("tensorstore")
+    from meshcut.checkpoint.formats.zarr_layout import locate_chunks
+
+    limits = {"max_decoded_node_bytes": 300, "max_inline_value_bytes": 40}
+    store = {"driver": "ocdbt", "base": f"file://{tmp_path}/", "path": "a b.w/", "config": limits}
+    spec = {"driver": driver, "kvstore": store, "metadata": {"compressor": {"id": "zstd"}} if driver == "zarr" else {}}
+    layout = tensorstore.ChunkLayout(write_chunk_shape=(4, 6), read_chunk_shape=(4, 6) if driver == "zarr" else (2, 3))
+    array = tensorstore.open(spec, create=True, dtype=np.dtype(dtype), shape=(41, 23), chunk_layout=layout).result()
+    array[6:] = np.random.default_rng(0).integers(0, 9, (35, 23)).astype(dtype)
+    found = np.ones((38, 21), dtype)
+    locate_chunks(tmp_path, {"w": array})["w"].read(((3, 41), (2, 23)), found)
+    assert found.tobytes() == array[3:, 2:].read().result().tobytes()
 
 
 @pytest.mark.parametrize("write", [export.export_safetensors, export_orbax])

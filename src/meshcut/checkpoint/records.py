@@ -211,6 +211,8 @@ class InitialWeights(msgspec.Struct, frozen=True):
     """The arrays by the names of the leaves that they initialise."""
     stamps: dict[str, str]
     """A hash of each path's inodes, sizes and times. A worker that sees the same one need not compute the checksums."""
+    tables: dict[str, memoryview] = {}
+    """Where the chunks of each Orbax array are. Only workers get these, since they are too large for the commit log."""
 
 
 class Invocation(msgspec.Struct, frozen=True):
