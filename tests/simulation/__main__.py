@@ -2,6 +2,7 @@
 
     python -m tests.simulation --schedules 100000
     python -m tests.simulation --stalls --schedules 10000
+    python -m tests.simulation --lasting --schedules 10000
     python -m tests.simulation --replay 1234
 
 The state machines, the commit log and the shard files are the real code. Time, processes, the network and the disks are
@@ -19,9 +20,15 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from tests.simulation.schedules import STALL_MENU, draw, play_seed, play_stall_seed
+from tests.simulation.schedules import STALL_MENU, draw, draw_lasting, play_lasting_seed, play_seed, play_stall_seed
 
 BATCH = 50
+KINDS = {
+    "usual": (draw, play_seed),
+    "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
+    "lasting": (draw_lasting, play_lasting_seed),
+}
+"""For each kind of schedule, the function that draws one and the function that plays it."""
 
 
 @dataclass
@@ -41,12 +48,12 @@ class Tally:
         self.failures |= other.failures
 
 
-def play_batch(stalls: bool, seeds: range) -> Tally:
+def play_batch(kind: str, seeds: range) -> Tally:
     """Plays each of these seeds, and returns their totals."""
     tally = Tally(Counter(schedules=len(seeds)))
     for seed in seeds:
         try:
-            report = play_stall_seed(seed) if stalls else play_seed(seed)
+            report = KINDS[kind][1](seed)
         except Exception as error:
             tally.failures[seed] = f"{type(error).__name__}: {error}"
             continue
@@ -56,12 +63,12 @@ def play_batch(stalls: bool, seeds: range) -> Tally:
     return tally
 
 
-def search(seeds: range, jobs: int, stalls: bool) -> int:
+def search(seeds: range, jobs: int, kind: str) -> int:
     """Plays the seeds on `jobs` processes, prints a summary, and returns the exit code."""
     total, began_at = Tally(), time.monotonic()
     with multiprocessing.Pool(jobs) as pool:
         batches = [seeds[at : at + BATCH] for at in range(0, len(seeds), BATCH)]
-        for tally in pool.imap(functools.partial(play_batch, stalls), batches):
+        for tally in pool.imap(functools.partial(play_batch, kind), batches):
             total.add(tally)
             for seed, failure in tally.failures.items():
                 print(f"seed {seed}: {failure.splitlines()[0]}", file=sys.stderr)
@@ -78,12 +85,13 @@ def search(seeds: range, jobs: int, stalls: bool) -> int:
     return 1 if total.failures else 0
 
 
-def replay(seed: int, stalls: bool) -> int:
+def replay(seed: int, kind: str) -> int:
     """Plays one seed, and prints its setup and its events."""
     history: list[dict] = []
-    print(draw(seed, STALL_MENU if stalls else ())[0])
+    draw_kind, play_kind = KINDS[kind]
+    print(draw_kind(seed)[0])
     try:
-        (play_stall_seed if stalls else play_seed)(seed, history)
+        play_kind(seed, history)
     finally:
         for event in history:
             details = " ".join(f"{key}={value}" for key, value in event.items() if key not in ("time", "event"))
@@ -97,9 +105,11 @@ if __name__ == "__main__":
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED")
-    parser.add_argument("--stalls", action="store_true", help="add stuck disks and hung saving threads")
+    parser.set_defaults(kind="usual")
+    for name, added in ("stalls", "stuck disks and hung saving threads"), ("lasting", "faults that are never undone"):
+        parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()
     chosen = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
     if arguments.replay is not None:
-        sys.exit(replay(arguments.replay, arguments.stalls))
-    sys.exit(search(chosen, arguments.jobs, arguments.stalls))
+        sys.exit(replay(arguments.replay, arguments.kind))
+    sys.exit(search(chosen, arguments.jobs, arguments.kind))

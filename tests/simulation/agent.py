@@ -92,7 +92,7 @@ class AgentProcess(Process):
                 self._send(connection, message)
             case s.Probe(number) if child := self.children.get(number):
                 self.later(0, self.feed, s.Probed(number, child.is_runnable, 0.0, paused=bool(child.pauses)))
-            case s.Spawn(number, role):
+            case s.Spawn(number, role) if self.machine.blocked_stage != "fork":
                 self.later(FORK_S, self._fork, number, role)
             case s.HangUp(number) if child := self.children.get(number):
                 child.later(LOOPBACK_S, child.hang_up)
@@ -100,7 +100,7 @@ class AgentProcess(Process):
                 child.kill()
             case s.Record(name, fields):
                 self.world.record(name, fields)
-            case s.FetchProgram():
+            case s.FetchProgram() if self.machine.blocked_stage != "fetch":
                 address = self.copies.location if self.copies else None
                 fetched = s.ProgramFetched(self.world.PROGRAM, BATCHES_AHEAD, self.world.setup.last_step, address)
                 self.later(FETCH_S, self.feed, fetched)

@@ -210,6 +210,7 @@ class WorkerProcess(ChildProcess):
     def _serve(self) -> None:
         self._wait(lambda: self._requests and self._requests.pop(0))
         self._compute(self.world.setup.load_s)
+        self._wait(lambda: self.machine.blocked_stage != "load")
         if self.machine.cannot_load:
             self.tell(m.CannotLoad("it cannot load the program", exit_code=2))
             self._wait(lambda: None)
@@ -244,11 +245,12 @@ class WorkerProcess(ChildProcess):
             if step == self.world.raises_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
             self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
+            computed_at = self.kernel.now
             state = arithmetic.advance(state, self._all_reduce(generation, step, state))
             self.world.oracle.stepped(rank, step, state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
             metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
-            self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s))
+            self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s, self.kernel.now - computed_at))
 
     def _await_turn(self, generation: int, step: int) -> str:
         def turn() -> str | None:

@@ -303,7 +303,7 @@ def cut_data_link(strike: Strike) -> None:
 
 def partition(strike: Strike) -> None:
     """Cuts a machine off in both directions."""
-    _isolate(strike, strike.cut(strike.machine.name, None), strike.cut(None, strike.machine.name))
+    isolate(strike, strike.cut(strike.machine.name, None), strike.cut(None, strike.machine.name))
     if strike.machine.agent and strike.world.setup.ranks > strike.machine.slots:
         cut_data_link(strike)
 
@@ -311,16 +311,17 @@ def partition(strike: Strike) -> None:
 def one_way_partition(strike: Strike) -> None:
     """Cuts either all that a machine sends or all that it receives."""
     name = strike.machine.name
-    _isolate(strike, strike.cut(*strike.world.random.choice([(name, None), (None, name)])))
+    isolate(strike, strike.cut(*strike.world.random.choice([(name, None), (None, name)])))
 
 
 def cut_one_link(strike: Strike) -> None:
     """Cuts what a machine sends to one other machine, or to etcd."""
     other = strike.world.random.choice([*strike.world.machines, "etcd"])
-    _isolate(strike, strike.cut(strike.machine.name, other))
+    isolate(strike, strike.cut(strike.machine.name, other))
 
 
-def _isolate(strike: Strike, *cuts: Condition) -> None:
+def isolate(strike: Strike, *cuts: Condition) -> None:
+    """Imposes the cuts, and requires an abort if they part a running worker from its leader."""
     world = strike.world
     leaders = {host.coordinator.core.generation: host.name for host in world.coordinator_hosts if host.coordinator}
     parted = [

@@ -8,7 +8,7 @@ from unittest import mock
 
 from meshcut.checkpoint import retries
 from meshcut.checkpoint.shards import reader
-from tests.simulation import faults, kernel
+from tests.simulation import faults, kernel, lasting_faults
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
@@ -72,6 +72,20 @@ DELAY_MENU = [
     (1, faults.power_loss, AGENT_OR_COORDINATOR),
 ]
 """The faults that `play_cut_seed` adds to its first."""
+LASTING_MENU = [
+    (2, lasting_faults.program_never_arrives, (AgentProcess,)),
+    (2, lasting_faults.workers_never_start, (AgentProcess,)),
+    (2, lasting_faults.workers_never_load, (AgentProcess,)),
+    (2, lasting_faults.data_never_returns, (AgentProcess,)),
+    (2, lasting_faults.machine_never_returns, AGENT_OR_COORDINATOR),
+    (2, lasting_faults.disk_never_answers, AGENT_OR_COORDINATOR),
+    (4, lasting_faults.leader_loses_one_machine, (AgentProcess,)),
+    (2, lasting_faults.leader_loses_all_machines, (CoordinatorProcess,)),
+]
+"""The faults that `play_lasting_seed` adds."""
+GET_ROUND_WITHIN_S = 60.0
+"""The run has this much longer for each machine or coordinator that a lasting fault has spoiled."""
+ALL_END_WITHIN_S = 35.0
 STALL_LIMIT_S = 7.0
 """Short enough for the longest faults to reach it."""
 
@@ -162,6 +176,10 @@ class Nemesis:
     def is_done(self) -> bool:
         return not self._waiting
 
+    def rest(self) -> None:
+        """Drops the faults that have not struck yet."""
+        self._waiting.clear()
+
     def _arm_next(self) -> None:
         if self._waiting:
             self.world.operator.later(self._waiting[0].after_s, self._arm, self._waiting[0])
@@ -206,17 +224,30 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     world = World(setup, seed)
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
-    allowed_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s * setup.slowness
+    usual_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s * setup.slowness
     with world:
         while not world.kernel.stopped:
             world.run(1.0)
+            allowed_s = usual_s + GET_ROUND_WITHIN_S * (len(world.spoiled_hosts) + len(world.spoiled_coordinators))
             if nemesis.is_done and world.kernel.now > nemesis.all_alive_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
+        if world.spoiled_coordinators:
+            _see_all_end(world, nemesis)
     if (took_s := world.oracle.slowest_abort_s) > world.timing.abort_by_s * (1 + 2 * setup.drift) + SLACK_S:
         raise Violation("slack", f"an abort took {took_s:.2f} s, which is longer than any lease should last")
     if _is_harmless(schedule) and world.events("abort"):
         raise Violation("no false alarm", "a short pause, or nothing at all, caused an abort")
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
+
+
+def _see_all_end(world: World, nemesis: Nemesis) -> None:
+    """Requires that every coordinator which can read the log ends with the run, whomever else it can reach."""
+    nemesis.rest()
+    world.setup, world.kernel.stopped = replace(world.setup, attended=False), False
+    world.run(max(nemesis.all_alive_at - world.kernel.now, 0) + ALL_END_WITHIN_S)
+    for host in world.coordinator_hosts:
+        if host.coordinator and host.coordinator.alive and not host.disk_stalls:
+            raise Violation("progress", f"{host.name} is in {host.coordinator.core.phase.name} after the run has ended")
 
 
 def _is_harmless(schedule: list[Fault]) -> bool:
@@ -273,6 +304,21 @@ def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:
     setup = replace(setup, slowness=4.0, hosts=setup.hosts + 1, step_s=0.5, last_step=20)
     first = replace(first, after_s=5.0, at_write=None, at_event=("slow", "moved")[seed % 2])
     return play(setup, [first, *others], seed, history)
+
+
+def draw_lasting(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, with up to three faults among the others that are never undone."""
+    (setup, schedule), random = draw(seed), Random(f"lasting {seed}")
+    for _ in range(random.randint(1, 3)):
+        _, kind, victims = random.choices(LASTING_MENU, [weight for weight, *_ in LASTING_MENU])[0]
+        schedule.insert(random.randint(0, len(schedule)), Fault(kind, victims, 0.0, after_s=random.uniform(0, 3)))
+    more = {"hosts": setup.hosts + random.randint(0, 1), "num_coordinators": random.randint(setup.num_coordinators, 3)}
+    return replace(setup, stall_limit_s=STALL_LIMIT_S, **more), schedule
+
+
+def play_lasting_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_lasting` draws. A whole mesh is left, so no phase of the run may last for ever."""
+    return play(*draw_lasting(seed), seed, history)
 
 
 def play_flags_seed(seed: int, history: list[dict] | None = None) -> Report:

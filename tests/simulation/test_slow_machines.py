@@ -11,6 +11,7 @@ from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachi
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Cost, Costs, Status
 from tests.simulation.children import WorkerProcess
+from tests.simulation.kernel import current_process, sleep
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
 from tests.simulation.test_stalls import STORAGE, hosts_at_work, slow_hosts
@@ -240,6 +241,7 @@ def test_a_first_machine_that_could_run_the_whole_mesh_waits_for_one_to_keep_the
 
 def test_waiting_for_the_slowest_loader_is_not_blamed_on_the_links():
     links, idle = ExpectedLinks(1000, 1e9, 0.001, "Measure them."), dict.fromkeys(Cost, 0.0) | {Cost.ONE_WORKER: 0.001}
+    idle[Cost.NETWORK] = 0.051
     assert "for the network" in _link_mismatch(links, 0.052, idle)
     assert _link_mismatch(links, 0.052, idle | {Cost.LOADING: 0.05}) is None
 
@@ -296,3 +298,25 @@ def test_a_spare_that_leaves_causes_no_save():
     world.machines["host3"].agent.feed(Stop())
     world.run(10)
     assert [event["host"] for event in world.events("agent_quit")] == ["host3"] and not world.events("commit")
+
+
+def test_every_machine_may_lag_in_a_way_of_its_own():
+    world = Scripted(ranks=4, hosts=4, step_s=1.0, last_step=10**6)
+    world.run(5)
+    world.machines["host0"].slowness, world.machines["host1"].stolen = 3.0, 0.5
+    world.run(40)
+    assert sorted(moved_hosts(world)) == ["host0", "host1"] and not world.events("abort")
+
+
+def test_waiting_for_slow_commits_is_not_blamed_on_the_links():
+    world = Scripted(commit_every=1, step_s=0.01, links=ExpectedLinks(1000, 1e9, 0.01, "Measure them."))
+    sync_directory = world.shared_disk.sync_directory
+
+    def slowly(directory):
+        if (process := current_process()) and process.machine.name == "coordinator0":
+            sleep(0.5)
+        sync_directory(directory)
+
+    world.shared_disk.sync_directory = slowly
+    world.run(60)
+    assert world.commits and not world.events("links")

@@ -82,6 +82,8 @@ class Machine:
         """While set, this machine's writes fail. Other machines that share the disk are not affected."""
         self.cannot_load = False
         """While set, a child that starts on this machine cannot load the program."""
+        self.blocked_stage: str | None = None
+        """What never ends when workers start on this machine: "fetch", "fork" or "load"."""
         self.stuck_batch: int | None = None
         """The step whose batch does not return on this machine, for as long as this is set."""
         self.has_data = True
@@ -168,6 +170,9 @@ class World:
         self.raises_at: int | None = None
         self.proposal_at: int | None = None
         """The entry in which the command of the coordinators that start from now on proposed a rollback."""
+        self.spoiled_hosts: set[Machine] = set()
+        self.spoiled_coordinators: set[Machine] = set()
+        """The machines whose workers, and those whose coordinator, a lasting fault may have made useless."""
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
         """A write's number, and the fault that strikes just before that write."""

@@ -122,15 +122,20 @@ class Worker:
                     self._snapshot.save(rank, checkpoint.Save(generation, step), views, self._sent_bytes, self._busy_s)
             else:
                 step += 1
-                began_s = self._own_clock()
+                own_began_s, network_began_s = self._clocks()
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
-                self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, self._own_clock() - began_s))
+                own_s, network_s = self._clocks()
+                spent_s = own_s - own_began_s, network_s - network_began_s
+                self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
                 del metrics  # They refer to the step's arrays, which the bound does not count during the next.
 
-    def _own_clock(self) -> float:
-        """Reads a clock that stops while the device waits for other machines, and never runs if it cannot tell."""
+    def _clocks(self) -> tuple[float, float]:
+        """Reads a clock that stops while the device waits for other machines, and one that runs only then.
+
+        Neither runs if the device cannot tell.
+        """
         network_wait_s = self._device.network_wait_s()
-        return 0.0 if network_wait_s is None else time.monotonic() - network_wait_s
+        return (0.0, 0.0) if network_wait_s is None else (time.monotonic() - network_wait_s, network_wait_s)
 
     def _await_turn(self, generation: int, step: int) -> Literal["save", "step"]:
         """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""

@@ -10,12 +10,21 @@ most of the mesh reports having no leader, and standbys take turns. With the coo
     5.6 s   the agents tell C that they are led again, so C does not claim the lead at 6.0 s
 
 If A was only paused, the log refuses its next write, and it becomes a standby.
+
+A leader that is cut off from only a few machines keeps most of the mesh, and cannot run it. So a standby also claims
+the lead once it has seen a whole mesh stand idle for 10 s, of which some machine has no leader.
+
+Two coordinators may each reach a whole mesh, and see nothing of the other's. They would take turns for ever, so one
+that is replaced again and again, and never sees its rival run, waits twice as long each time.
 """
 
 from meshcut.runtime.protocol.messages import Status, Timing
 
 STAGGER_S = 0.5
 """How much longer each coordinator waits before claiming the lead than the one before it in the list."""
+IDLE_MESH_S = 10.0
+"""How long the leader has to get the run going without the machines that it cannot reach."""
+MOST_DOUBLINGS = 8
 
 
 class LeaderElection:
@@ -26,7 +35,9 @@ class LeaderElection:
         """The latest generation that this coordinator has heard of, from an agent or from the log."""
         self._index = index
         self._timing = timing
-        self._awake_at = self._leaderless_since = now
+        self._awake_at = self._leaderless_since = self._idle_since = now
+        self._defeats = 0
+        """How often it has been replaced since it last saw another's generation run."""
 
     def awake(self, now: float) -> None:
         """Notes that the process is running.
@@ -43,16 +54,26 @@ class LeaderElection:
             self._wait_until(now + self._timing.heartbeat_s)
         self.known_generation = max(self.known_generation, status.generation)
 
-    def give_way(self, now: float, rival_generation: int) -> None:
+    def rival_runs(self) -> None:
+        """Notes that an agent runs another coordinator's generation."""
+        self._defeats = 0
+
+    def give_way(self, now: float, rival_generation: int, is_replaced: bool) -> None:
         """Waits after stepping down or losing a claim, because the new leader needs time to reach the agents."""
         self.known_generation = max(self.known_generation, rival_generation)
-        self._wait_until(now + self._timing.silence_s)
+        self._wait_until(now + self._timing.silence_s * 2 ** min(self._defeats * is_replaced, MOST_DOUBLINGS))
+        self._defeats += is_replaced
 
-    def is_due(self, now: float, is_leaderless: bool) -> bool:
-        """Returns whether the mesh has been without a leader for long enough that this coordinator should claim it."""
+    def is_due(self, now: float, is_leaderless: bool, is_idle: bool) -> bool:
+        """Returns whether this coordinator should claim the lead, because the mesh has been without a leader, or idle
+        for want of machines that the leader cannot reach, for long enough.
+        """
         if not is_leaderless:
-            self._wait_until(now)
-        return is_leaderless and now >= self._leaderless_since + self._index * STAGGER_S
+            self._leaderless_since = max(self._leaderless_since, now)
+        if not is_idle:
+            self._idle_since = max(self._idle_since, now)
+        turn = now - self._index * STAGGER_S
+        return (is_leaderless and turn >= self._leaderless_since) or turn >= self._idle_since + IDLE_MESH_S
 
     def _wait_until(self, moment: float) -> None:
-        self._leaderless_since = max(self._leaderless_since, moment)
+        self._leaderless_since, self._idle_since = max(self._leaderless_since, moment), max(self._idle_since, moment)

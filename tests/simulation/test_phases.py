@@ -1,0 +1,177 @@
+"""No phase of a run lasts for ever while a whole mesh is available, and a run that waits says what for."""
+
+import pytest
+
+from meshcut.runtime.protocol.coordinator.machine import Phase
+from tests.simulation.children import LoaderProcess
+from tests.simulation.network import Condition
+from tests.simulation.schedules import LASTING_MENU, play_lasting_seed
+from tests.simulation.test_scripted_faults import Scripted, assert_goes_on, running
+from tests.simulation.test_stalls import LIMIT_S, hosts_at_work, slow_hosts
+
+STAGES = pytest.mark.parametrize("stage", ["fetch", "fork", "load"])
+
+
+def cut(world: Scripted, one: str, *others: str) -> None:
+    pairs = [pair for other in others for pair in ((one, other), (other, one))]
+    world.network.conditions += [Condition(*pair, cut=True) for pair in pairs]
+
+
+def restart_coordinator(world: Scripted) -> None:
+    world.coordinator_hosts[0].coordinator.kill()
+    world.coordinator_hosts[0].start()
+
+
+def test_faults_that_are_never_undone_hold_up_no_run_that_has_a_whole_mesh():
+    struck = set()
+    for seed in range(200):
+        try:
+            struck |= play_lasting_seed(seed).struck.keys()
+        except Exception as error:
+            error.add_note(f"Replay it with: python -m tests.simulation --lasting --replay {seed}")
+            raise
+    assert struck >= {kind.__name__ for _, kind, _ in LASTING_MENU}
+
+
+@STAGES
+def test_a_machine_that_never_becomes_ready_is_named_and_gives_way_to_a_spare_that_joins(stage):
+    world = Scripted(hosts=3, stall_limit_s=LIMIT_S)
+    world.machines["host1"].blocked_stage = stage
+    world.machines["host2"].power_off()
+    world.run(3 * LIMIT_S)
+    assert ["on host1 are not ready" in event["reason"] for event in world.events("waiting")] == [True]
+    world.machines["host2"].power_on()
+    world.run(3)
+    assert hosts_at_work(world) == {"host0", "host2"} and slow_hosts(world) == ["host1"]
+    assert_goes_on(world)
+
+
+@STAGES
+def test_a_lost_machines_ranks_go_to_the_spare_that_is_ready(stage):
+    world = Scripted(hosts=4)
+    world.machines["host2"].blocked_stage = stage
+    world.run(3)
+    world.machines["host1"].power_off()
+    world.run(7)
+    assert hosts_at_work(world) == {"host0", "host3"}
+
+
+def test_machines_that_all_load_for_longer_than_the_stall_limit_keep_their_ranks():
+    world = Scripted(hosts=4, load_s=3 * LIMIT_S, stall_limit_s=LIMIT_S)
+    world.run(3 * LIMIT_S + 3)
+    assert world.commits and hosts_at_work(world) == {"host0", "host1"} and not world.events("slow")
+
+
+def test_a_first_claim_that_the_log_does_not_answer_is_reported():
+    world = Scripted()
+    world.machines["coordinator0"].disk_stalls = 1
+    world.run(10)
+    assert ["the commit log" in event["reason"] for event in world.events("slow")] == [True]
+
+
+def test_a_standby_that_reaches_every_machine_takes_over_from_a_leader_that_does_not():
+    world = running(num_coordinators=2, last_step=10**6)
+    cut(world, "coordinator0", "host1")
+    world.run(20)
+    assert world.coordinator_hosts[1].coordinator.core.phase is Phase.RUNNING
+    aborts = len(world.events("abort"))
+    world.run(60)
+    assert len(world.events("abort")) == aborts
+    assert_goes_on(world)
+
+
+def test_a_standby_with_another_whole_mesh_leaves_a_running_leader_alone():
+    world = running(hosts=3, num_coordinators=2, last_step=10**6)
+    cut(world, "coordinator0", "host2")
+    cut(world, "coordinator1", "host1")
+    world.run(60)
+    assert not world.events("abort")
+
+
+def test_a_leader_that_was_replaced_while_it_waited_for_machines_ends_with_the_run():
+    world = running(num_coordinators=2, last_step=100)
+    standby = world.coordinator_hosts[1].coordinator
+    standby.pause()
+    cut(world, "coordinator0", "host0", "host1")
+    world.run(8)
+    standby.wake()
+    world.run(30)
+    assert world.outcome(0) and world.outcome(0).committed_step == world.outcome(1).committed_step == 100
+
+
+@pytest.mark.parametrize("limits", [2.5, 10])
+def test_a_loader_that_needs_several_stall_limits_to_warm_up_gets_them_although_there_is_a_spare(monkeypatch, limits):
+    make_batches, began_at = LoaderProcess._make_batches, {}
+
+    def once_warm(loader: LoaderProcess) -> None:
+        if loader.kernel.now - began_at.setdefault(loader, loader.kernel.now) >= limits * 7:
+            make_batches(loader)
+
+    monkeypatch.setattr(LoaderProcess, "_make_batches", once_warm)
+    world = Scripted(ranks=2, hosts=2, last_step=5, stall_limit_s=7.0)
+    world.run(10 * limits * 7)
+    assert world.commits == [5]
+
+
+def test_a_restart_of_the_coordinator_moves_no_rank_although_the_spare_finds_it_first():
+    world = running(hosts=3)
+    world.coordinator_hosts[0].coordinator.kill()
+    world.run(0.01)
+    world.cut_off("host1")
+    world.coordinator_hosts[0].start()
+    world.run(1)
+    world.cut_off()
+    assert_goes_on(world)
+    assert len(world.events("worker_started")) == 4
+
+
+@pytest.mark.parametrize("ranks", [4, 2], ids=["another machine stays", "none stays"])
+def test_a_spare_without_the_data_does_not_end_the_run_after_the_coordinator_has_restarted(ranks):
+    world = Scripted(ranks=ranks, hosts=ranks // 2 + 1, last_step=10**6)
+    world.machines[f"host{ranks // 2}"].has_data = False
+    world.run(3)
+    world.machines["host0"].power_off()
+    restart_coordinator(world)
+    world.run(100)
+    assert world.outcome(0) is None
+    world.machines["host0"].power_on()
+    assert_goes_on(world)
+
+
+@pytest.mark.parametrize("commit_every", [10, 10**5], ids=["with commits since", "without"])
+def test_a_new_leader_does_not_report_the_old_fault_that_a_spare_remembers(commit_every):
+    world = Scripted(ranks=2, hosts=2, commit_every=commit_every, last_step=10**6)
+    world.run(3)
+    world.cut_off("host0")
+    world.run(8)
+    world.cut_off()
+    world.run(5)
+    assert len(world.events("failure")) == 1
+    world.machines["host1"].power_off()
+    restart_coordinator(world)
+    world.run(5)
+    assert hosts_at_work(world) == {"host0"} and len(world.events("failure")) == 1
+
+
+def test_a_standby_whose_spare_could_run_most_of_the_mesh_leaves_a_running_leader_alone():
+    world = running(ranks=3, hosts=3, num_coordinators=2, last_step=10**6)
+    cut(world, "coordinator0", "host2")
+    cut(world, "coordinator1", "host1")
+    world.run(60)
+    assert not world.events("abort")
+
+
+def test_coordinators_that_see_nothing_of_each_others_mesh_let_a_long_step_finish():
+    world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=30.0, last_step=2)
+    cut(world, "coordinator0", "host1")
+    cut(world, "coordinator1", "host0")
+    world.run(400)
+    assert world.commits[-1:] == [2]
+
+
+def test_a_standby_that_reaches_a_spare_takes_over_from_a_leader_that_has_none_for_a_stuck_machine():
+    world = running(hosts=3, num_coordinators=2, stall_limit_s=LIMIT_S, last_step=10**6)
+    cut(world, "coordinator0", "host2")
+    world.machines["host1"].disk_stalls = 1
+    world.run(LIMIT_S + 15)
+    assert hosts_at_work(world) == {"host0", "host2"}
