@@ -16,5 +16,14 @@ The test of two lost disks now first waits until the third's log shows that both
 **Cost.** Anything else that listens on a member's port holds up the founding.
 
 **What failed.** If the member with the log is down or unreachable throughout, the other two see just what two members see at a first
-start, so no rule can tell them apart. Only demanding every member would close that, and clusters have always been founded with a
-majority. `test_new_founds_nothing_while_the_only_member_with_data_is_down` is expected to fail.
+start, so no rule of theirs can tell the two apart.
+
+**Second fix.** So nothing is committed in that state. The first entry of a cluster's first run waits until every member has run (`EtcdLog._await_founding`).
+From then on a founding needs a majority of lost disks. Two members still found a cluster, and a lab's own etcd is not held to this.
+
+**Second test.** `test_new_founds_nothing_while_the_only_member_with_data_is_down` was expected to fail, and asked for what cannot be had: that two empty members
+do not found. It now checks that there is no commit to lose, and that the same faults lose none once the third has run.
+`test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too` covers a rebuild. The two tests above now make their commit as an earlier version would.
+
+**Second cost.** A new cluster is of no use until all its members have been started once. A run's first entry takes one or two more requests.
+A cluster that got runs from an earlier version while a member had never run stays exposed until that member is started.

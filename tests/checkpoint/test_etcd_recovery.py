@@ -13,7 +13,7 @@ from unittest import mock
 import pytest
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd import supervisor, wal
+from meshcut.checkpoint.etcd import client, supervisor, wal
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.data_dir import DataDir
 from meshcut.checkpoint.etcd.log_comparison import serving_log_end
@@ -287,19 +287,25 @@ def test_new_founds_nothing_when_the_others_are_silent(cluster):
         cluster.start(0, new=True, say=interrupt)
 
 
-def lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path):
+def found_without_member_2(cluster):
     cluster.kill(0, 1, 2)
     for index in range(3):
         shutil.rmtree(cluster.data_dir(index))
     cluster.start_together(0, 1, new=True)
     cluster.wait_for(0, 1)
-    commit_one(cluster, tmp_path)
+
+
+def lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path):
+    """The commit is that of an earlier version, which did not wait for every member."""
+    found_without_member_2(cluster)
+    with mock.patch.object(client.EtcdLog, "_await_founding"):
+        commit_one(cluster, tmp_path)
     cluster.kill(1)
     shutil.rmtree(cluster.data_dir(1))
 
 
 def start_member_1_beside_founder_2(cluster, say):
-    with serving_log_end(wal.NO_LOG, cluster.members.addresses[2], cluster.members._tls, set()):
+    with serving_log_end(wal.NO_LOG, cluster.members.addresses[2], cluster.members.tls, set()):
         cluster.start(1, new=True, say=say)
 
 
@@ -319,12 +325,33 @@ def test_new_founds_nothing_once_a_member_has_been_found_running(cluster, tmp_pa
         start_member_1_beside_founder_2(cluster, print)
 
 
-@pytest.mark.xfail(strict=True, reason="It looks just like the first start of two members out of three.")
-def test_new_founds_nothing_while_the_only_member_with_data_is_down(cluster, tmp_path):
-    lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
-    cluster.kill(0)
-    with pytest.raises(InterruptedError):
-        start_member_1_beside_founder_2(cluster, interrupt)
+def test_new_founds_nothing_while_the_only_member_with_data_is_down(cluster, tmp_path, monkeypatch):
+    """Two empty members cannot be told from a first start. So nothing is committed while one has never run."""
+    found_without_member_2(cluster)
+    with monkeypatch.context() as patch, pytest.raises(LogUnavailable, match="Start the rest"):
+        patch.setattr(client, "FOUNDING_PATIENCE_S", 0)
+        commit_one(cluster, tmp_path)
+    cluster.start(2, new=True)
+    cluster.wait_for(2)
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(1))
+    with supervised(cluster, 1, 2, new=True):
+        first, second, _ = cluster.members.addresses
+        eventually(lambda: second in cluster.members._ends_of_others(first))
+        with supervised(cluster, 0):
+            cluster.wait_for(0, 1, 2)
+            assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
+
+
+def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):
+    found_without_member_2(cluster)
+    cluster.kill(0, 1)
+    cluster.processes[0] = subprocess.Popen(decide(cluster, wal.NO_LOG, wal.NO_LOG), stderr=subprocess.DEVNULL)
+    cluster.wait_for(0)
+    monkeypatch.setattr(client, "FOUNDING_PATIENCE_S", 0)
+    with pytest.raises(LogUnavailable, match="Start the rest"):
+        client.EtcdLog(cluster.settings()).create(0, b"")
 
 
 def test_a_member_that_has_never_run_is_no_lost_disk(cluster, tmp_path):

@@ -85,8 +85,9 @@ def test_another_user_finds_no_way_into_the_documented_etcd(tmp_path):
     assert "ways in: []" in done.stdout, done.stdout + done.stderr
 
 
-@pytest.mark.xfail(raises=checkpoint.LogUnavailable, reason="etcd never drops a connection that has proved nothing")
-def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path):
+@pytest.mark.parametrize(("offset", "greeting"), [(0, b""), (0, b"\x16\x03\x01\x02\x00"), (1, b"")])
+def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path, offset, greeting):
+    """They go to the clients' port or the peers', and may stop in the middle of a TLS record."""
     port, secret = free_ports(2), tmp_path / "secret"
     rpc.Secret.read_or_create(secret)
     settings = checkpoint.Etcd.of([f"https://127.0.0.1:{port}"], "run", secret)
@@ -96,7 +97,7 @@ def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path):
         stack.callback(member.kill)
         EtcdCluster(settings, retry_for_s=120).call("/kv/range", {"key": "AA=="})
         for _ in range(450):
-            stack.enter_context(socket.create_connection(("127.0.0.1", port), 10))
+            stack.enter_context(socket.create_connection(("127.0.0.1", port + offset), 10)).sendall(greeting)
         EtcdCluster(settings, retry_for_s=3).call("/kv/range", {"key": "AA=="})
 
 

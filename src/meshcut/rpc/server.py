@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -18,16 +19,17 @@ MAX_UNPROVEN = 256
 """The most handshakes in progress. One more drops the oldest, so that idle strangers cannot lock real peers out."""
 
 Handler = Callable[[Channel], Awaitable[None]]
+StreamHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 
-class Server:
-    """Runs `handler` on each authenticated channel in a task of its own, and closes the channel when it returns."""
+class TlsServer:
+    """Runs `handler` in a task of its own on each connection that has completed a handshake. The handler closes it."""
 
-    def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
+    def __init__(self, listener: socket.socket, tls: ssl.SSLContext, handler: StreamHandler, max_unproven: int) -> None:
         self.address = Address(*listener.getsockname()[:2])
         self._listener = listener
-        self._tls = tls_context(secret, server=True)
-        self._incoming = incoming
+        self._tls = tls
+        self._max_unproven = max_unproven
         self._handler = handler
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task] = set()
@@ -56,7 +58,7 @@ class Server:
             self._loop.remove_reader(self._listener)
             self._loop.call_later(0.1, self._watch)
             return
-        if len(self._unproven) >= MAX_UNPROVEN:
+        if len(self._unproven) >= self._max_unproven:
             self._unproven.pop(next(iter(self._unproven))).cancel()
         task = self._unproven[sock] = self._loop.create_task(self._serve(sock))
         self._tasks.add(task)
@@ -64,15 +66,14 @@ class Server:
 
     async def _serve(self, sock: socket.socket) -> None:
         try:
-            channel = await self._prove(sock)
+            streams = await self._prove(sock)
         except OSError:
             return
         finally:
             self._unproven.pop(sock, None)
-        with contextlib.closing(channel), contextlib.suppress(ChannelClosed):
-            await self._handler(channel)
+        await self._handler(*streams)
 
-    async def _prove(self, sock: socket.socket) -> Channel:
+    async def _prove(self, sock: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Carries out the TLS handshake, in which the peer proves the secret."""
         tune_for_control(sock)
         if sock.getpeername()[0] != sock.getsockname()[0]:
@@ -82,7 +83,18 @@ class Server:
         transport, protocol = await self._loop.connect_accepted_socket(
             lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
         )
-        return Channel(reader, asyncio.StreamWriter(transport, protocol, reader, self._loop), self._incoming)
+        return reader, asyncio.StreamWriter(transport, protocol, reader, self._loop)
+
+
+class Server(TlsServer):
+    """Runs `handler` on each authenticated channel in a task of its own, and closes the channel when it returns."""
+
+    def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
+        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(Channel(reader, writer, incoming)) as channel, contextlib.suppress(ChannelClosed):
+                await handler(channel)
+
+        super().__init__(listener, tls_context(secret, server=True), serve, MAX_UNPROVEN)
 
 
 async def listen(address: Address, secret: Secret, incoming: Any, handler: Handler) -> Server:

@@ -4,6 +4,7 @@ A run uses only client.py, and certificates.py for TLS. The other modules serve 
 lab that has none:
 
     supervisor.py       keeps a member's process running
+    proxy.py            holds its ports, and passes on only the connections that have shown a certificate
     members.py          decides whether a member may start from its disk, or must rejoin and catch up
     log_comparison.py   lets members that have no majority find out whose disk is furthest behind
     turns.py            lets one member of a large cluster rejoin at a time

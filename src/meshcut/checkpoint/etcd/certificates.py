@@ -9,6 +9,7 @@ import datetime
 import functools
 import ipaddress
 import os
+import ssl
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -30,6 +31,13 @@ class TlsFiles(NamedTuple):
     ca: str | None
     cert: str | None
     key: str | None
+
+    def server_context(self) -> ssl.SSLContext:
+        """Returns the context of a server that demands a certificate from this authority."""
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=self.ca)
+        context.load_cert_chain(str(self.cert), self.key)
+        context.verify_mode = ssl.CERT_REQUIRED
+        return context
 
 
 def tls_files(etcd: Etcd, hosts: Sequence[str] = ()) -> TlsFiles:

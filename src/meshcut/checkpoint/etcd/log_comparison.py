@@ -18,7 +18,6 @@ over from the first start, so a member founds only together with a majority that
 import contextlib
 import http.server
 import socket
-import ssl
 import threading
 from collections import deque
 from collections.abc import Iterator
@@ -89,7 +88,9 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
         raise MeshcutError(f"Cannot listen on {address}: {error.strerror}. Choose other --members.") from None
     with server:
         if tls.ca:
-            server.socket = _context(tls).wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+            server.socket = tls.server_context().wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
         threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.05}, daemon=True).start()
         try:
             yield
@@ -113,10 +114,3 @@ def greet_founder(member: EtcdCluster, name: str) -> bool:
     except LogUnavailable:
         return False
     return True
-
-
-def _context(tls: TlsFiles) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tls.ca)
-    context.load_cert_chain(str(tls.cert), tls.key)
-    context.verify_mode = ssl.CERT_REQUIRED
-    return context
