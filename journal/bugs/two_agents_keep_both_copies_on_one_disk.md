@@ -14,5 +14,9 @@ they are then. Only a mesh with too few directories is refused.
 **Cost.** A new file, `DIR/directory-id`, and an optional field in a placement and in a status. `--etcd` with one shared directory
 now needs `--copies 1`.
 
-**What failed.** With fewer devices than copies, each directory still counts as a disk, because trials and tests run all machines
-on one file system. Two partitions of one drive count as two disks.
+**Second fix.** With three copies and two devices, every directory counted as a disk, and some shards had all their copies on one device. Now only as many further
+directories count as are needed (`test_every_device_gets_a_copy_although_there_are_fewer_devices_than_copies`).
+
+**What failed.** With a single device, each directory still counts as a disk. No placement is safer there, so the only fix is a refusal. But the tests, the scripts
+and the documents' trials all stand several machines on one device, and nothing that an agent can see tells them from a real run.
+`test_agents_on_the_only_device_are_one_disk` is expected to fail. Two partitions of one drive count as two disks.

@@ -165,6 +165,24 @@ def test_directories_on_one_device_are_one_disk_unless_there_are_too_few_devices
     assert locate(Shards(shutil.copytree(tmp_path / "a", tmp_path / "b"))).directory != original.directory
 
 
+def placement_on(devices: str, copies: int) -> Placement:
+    """Each machine has one rank, and a directory of its own on the device that its letter names."""
+    located = [(f"{device}{rank}", Location(device, str(rank))) for rank, device in enumerate(devices)]
+    named = enumerate(zip(located, name_disks(located, copies), strict=True))
+    return Placement(tuple(Machine(name, rpc.Address(), (rank,), disk) for rank, ((name, _), disk) in named), copies)
+
+
+def test_every_device_gets_a_copy_although_there_are_fewer_devices_than_copies():
+    placement = placement_on("aaaab", copies=3)
+    for rank in range(5):
+        assert sorted(machine.name[0] for machine in placement.holders(rank)) == ["a", "a", "b"]
+
+
+@pytest.mark.xfail(strict=True, reason="One host rehearses a cluster in this way (README, Known issues).")
+def test_agents_on_the_only_device_are_one_disk():
+    assert len({machine.disk for machine in placement_on("aa", copies=2).machines}) == 1
+
+
 @on_machines
 async def test_a_second_export_writes_nothing_and_so_cannot_wait_for_a_frozen_disk(machines, monkeypatch):
     await machines.commit(1)

@@ -10,7 +10,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 import jax
@@ -19,7 +18,6 @@ import pytest
 
 import meshcut
 from meshcut import rpc
-from meshcut.runtime.os import streams
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.fuzz.models.campaign import record_of, run_seed
 from tests.fuzz.models.cases import Kind
@@ -139,13 +137,3 @@ def test_the_jax_engine_sends_what_was_planned(tmp_path):
     with train(tmp_path, "--engine", "jax", steps=20) as run:
         result = run.result()
     assert result["measured_sent_bytes"] == result["sent_bytes"]
-
-
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_a_log_file_on_a_hung_mount_holds_up_nothing(tmp_path, monkeypatch):
-    """The thread that prints is the one that restarts a command's processes."""
-    with open(tmp_path / "log", "wb") as log, monkeypatch.context() as patch:
-        patch.setattr(os, "write", lambda _, data: time.sleep(3 * streams.STALL_S) or len(data))
-        began_at = time.monotonic()
-        streams._Impatient(log.fileno()).write(b"a line\n")
-    assert time.monotonic() - began_at < 3 * streams.STALL_S

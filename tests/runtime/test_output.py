@@ -16,6 +16,7 @@ from meshcut.compiler import cache
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
 from meshcut.runtime import read_events
+from meshcut.runtime.os import streams
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, PATIENCE_S, eventually
 from tests.runtime.test_monitoring import tensorboard_scalars
@@ -25,17 +26,17 @@ pytestmark = pytest.mark.processes
 
 
 @contextlib.contextmanager
-def running(*arguments, **streams):
-    with subprocess.Popen([sys.executable, "-m", "meshcut.cli", *map(str, arguments)], **streams) as process:
+def running(*arguments, **files):
+    with subprocess.Popen([sys.executable, "-m", "meshcut.cli", *map(str, arguments)], **files) as process:
         try:
             yield process
         finally:
             process.kill()
 
 
-def training(run_dir, steps, *arguments, **streams):
+def training(run_dir, steps, *arguments, **files):
     return running(
-        "train", JOB, "--mesh", "data=1,model=1", "--steps", steps, "--run-dir", run_dir, *arguments, **streams
+        "train", JOB, "--mesh", "data=1,model=1", "--steps", steps, "--run-dir", run_dir, *arguments, **files
     )
 
 
@@ -46,6 +47,18 @@ def named(run_dir, name):
 def test_output_that_cannot_be_written_does_not_change_the_exit_code(tmp_path):
     with open("/dev/full", "w") as full, training(tmp_path, 3, stdout=full, stderr=full) as train:
         assert train.wait(PATIENCE_S) == 0
+
+
+def test_a_log_file_on_a_hung_mount_holds_up_nothing_and_gets_its_lines_later(tmp_path, monkeypatch):
+    """The thread that prints is the one that restarts a command's processes."""
+    answers, write = threading.Event(), os.write
+    with open(tmp_path / "log", "wb") as log:
+        monkeypatch.setattr(os, "write", lambda *arguments: write(*arguments) if answers.wait(20) else 99)
+        stream = streams._Impatient(log.fileno())
+        for line in (b"one\n", b"two\n"):
+            stream.write(line)
+        answers.set()
+        eventually(lambda: (tmp_path / "log").read_bytes() == b"one\ntwo\n")
 
 
 def test_a_reader_that_stops_reading_holds_up_nothing(tmp_path, slowly):

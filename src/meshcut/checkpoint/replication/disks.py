@@ -2,7 +2,8 @@
 
 A machine's name is the user's choice, and proves nothing: a host may run two agents, and two hosts may mount the same
 directory. So each agent names its device and its directory, and agents that share either get the same `Machine.disk`.
-Only if there are fewer devices than copies, as in a trial on one host, does each directory count as a disk.
+Only if there are fewer devices than copies do further directories count as disks, and then as few as will do, so that
+every device still gets a copy. With a single device, as in a trial on one host, they all do.
 """
 
 import contextlib
@@ -59,4 +60,7 @@ def name_disks(machines: Sequence[tuple[str, Location | None]], copies: int) -> 
         directories.append(first)
         if first == name:
             devices[name] = by_device.setdefault(location.device, name) if location else name
-    return [devices[first] for first in directories] if len(set(devices.values())) >= copies else directories
+    if (lacking := copies - len(set(devices.values()))) > 0:
+        further = [first for first, device in devices.items() if first != device]
+        devices |= {first: first for first in (further if lacking == copies - 1 else further[:lacking])}
+    return [devices[first] for first in directories]

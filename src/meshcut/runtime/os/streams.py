@@ -3,11 +3,16 @@
 import io
 import os
 import select
+import stat
 import sys
+import threading
+from collections import deque
 from typing import Any
 
 STALL_S = 1.0
 """How long standard error may refuse a line before its reader is taken to have stopped reading."""
+MAX_BACKLOG = 10_000
+"""How many lines may wait for a file that hangs. Later ones are dropped."""
 
 
 def drop_unwritable_output() -> None:
@@ -36,8 +41,38 @@ class _Impatient(_Lossy):
 
     _is_stalled = False
 
+    def __init__(self, descriptor: int) -> None:
+        super().__init__(descriptor)
+        self._is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
+        self._backlog: deque[bytes] = deque()
+        self._writer: threading.Thread | None = None
+
     def write(self, data: Any) -> int:
+        if self._is_file and not sys.is_finalizing():
+            return self._write_behind(bytes(data))
         room = select.poll()
         room.register(self, select.POLLOUT)
         self._is_stalled = not room.poll(0 if self._is_stalled else 1000 * STALL_S)
         return len(data) if self._is_stalled else super().write(data[: select.PIPE_BUF])
+
+    def _write_behind(self, data: bytes) -> int:
+        """Writes on a thread, since a file always seems to have room, even on a mount that hangs.
+
+        Lines wait their turn while an earlier one is stuck. The thread is no daemon, so an orderly exit loses none.
+        """
+        if len(self._backlog) < MAX_BACKLOG:
+            self._backlog.append(data)
+        if not (self._writer and self._writer.is_alive()):
+            self._writer = threading.Thread(target=self._drain, name="log", daemon=False)
+            try:
+                self._writer.start()
+                self._writer.join(STALL_S)
+            except RuntimeError:  # There are no more threads, or Python is exiting.
+                self._drain()
+        return len(data)
+
+    def _drain(self) -> None:
+        while self._backlog:
+            data = self._backlog.popleft()
+            while data:
+                data = data[super().write(data) :]
