@@ -11,13 +11,18 @@ from py_compile import PycInvalidationMode
 
 import pytest
 
-from meshcut import corpus, rpc
-from meshcut.checkpoint import lock_run
+from meshcut import corpus, data, rpc
+from meshcut.checkpoint import check_weights, lock_run, read_saved
 from meshcut.checkpoint.formats.export import export_destination
+from meshcut.cli.export import serve
+from meshcut.cli.options import read_file
 from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
 from meshcut.frontend.load import read_job_file
+from meshcut.hardware import read_target
 from meshcut.runtime.telemetry.events import append_lines
+from meshcut.runtime.telemetry.status import run_status
+from tests.checkpoint.support import small_schema
 from tests.runtime.commands import JOB, Command, train
 from tests.support.needs import needs_etcd
 from tests.support.stranger import STRANGER, as_stranger, public_directory
@@ -100,6 +105,26 @@ def test_a_strangers_link_is_followed_neither_to_a_secret_nor_by_an_export(scrat
     for use in (rpc.Secret.read, export_destination):
         with pytest.raises(BadInput):
             use(scratch / "link")
+
+
+READERS = {
+    "weights": lambda path: check_weights(str(path / "w.safetensors"), small_schema().leaves),
+    "plan": lambda path: read_file(path / "plan.json", "--plan"),
+    "target": lambda path: read_target(path / "target.json"),
+    "tokens": lambda path: data.TokenFiles(str(path / "*.bin"), 1, 4),
+    "export": lambda path: read_saved(path).__enter__(),
+    "status": run_status,
+    "serve": lambda path: serve(path, path / "secret"),
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_nothing_is_read_from_where_a_stranger_could_have_put_it(scratch, reader):
+    """They could choose a run's weights or its data, or what an export gives its owner."""
+    files = "w.safetensors plan.json target.json tokens.bin"
+    as_stranger(f'mkdir "$1/theirs"; cd "$1/theirs"; for file in {files}; do seq 99 > $file; done', scratch)
+    with pytest.raises(BadInput, match=r"through \S+/theirs(/[wpt]\S+)?: .*MESHCUT_TRUSTED_USERS=\w"):
+        READERS[reader](scratch / "theirs")
 
 
 def test_an_export_stays_out_of_a_strangers_directory_where_its_draft_could_be_swapped(scratch):

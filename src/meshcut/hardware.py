@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_planted
 from meshcut.target import Accelerator, Gpu, Link, Target, Tpu, WorkCosts
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
@@ -109,6 +110,7 @@ def target_for_device_kind(device_kind: str) -> Target | None:
 def read_target(path: Path, base: Target = Target()) -> Target:
     """Reads a JSON file with some of `Target`'s fields. The rest are `base`'s, or those of the target under "like"."""
     try:
+        refuse_if_planted(path)
         given = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
         if (like := given.pop("like", None)) is not None:
             if like not in list(TARGETS):

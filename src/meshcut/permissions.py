@@ -7,7 +7,8 @@ the directory's owner has chosen who may write, which is how a colleague's home 
     /data/me/run          refused if /data has mode 777, since without the sticky bit anyone can replace `me`
     /projects/lab/run     accepted whoever owns it, if only the group may write to /projects/lab
 
-The job's folder, the secret, the run directory, etcd's directory and the compile cache are all held to this.
+The job's folder, the secret, the run directory, etcd's directory, the compile cache and the files that a command is
+given to read are all held to this.
 """
 
 import contextlib
@@ -68,6 +69,12 @@ def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
     """Raises BadInput if a stranger controls the path."""
     if problem := exposure(path, may_be_missing):
         raise _refusal(path, problem)
+
+
+def refuse_if_planted(path: str | Path) -> None:
+    """Raises BadInput if a stranger controls a path that is to be read, and OSError if it is missing."""
+    os.lstat(path)
+    refuse_if_exposed(path)
 
 
 def resolve_own_path(path: str | Path) -> Path:

@@ -15,6 +15,7 @@ from meshcut.api import exporting
 from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
 
 
 def export(
@@ -54,6 +55,7 @@ def serve(
     """Offer this machine's shards to `meshcut export`, after a run on local disks has ended."""
     if not run_dir.is_dir():
         raise BadInput(f"There is no directory {run_dir}. Name the one that this machine's agent used.")
+    refuse_if_exposed(run_dir)
     secret, address = rpc.Secret.read(secret_file), rpc.Address.parse(listen) if listen else remembered_address(run_dir)
 
     async def serve_forever() -> None:

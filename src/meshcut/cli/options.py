@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_planted
 from meshcut.sharding import Mesh
 
 EngineOption = Annotated[str | None, typer.Option("--engine", help="native, the default on CPUs, or jax.")]
@@ -47,7 +48,10 @@ def parse_xla_options(given: list[str] | None) -> dict[str, bool | int | float |
 
 def read_file(path: Path | None, flag: str) -> bytes | None:
     """Returns the contents of the file that a flag names, or None if the flag was not given."""
+    if path is None:
+        return None
     try:
-        return path.read_bytes() if path else None
+        refuse_if_planted(path)
+        return path.read_bytes()
     except OSError as error:
         raise BadInput(f"{flag} {path} cannot be read: {error.strerror}. Check the path.") from None

@@ -10,6 +10,7 @@ import msgspec
 
 from meshcut import checkpoint
 from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.launch import slurm
 from meshcut.runtime.telemetry.events import Event, read_events
 
@@ -91,6 +92,7 @@ class _Started(msgspec.Struct):
 
 def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
+    refuse_if_exposed(run_dir, may_be_missing=True)
     events = read_events(run_dir)
     run, commits, started_at, problem = _read_log(run_dir, etcd)
     live, jobs = checkpoint.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
