@@ -11,6 +11,7 @@ from py_compile import PycInvalidationMode
 
 import pytest
 
+import meshcut
 from meshcut import corpus, data, rpc
 from meshcut.checkpoint import check_weights, lock_run, read_saved
 from meshcut.checkpoint.formats.export import export_destination
@@ -125,6 +126,14 @@ def test_nothing_is_read_from_where_a_stranger_could_have_put_it(scratch, reader
     as_stranger(f'mkdir "$1/theirs"; cd "$1/theirs"; for file in {files}; do seq 99 > $file; done', scratch)
     with pytest.raises(BadInput, match=r"through \S+/theirs(/[wpt]\S+)?: .*MESHCUT_TRUSTED_USERS=\w"):
         READERS[reader](scratch / "theirs")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The job's own reads are not checked.")
+def test_a_job_reads_no_file_that_a_stranger_could_have_put_there(scratch, tmp_path):
+    as_stranger('echo 7 > "$1/size"', scratch)
+    (job := tmp_path / "job.py").write_text(f"open({str(scratch / 'size')!r}).close()\n{Path(JOB).read_text()}")
+    with pytest.raises(BadInput, match="Another user"):
+        meshcut.plan(job, mesh={"data": 1, "model": 1})
 
 
 def test_an_export_stays_out_of_a_strangers_directory_where_its_draft_could_be_swapped(scratch):

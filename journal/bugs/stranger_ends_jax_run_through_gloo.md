@@ -10,4 +10,4 @@
 
 **Cost.** A fifth C++ module. Each of Gloo's connections takes two more round trips to make, and arrays take the same path as before. Not measured.
 
-**What failed.** NCCL is still open, and no wrapper was tried for it, because it does not start without a GPU. So a run on several GPUs is refused without `--trust-network`, and `test_several_gpus_need_no_trust_in_the_network` is expected to fail.
+**What failed.** NCCL is still open: [the same wrapper is not enough there](nccl_takes_no_secret.md). So a run on several GPUs is refused without `--trust-network`, and `test_several_gpus_need_no_trust_in_the_network` is expected to fail.

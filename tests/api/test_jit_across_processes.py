@@ -181,3 +181,21 @@ except meshcut.BadInput:
 def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path):
     (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS)
     assert all("refused" in output for output in outputs(start_two(tmp_path / "script.py")))
+
+
+CALLING_ITS_OWN_PORT = """
+import socket, sys, jax, meshcut
+jax.distributed.initialize(f"127.0.0.1:{sys.argv[1]}", 1, 0)
+with jax.set_mesh(jax.make_mesh((2,), ("x",), (jax.sharding.AxisType.Auto,))):
+    meshcut.jit(lambda x: x + 1)(jax.numpy.zeros(2))
+with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as stranger:
+    stranger.sendall(b"PRI * HTTP/2.0\\r\\n\\r\\nSM\\r\\n\\r\\n")
+    print("gRPC answers" if stranger.recv(9)[3:4] == b"\\4" else "closed")
+"""
+
+
+@pytest.mark.xfail(reason="a known issue", raises=pytest.fail.Exception, strict=True)
+def test_the_users_own_coordination_service_answers_no_stranger(tmp_path):
+    (tmp_path / "script.py").write_text(CALLING_ITS_OWN_PORT)
+    if "closed" not in outputs([start(tmp_path / "script.py", free_port(), devices=2)])[0]:
+        pytest.fail("It answers a caller that has proved nothing.")
