@@ -9,7 +9,7 @@ function(add_gemm name)
 endfunction()
 
 meshcut_module(_kernels module.cc contraction.cc spare_thread.cc stacks.cc threefry.cc unstack.cc block_pool.cc
-               ../common/imports.cc)
+               ledger.cc ../common/imports.cc)
 target_link_libraries(_kernels PRIVATE ${CMAKE_DL_LIBS})
 
 add_gemm(portable)

@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "../common/imports.h"
+#include "ledger.h"
 
 namespace meshcut {
 namespace {
@@ -22,6 +23,7 @@ size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * 
 int pooled_memalign(void** block, size_t alignment, size_t bytes) {
   if (bytes < kLargeBytes || alignment > kPageBytes) return posix_memalign(block, alignment, bytes);
   *block = xla_pool().allocate(bytes);
+  if (!*block) refuse(bytes);
   return *block ? 0 : ENOMEM;
 }
 
@@ -49,7 +51,7 @@ void* map_pages(size_t bytes) {
 
 void* BlockPool::allocate(size_t bytes) {
   bytes = round_up(bytes, kPageBytes);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   void* start;
   if (auto cached = std::ranges::find(cached_, bytes, &Block::bytes); cached != cached_.end()) {
     start = cached->start;
@@ -58,8 +60,11 @@ void* BlockPool::allocate(size_t bytes) {
   } else {
     while (!cached_.empty() && usage_.used_bytes + usage_.cached_bytes + bytes > usage_.peak_bytes)
       unmap_oldest_cached();
+    lock.unlock();  // The ledger reads the pool's usage, and may trim it.
+    admit(bytes);
     start = map_pages(bytes);
     if (!start) return nullptr;
+    lock.lock();
     ++usage_.mappings_made;
   }
   used_.emplace(start, bytes);

@@ -9,6 +9,7 @@
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
+#include "ledger.h"
 #include "spare_thread.h"
 #include "stacks.h"
 #include "threefry.h"
@@ -26,6 +27,16 @@ nb::capsule share_cores(int table_fd) {
   auto* cores = new Cores(table);
   start_spare_thread(*cores);
   return nb::capsule(cores);
+}
+
+// The handler runs on whichever thread asked for the memory, and is kept as long as the process.
+void limit_memory_with(size_t limit_bytes, nb::callable on_refusal) {
+  static nb::handle handler;
+  handler = on_refusal.release();
+  limit_memory(limit_bytes, [](size_t requested_bytes, size_t held_bytes) {
+    const nb::gil_scoped_acquire gil;
+    handler(requested_bytes, held_bytes);
+  });
 }
 
 }  // namespace
@@ -60,6 +71,8 @@ NB_MODULE(_kernels, module) {
       .def_ro("mappings_made", &BlockPool::Usage::mappings_made);
   module.def("route_to_pool", route_to_pool);
   module.def("enlarge_loader_stacks", enlarge_loader_stacks);
+  module.def("limit_memory", limit_memory_with);
+  module.def("watch_allocations", watch_allocations);
   module.def("pool_usage", [] { return xla_pool().usage(); });
   module.def("return_free_memory", return_free_memory);
 }

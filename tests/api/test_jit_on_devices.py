@@ -3,6 +3,7 @@
 import functools
 import inspect
 import os
+import subprocess
 import sys
 from types import SimpleNamespace
 
@@ -235,6 +236,27 @@ def test_a_memory_cap_is_met_by_rewriting_or_the_function_is_refused():
     assert_close(capped(weights, x), deep_gradient(weights, np.asarray(x)))
     with pytest.raises(meshcut.DoesNotFit):
         meshcut.jit(deep_gradient, MESH, memory=cap, as_written=True)(weights, x)
+
+
+ONE_CAPPED_CALL = """
+import jax, numpy as np, meshcut
+from meshcut.runtime.os.processes import memory_bytes
+
+attention = jax.grad(lambda x: (jax.nn.softmax(x @ x.mT) @ x).sum())
+function = meshcut.jit(attention, jax.sharding.Mesh(np.array(jax.devices()[:1]), ("data",)), memory="200MB")
+x = jax.numpy.ones((2, 8192, 64))
+peak_bytes = function.lower(x).compile().plan.peak_bytes
+with open("/proc/self/clear_refs", "w") as file:
+    file.write("5")  # Starts a new high-water mark.
+before = memory_bytes("VmRSS")
+function(x).block_until_ready()
+print(memory_bytes("VmHWM") - before, peak_bytes)
+"""
+
+
+def test_a_cap_on_cpus_covers_the_scratch_of_xlas_kernels():
+    growth_bytes, peak_bytes = map(int, subprocess.check_output([sys.executable, "-c", ONE_CAPPED_CALL]).split())
+    assert growth_bytes <= peak_bytes
 
 
 def test_under_a_transformation_it_is_part_of_the_outer_function():

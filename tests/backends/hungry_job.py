@@ -6,8 +6,10 @@ import numpy as np
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.backends.host import scratch
 
 ROWS, COLUMNS = 25_000, 1000
+PRIME_LENGTH = 4_000_037
 
 
 def table() -> np.ndarray:
@@ -64,6 +66,41 @@ def many_histograms(mesh):
         return state, report(state, scale)
 
     return meshcut.Job(mesh, lambda key: jnp.zeros(2), np.float32, step, {}, evaluate=report, eval_batch=np.float32)
+
+
+def sorting_evaluation(mesh):
+    """`init` has the largest temporaries, the step's are nearly as large, and the evaluation needs mostly scratch."""
+
+    def score(w, rows):
+        x = jnp.sin(jnp.arange(rows, dtype=jnp.float32))[:, None] * w[:8]
+        return (jnp.tanh(x @ w.reshape(8, -1)) @ w.reshape(-1, 8)).sum()
+
+    def init(key):
+        w = jax.random.normal(key, (8 * 4096,))
+        return w / (1 + jnp.abs(score(w, 13_000)))
+
+    def evaluate(w, shift):
+        return {"rank": jnp.argsort(jnp.sin(jnp.arange(4e6, dtype=jnp.float32) * (1 + shift)) + w[0])[::1000].sum()}
+
+    def step(w, shift):
+        return w + 1e-9 * score(w + shift, 12_000), {}
+
+    return meshcut.Job(mesh, init, np.float32, step, evaluate=evaluate, eval_batch=np.float32)
+
+
+def spectrum(x):
+    """It takes about 160 MB of scratch and tables for an array of `PRIME_LENGTH`."""
+    return jnp.abs(jnp.fft.fft(x))
+
+
+def miscounted(mesh):
+    """Step 4 takes a spectrum, and the compiler forgets what that needs."""
+    scratch.scratch_bytes, scratch.kept_bytes = lambda module: 0, lambda module: {}
+
+    def step(x, number):
+        return jax.lax.cond(number == 3, spectrum, lambda x: x, x), {}
+
+    return meshcut.Job(mesh, lambda key: jnp.ones(PRIME_LENGTH), np.int32, step)
 
 
 def build(mesh, kind):

@@ -1,10 +1,13 @@
 """`peak_bytes` against what the kernel reports, for operations whose scratch XLA's own figure leaves out."""
 
+import functools
+
 import jax
 import jax.numpy as jnp
 import pytest
 from jax import lax
 
+from meshcut.backends.host import memory
 from tests.support import one_device
 from tests.support.measured_worker import measure
 
@@ -32,6 +35,7 @@ CASES = {
         "sort": (jnp.sort, f32(1 << 20)),
         "argsort": (jnp.argsort, f32(1 << 20)),
         "sort columns": (lambda x: lax.sort((x, -x, x + 1), dimension=0, num_keys=2), f32(1 << 18, 3)),
+        "unstable": (lambda x: jnp.argsort(x, axis=0, stable=False), f32(1 << 20, 2)),
         "top k": (lambda x: lax.top_k(x, 1000), f32(2, 1 << 21)),
         "top k of integers": (lambda x: lax.top_k(x.astype(int), 5), f32(1 << 20)),
         "approximate top k": (lambda x: lax.approx_max_k(x, 5), f32(1 << 20)),
@@ -42,9 +46,11 @@ CASES = {
         "real prime": (jnp.fft.rfft, f32(9, 100_003)),
         "inverse": (jnp.fft.irfftn, f32(128, 128, 129)),
         "batch of primes": (jnp.fft.fft2, f32(40, 20_011)),
+        "many lengths": (lambda x: sum(jnp.fft.fft(x[: len(x) - cut])[1] for cut in range(10)), f32(400_009)),
     },
     "linear algebra": {
         "qr": (jnp.linalg.qr, f32(3000, 700)),
+        "tall qr": (jnp.linalg.qr, f32(1 << 20, 4)),
         "svd": (jnp.linalg.svd, f32(900, 600)),
         "eigh": (jnp.linalg.eigh, f32(1000, 1000)),
         "cholesky": (lambda a: jnp.linalg.cholesky(positive_definite(a)), f32(1500, 1500)),
@@ -83,6 +89,31 @@ def test_growth_stays_within_the_bound(family, patched, monkeypatch):
     measured = measure(one_device.bundle_of(**functions))
     figures = {name: (measured[name]["growth_bytes"], bound_of(each)) for name, each in functions.items()}
     assert not {name: pair for name, pair in figures.items() if pair[0] > pair[1]}
+
+
+def test_a_panel_is_no_wider_than_its_matrix():
+    tall = f32(4_000_000, 4)
+    assert bound_of(compiled(jnp.linalg.qr, tall)) < 6 * 4 * tall.size
+
+
+def updated_in_place(weights, x):
+    """The gradient is accumulated by a chain of 250 matmuls, all into one buffer."""
+
+    def loss(weights):
+        return functools.reduce(lambda h, _: jnp.tanh(h @ weights + x @ weights.T), range(250), x).sum()
+
+    return jax.grad(loss)(weights)
+
+
+def long_chain(weights, x):
+    return functools.reduce(jnp.dot, [weights] * 3000, x)
+
+
+@pytest.mark.parametrize("function", [updated_in_place, long_chain])
+def test_loading_a_long_program_stays_within_the_bound(function):
+    bundle = one_device.bundle_of(call=compiled(function, f32(16, 16), f32(16, 16)))
+    allowed_bytes = bundle.process_bytes - memory.idle_bytes()
+    assert allowed_bytes / 2 < measure(bundle)["call"]["loading_bytes"] <= allowed_bytes
 
 
 def test_steps_reuse_their_memory_and_the_bound_is_tight():

@@ -2,6 +2,8 @@
 
 import dataclasses
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 import jax
@@ -14,6 +16,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.executable import Leaf
+from meshcut.backends.host import scratch
 from meshcut.backends.registry import backend_for
 from meshcut.compiler import Options, compile_function
 from meshcut.ir.keys import to_stored
@@ -21,7 +24,7 @@ from meshcut.jax_compat import HAS_LARGER_IMPORTS, STORES_SLICES_OF_CONSTANTS
 from meshcut.runtime import LocalPool
 from meshcut.sharding import Sharding
 from tests.backends import hungry_job
-from tests.runtime.commands import train
+from tests.runtime.commands import Command, train
 from tests.support import one_device
 
 pytestmark = pytest.mark.processes
@@ -30,10 +33,12 @@ IDLE_SPREAD_BYTES = 12 << 20
 """Idle workers differ in their code and in the pages of libraries that they map. A copy of an array is twice this."""
 
 
-def run_within_bound(run_dir: Path, kind: str, *flags: str, steps: int = 3) -> tuple[dict, list[dict]]:
+def run_within_bound(
+    run_dir: Path, kind: str, *flags: str, steps: int = 3, mesh: str = "d=2"
+) -> tuple[dict, list[dict]]:
     """Returns the run's result and its steps' metrics."""
     flags = "--set", f"kind={kind}", "--commit-every", "1", *flags
-    with train(run_dir, *flags, steps=steps, mesh="d=2", job=hungry_job.__file__) as command:
+    with train(run_dir, *flags, steps=steps, mesh=mesh, job=hungry_job.__file__) as command:
         result = command.result()
         assert result["measured_process_bytes"] <= result["process_bytes"]
         return result, [event["metrics"] for event in command.events("step")]
@@ -64,6 +69,10 @@ def test_large_metrics_are_reported_in_full(tmp_path):
 
 def test_metrics_that_are_too_many_to_report_are_neither_held_nor_sent(tmp_path):
     run_within_bound(tmp_path, "many_histograms", "--eval-every", "1")
+
+
+def test_freed_temporaries_do_not_stay_beside_another_functions_scratch(tmp_path):
+    run_within_bound(tmp_path, "sorting_evaluation", "--eval-every", "1", steps=2, mesh="d=1")
 
 
 @pytest.mark.parametrize("dtype", ["bool", "int2", "uint4", "float4_e2m1fn", "bfloat16", "complex64"])
@@ -103,6 +112,38 @@ def test_a_pools_worker_that_is_larger_than_estimated_makes_no_call(monkeypatch)
     monkeypatch.setenv("MESHCUT_IDLE_MIB", "0")
     with meshcut.jit(jnp.sin, {"data": 2}) as sine, pytest.raises(meshcut.MeshcutError, match="Raise that variable"):
         sine(np.ones(4, np.float32))
+
+
+def miscounted(run_dir: Path, engine: str) -> Command:
+    flags = "--set", "kind=miscounted", "--engine", engine, "--commit-every", 10**6
+    return train(run_dir, *flags, steps=1000, mesh="d=1", job=hungry_job.__file__)
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_an_allocation_over_the_bound_is_refused_once_and_the_steps_before_it_are_committed(tmp_path, engine):
+    with miscounted(tmp_path, engine) as command:
+        assert re.search(r"holds .*B of memory and was refused .*B more, and its bound is", command.refusal(1))
+        assert [(each["cause"], each["step"]) for each in command.events("failure")] == [("memory", 4)]
+        assert [each["step"] for each in command.events("commit")] == [3]
+
+
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_an_overrun_that_was_not_refused_ends_the_run_with_every_step_committed(tmp_path, monkeypatch, engine):
+    monkeypatch.setenv("MESHCUT_PATCH_XLA", "0")
+    with miscounted(tmp_path, engine) as command:
+        assert re.search(r"has held .*B of memory, and its bound is", command.refusal(1))
+        assert not command.events("failure")
+        assert command.events("commit")[-1]["step"] == command.events("step")[-1]["step"] >= 4
+
+
+@pytest.mark.parametrize(("patched", "words"), [("1", "was refused"), ("0", "has held")])
+def test_a_pools_worker_is_held_to_its_bound(tmp_path, monkeypatch, patched, words):
+    monkeypatch.setenv("MESHCUT_PATCH_XLA", patched)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(scratch, "scratch_bytes", lambda module: 0)
+    monkeypatch.setattr(scratch, "kept_bytes", lambda module: {})
+    with meshcut.jit(hungry_job.spectrum, {"data": 1}) as spectrum, pytest.raises(meshcut.MeshcutError, match=words):
+        spectrum(np.ones(hungry_job.PRIME_LENGTH, np.float32))
 
 
 def _large(dtype: str, megabytes: int = 24) -> np.ndarray:
@@ -160,3 +201,32 @@ def test_the_bound_of_jit_on_workers_holds_by_the_kernels_count():
         workers = set(psutil.Process().children(recursive=True)) - earlier
         peaks = [re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{each.pid}/status").read_text())[1] for each in workers]
     assert 1024 * max(map(int, peaks)) <= plan.process_bytes
+
+
+GATHERS_ON_509_DEVICES = """
+import msgspec
+from meshcut.backends.executable import Bucket, Move
+from meshcut.backends.cpu.transport.transport import Transport
+from meshcut.runtime.os.processes import memory_bytes
+from meshcut.backends.interface import HeldBytes
+from meshcut.sharding import Mesh, Sharding, Transfer
+from tests.support.one_device import BACKEND, TARGET, compile_local
+import numpy as np
+
+mesh, plain = Mesh.of({"d": 509}), compile_local(lambda x: [x], [np.float32(1)])
+gathers = [Transfer((509 * n, 4), Sharding((mesh.sub_axes, ())), Sharding.replicated(2)) for n in range(1, 101)]
+buckets = tuple(Bucket((Move(each, "float32"),)) for each in gathers)
+transport, before = Transport(b"secret" * 6, machine="here"), memory_bytes("VmRSS")
+with open("/proc/self/clear_refs", "w") as file:
+    file.write("5")  # Starts a new high-water mark.
+transport.load_buckets(buckets, mesh, TARGET, 1, "plan")
+print(memory_bytes("VmHWM") - before)
+for executable in plain, msgspec.structs.replace(plain, collectives=buckets):
+    print(BACKEND.memory({"call": executable}, mesh, TARGET, HeldBytes()).process_bytes)
+"""
+
+
+def test_the_bound_counts_the_message_plans_of_a_large_mesh():
+    output = subprocess.check_output([sys.executable, "-c", GATHERS_ON_509_DEVICES], cwd=Path(__file__).parents[2])
+    table_bytes, without_plans, with_plans = map(int, output.split())
+    assert table_bytes <= with_plans - without_plans < 3 * table_bytes

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import jax
 import numpy as np
@@ -18,6 +19,7 @@ import pytest
 
 import meshcut
 from meshcut import rpc
+from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.fuzz.models.campaign import record_of, run_seed
 from tests.fuzz.models.cases import Kind
@@ -27,7 +29,7 @@ from tests.support.needs import needs_checker, needs_slurm
 from tests.support.without_compiler import PREFIX
 
 SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("[a-z]*.py"))
-WITHOUT_TIMING = {"closed_over_table_falsely_refused", "tall_least_squares_falsely_refused"}
+WITHOUT_TIMING = {"closed_over_table_falsely_refused"}
 PATIENCE_S = 420
 
 
@@ -130,6 +132,13 @@ def test_a_gpu_that_computes_slowly_is_named(tmp_path):
     ):
         eventually(lambda: len(run.events("step")) > 60)
         assert "late" in str(run.events("slow"))
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_a_gpu_workers_memory_outside_the_pool_is_checked():
+    guard = MemoryGuard(Mock(target=Mock(accelerator="h100"), process_bytes=1 << 30), Mock())
+    guard.start()
+    assert guard.overrun(1 << 40)
 
 
 @pytest.mark.xfail(reason="a known issue", strict=False)

@@ -244,6 +244,8 @@ class WorkerProcess(ChildProcess):
             step += 1
             if step == self.world.raises_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
+            if step == self.world.refuses_memory_at:
+                self.apply(m.Failed(generation, m.Fault(m.Cause.MEMORY, "refused", rank)))
             self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
             computed_at = self.kernel.now
             state = arithmetic.advance(state, self._all_reduce(generation, step, state))

@@ -7,7 +7,7 @@ import pytest
 from meshcut.checkpoint import Damaged, SaveFailed, Shards
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import Phase
-from meshcut.runtime.protocol.messages import Finish, Outcome
+from meshcut.runtime.protocol.messages import Finish, Outcome, OverBound
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
 from tests.simulation.kernel import current_process, sleep
@@ -412,3 +412,25 @@ def test_a_standby_does_not_take_over_from_a_leader_whose_first_claim_is_slow(sy
     world.run(30)
     assert world.commits
     assert not world.events("resume") and not world.events("stepped_down")
+
+
+@pytest.mark.parametrize("survives_abort", [True, False])
+@pytest.mark.parametrize(("step", "committed"), [(1, None), (7, 6), (11, 10)])
+def test_a_step_that_is_refused_memory_is_not_tried_again(step, committed, survives_abort):
+    world = Scripted(commit_every=10, survives_abort=survives_abort)
+    world.refuses_memory_at = step
+    world.run(30)
+    assert (world.outcome(0).committed_step, world.outcome(0).error) == (committed, "refused")
+    assert [event["cause"] for event in world.events("failure")] == ["memory"]
+
+
+@pytest.mark.parametrize("then_crashes", [False, True])
+def test_an_overrun_ends_the_run_with_every_finished_step_committed(then_crashes):
+    world = running()
+    worker = world.worker(1)
+    worker.tell(OverBound(worker.generation, "over"))
+    if then_crashes:
+        worker.kill()
+    world.run(30)
+    assert world.outcome(0).error.endswith("over")
+    assert world.outcome(0).committed_step == max(event["step"] for event in world.events("step"))

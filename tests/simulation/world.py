@@ -168,6 +168,7 @@ class World:
         self.may_overrun = True
         """Whether workers say that the step has an operation whose time is hard to predict."""
         self.raises_at: int | None = None
+        self.refuses_memory_at: int | None = None
         self.proposal_at: int | None = None
         """The entry in which the command of the coordinators that start from now on proposed a rollback."""
         self.spoiled_hosts: set[Machine] = set()

@@ -19,7 +19,10 @@ from meshcut.backends.executable import Bundle, Leaf
 
 
 def measure(bundle: Bundle, calls: int = 2, cores: int | None = None) -> dict[str, dict]:
-    """For each function: `growth_bytes`, `digest`, and after each call `resident_bytes` and `mappings_made`."""
+    """For each function: `growth_bytes`, `digest`, and after each call `resident_bytes` and `mappings_made`.
+
+    `loading_bytes` is the most by which the process grew while it loaded them all.
+    """
     finished = subprocess.run(
         [sys.executable, __file__, str(calls), str(cores or 0)],
         input=msgspec.msgpack.encode(bundle),
@@ -65,8 +68,10 @@ def _main(calls: int, cores: int) -> None:
     if cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
     bundle = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Bundle)
+    idle_bytes = _status_bytes("RssAnon")
     device = Runner(bundle, Transport(b"secret" * 6, machine="here"), PinnedCpuPlatform())
-    json.dump({name: _run(device, bundle, name, calls) for name in bundle.functions}, sys.stdout)
+    loading = {"loading_bytes": _status_bytes("VmHWM") - _status_bytes("RssFile") - idle_bytes}
+    json.dump({name: loading | _run(device, bundle, name, calls) for name in bundle.functions}, sys.stdout)
 
 
 if __name__ == "__main__":

@@ -74,8 +74,12 @@ class Executable(msgspec.Struct, frozen=True):
 
     It leaves out what functions share, such as constants and message buffers. `Backend.memory` adds those.
     """
+    kept_bytes: dict[str, int] = {}
+    """What libraries allocate during a call and never free, under names that are equal if functions share it."""
     loaded_bytes: int = 0
     """An estimate of the memory that the code takes once it is loaded."""
+    loading_bytes: int = 0
+    """An estimate of how much more it takes while it is being loaded."""
     constants: tuple[Constant, ...] = ()
     """The arrays that the code takes as its last arguments."""
     embedded_bytes: int = 0

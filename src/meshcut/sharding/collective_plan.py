@@ -131,21 +131,30 @@ def pieces_wanted(transfer: Transfer, mesh: Mesh, phases: Phases, device: int) -
     """Lists only the pieces that make up the destination block of `device`."""
     tables = zip(_overlaps(transfer, phases), transfer.destination.dims, strict=True)
     near = [table[block_index(sub_axes, table[:, 0]) == block_index(sub_axes, device)] for table, sub_axes in tables]
-    found = _pieces(transfer, mesh, phases, near)
+    found = _pieces(transfer, mesh, phases, near, wanted_by=device)
     return found[agree(phases.broadcast_sub_axes, found.receiver, device)]
 
 
-def _pieces(transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints]) -> Pieces:
-    """Makes one piece for each choice of an overlap in every dimension, and of a replica to receive it."""
+def _pieces(
+    transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints], wanted_by: int | None = None
+) -> Pieces:
+    """Makes one piece for each choice of an overlap in every dimension, and of a replica to receive it.
+
+    With `wanted_by`, it leaves out the replicas that pass nothing on to that device. For an all-gather they would make
+    the table as long as the square of the group's size, in a worker whose memory is bounded.
+    """
     source_sub_axes = transfer.source.split_sub_axes
     decided = {*transfer.destination.split_sub_axes, *phases.followed}
     free = tuple(sub_axis for sub_axis in mesh.sub_axes if sub_axis not in decided)
-    choices = [*(len(table) for table in overlaps), num_shards(free)]
+    replicas = offsets(free)
+    if wanted_by is not None:
+        replicas = replicas[agree(tuple(decided | phases.cut), replicas, wanted_by)]
+    choices = [*(len(table) for table in overlaps), len(replicas)]
     *picks, replica = np.indices(choices).reshape(len(choices), math.prod(choices))
     table = np.zeros((len(replica), len(overlaps), 4), np.int64)
     for dim, pick in enumerate(picks):
         table[:, dim] = overlaps[dim][pick]
-    receiver = table[..., 0].sum(axis=1) + offsets(free)[replica]
+    receiver = table[..., 0].sum(axis=1) + replicas[replica]
     sender = table[..., 1].sum(axis=1) + without(source_sub_axes, receiver)
     extent = table[..., 3]
 

@@ -16,7 +16,7 @@ from jax.sharding import NamedSharding
 from meshcut.backends import lowering, mlir
 from meshcut.backends.accelerator import compiler, traffic
 from meshcut.backends.executable import Bundle, Executable
-from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics
+from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 from meshcut.backends.kernels_version import KERNELS_VERSION
 from meshcut.errors import BadInput
 from meshcut.target import Target
@@ -119,6 +119,9 @@ class AcceleratorPlatform:
                 f"This machine's compiler is not the one that certified the run: {'; '.join(differences)}.\n"
                 "Install the same versions on every machine."
             )
+
+    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> None:
+        """Does nothing, because the size of XLA's pool is the limit."""
 
     def release_free_memory(self) -> None:
         """Does nothing, because XLA's pool keeps its size."""

@@ -5,7 +5,7 @@ from concurrent.futures import Future
 
 from meshcut.backends.cpu.device import CpuDevice
 from meshcut.backends.cpu.platform import PinnedCpuPlatform
-from meshcut.backends.cpu.transport.message_plan import buffer_bytes
+from meshcut.backends.cpu.transport.message_plan import buffer_bytes, table_bytes
 from meshcut.backends.executable import Executable
 from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics
 from meshcut.sharding import Mesh
@@ -25,11 +25,14 @@ class CpuBackend:
         return self.platform.compile(lower(function, self.platform), function, numerics)
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
-        """Adds the transport's message buffers, which outlast a call and serve all the functions."""
+        """Adds the transport's message buffers, which serve all the functions, and its plans, which count as code."""
         buckets = [bucket for executable in functions.values() for bucket in executable.collectives]
         message_bytes = buffer_bytes(buckets, mesh, target)
         bounds = self.platform.memory(functions, held._replace(scratch=message_bytes))
-        return bounds._replace(loaded_process_bytes=bounds.loaded_process_bytes + message_bytes)
+        plans = table_bytes(buckets, mesh, target)
+        return MemoryBounds(
+            bounds.peak_bytes, bounds.process_bytes + plans, bounds.loaded_process_bytes + plans + message_bytes
+        )
 
     def open_device(self, setup: DeviceSetup) -> CpuDevice:
         return CpuDevice(setup, self.platform)

@@ -1,7 +1,7 @@
-"""Two optional patches to jaxlib's library, each of which rebinds functions that it imports from the C library.
+"""Optional patches to jaxlib's library, each of which rebinds functions that it imports from the C library.
 
-jaxlib has no option for either (native/common/imports.h). A worker runs without a patch that cannot be applied,
-for example because the library was renamed, and `MESHCUT_PATCH_XLA=0` switches both off.
+jaxlib has no option for any (native/common/imports.h). A worker runs without a patch that cannot be applied,
+for example because the library was renamed, and `MESHCUT_PATCH_XLA=0` switches all off.
 """
 
 import functools
@@ -10,7 +10,7 @@ import os
 from collections.abc import Callable
 
 from meshcut import _kernels
-from meshcut.jax_compat import XLA_LIBRARY
+from meshcut.jax_compat import LAPACK_LIBRARY, XLA_LIBRARY
 
 logger = logging.getLogger(__name__)
 
@@ -31,11 +31,17 @@ def enlarge_loader_stacks() -> bool:
     return _apply(_kernels.enlarge_loader_stacks, "a program with over 1,000 kernels may be refused")
 
 
-def _apply(patch: Callable[[str], None], consequence: str) -> bool:
+def watch_allocations() -> None:
+    """Makes XLA's and LAPACK's kernels ask the ledger before they take scratch (native/cpu_kernels/ledger.h)."""
+    for library in (XLA_LIBRARY, LAPACK_LIBRARY):
+        _apply(_kernels.watch_allocations, "an overrun will be found only after its step", library)
+
+
+def _apply(patch: Callable[[str], None], consequence: str, library: str = XLA_LIBRARY) -> bool:
     if os.environ.get("MESHCUT_PATCH_XLA") == "0":
         return False
     try:
-        patch(XLA_LIBRARY)
+        patch(library)
     except RuntimeError as error:
         logger.warning("Meshcut could not patch jaxlib, so %s: %s.", consequence, error)
         return False

@@ -10,7 +10,7 @@ from meshcut.backends.cpu import determinism, extensions, hlo, kernels, patches
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.compiler import Code
 from meshcut.backends.host.platform import HostPlatform
-from meshcut.backends.interface import HeldBytes, Lowered, MemoryBounds, Numerics
+from meshcut.backends.interface import HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 
 
 class PinnedCpuPlatform(HostPlatform):
@@ -36,6 +36,10 @@ class PinnedCpuPlatform(HostPlatform):
         self.has_large_loader_stacks = patches.enlarge_loader_stacks()
         if not patches.install_block_pool():
             super().prepare_worker()
+
+    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> None:
+        _kernels.limit_memory(limit_bytes, on_refusal)
+        patches.watch_allocations()
 
     def release_free_memory(self) -> None:
         _kernels.return_free_memory()

@@ -4,6 +4,7 @@ It imports jaxlib but not JAX, so that the child starts quickly.
 """
 
 import importlib.util
+import io
 import logging
 import math
 import pkgutil
@@ -25,6 +26,9 @@ logger = logging.getLogger(__name__)
 
 _ARRAY_TYPE = re.compile(r"\b[a-z]+(\d*)\w*\[([\d,]*)\]")
 """Matches a type such as `f32[4,1000]`, and captures the bits of an element and the dimensions."""
+_WITHOUT_THUNK = {"kParameter", "kConstant", "kTuple", "kGetTupleElement", "kBitcast"}
+_BUFFER_ALIASES = 2
+"""The number of that field in XLA's BufferAssignmentProto."""
 WITHOUT_TILING = "--xla_backend_extra_options=xla_cpu_disable_tiled_emitter"
 
 
@@ -42,6 +46,10 @@ class Code(NamedTuple):
     """How often each HLO opcode, such as "kSort", occurs."""
     unfused_instructions: int
     """How many of the instructions are outside fusions. The bound on a worker's memory charges more for these."""
+    thunks: int
+    """The most operations that XLA's runtime has in one sequence, such as the main function or a loop's body."""
+    aliases: int
+    """How many pairs of values the code records as sharing a buffer. A chain of n updates in place has n * n."""
 
 
 def acquire(environment: dict[str, str]) -> Compiler:
@@ -91,6 +99,21 @@ def literal_bytes(constant: Any) -> int | None:
     if not types:
         return None
     return sum(-(-int(bits or 8) // 8) * math.prod(map(int, dims.split(","))) for bits, dims in types if dims)
+
+
+def count_field(message: bytes, number: int) -> int:
+    """Returns how often a field occurs in a serialized protocol buffer whose fields are all messages or integers."""
+    stream, count = io.BytesIO(message), 0
+
+    def varint() -> int:
+        (byte,) = stream.read(1)
+        return byte if byte < 128 else byte - 128 + (varint() << 7)
+
+    while stream.tell() < len(message):
+        key, value = varint(), varint()
+        stream.seek(value if key & 7 == 2 else 0, io.SEEK_CUR)  # A message starts with its length.
+        count += key >> 3 == number
+    return count
 
 
 # The rest runs in the child.
@@ -144,12 +167,15 @@ def compile_in_child(bytecode: bytes, num_devices: int, handler_tables: list[str
     module: Any = executable.hlo_modules()[0]
     instructions = [each for computation in module.computations() for each in computation.instructions()]
     opcodes = [instruction.opcode.name for instruction in instructions]
+    sequences = [each.instructions() for each in module.make_nonfusion_computations()]
     figures = {
         "array_bytes": array_bytes(memory),
         "temp_bytes": memory.temp_size_in_bytes,
         "constant_bytes": constant_bytes(module),
         "instructions": len(instructions),
         "opcodes": Counter(opcodes),
-        "unfused_instructions": sum(len(each.instructions()) for each in module.make_nonfusion_computations()),
+        "unfused_instructions": sum(map(len, sequences)),
+        "thunks": max(sum(each.opcode.name not in _WITHOUT_THUNK for each in sequence) for sequence in sequences),
+        "aliases": count_field(memory.serialized_buffer_assignment_proto, _BUFFER_ALIASES),
     }
     return figures, client.serialize_executable(executable)

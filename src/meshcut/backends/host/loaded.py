@@ -29,7 +29,8 @@ class LoadedFunctions:
     """Loads a bundle's functions and calls them. Functions that close over the same array share one copy of it."""
 
     def __init__(self, bundle: Bundle, client: CpuClient, platform: Platform) -> None:
-        self._client = client
+        self._client, self._platform = client, platform
+        self._last_called = ""
         self._constants: dict[str, jax.Array] = {}
         self._functions: dict[str, _Function] = {}
         platform.release_free_memory()  # What an earlier bundle left behind is not part of this one's bound.
@@ -41,6 +42,9 @@ class LoadedFunctions:
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function to its end. Results beyond its declared outputs come last."""
         function = self._functions[name]
+        if name != self._last_called:  # The bound has no room for one function's temporaries beside another's scratch.
+            self._platform.release_free_memory()
+            self._last_called = name
         buffers = self._client.execute(function.code, [*(block.buffer for block in blocks), *function.constants])
         extra_dtypes = [buffer.dtype for buffer in buffers[len(function.output_dtypes) :]]
         return list(map(Block, buffers, [*function.output_dtypes, *extra_dtypes]))

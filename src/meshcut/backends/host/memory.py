@@ -5,6 +5,7 @@ is an estimate of an idle worker, fitted to measurements (journal/worker-memory.
 the kernel's figure once it has loaded the program, and refuses to take a step if the estimate was too low.
 """
 
+import math
 import os
 from collections.abc import Collection
 
@@ -35,18 +36,27 @@ one for what malloc cannot return. Large arrays are arguments instead (see `cons
 LOADING_COPIES = 5
 """How many more copies of such an array exist while XLA loads the code."""
 
+ALIAS_BYTES = 330
+"""What loaded code keeps for each of `Code.aliases`."""
+
+DEPENDENCY_BYTES = 32
+"""What XLA needs, while it loads a sequence of operations, for each pair of them that use the same buffer."""
+
 
 def call_bytes(code: Code, scratch_bytes: int, num_arrays: int) -> int:
     """Bounds the arguments, results, temporaries and scratch of one call."""
     return code.array_bytes + code.temp_bytes + scratch_bytes + CALL_OVERHEAD_BYTES + num_arrays * ARRAY_OVERHEAD_BYTES
 
 
-def loaded_code_bytes(code: Code, kernels: int) -> int:
-    """Estimates the memory of loaded code, which keeps its HLO and gives each kernel pages of its own.
+def code_bytes(code: Code, kernels: int) -> tuple[int, int]:
+    """Estimates the memory of loaded code, and how much more it takes while it loads.
 
-    This is a linear regression over 29 executables, scaled up to at least 1.14 times what each of them took.
+    The code keeps its HLO and gives each kernel pages of its own, and loading briefly takes about as much again. That
+    part is a linear regression over 29 executables, scaled up to at least 1.14 times what each of them took. The other
+    two grow with the square of a program's length. In a long chain, every pair of operations can share a buffer.
     """
-    return 4400 * code.instructions + 2800 * code.unfused_instructions + 15_000 * kernels + MIB // 2
+    linear = 4400 * code.instructions + 2800 * code.unfused_instructions + 15_000 * kernels + MIB // 2
+    return linear + ALIAS_BYTES * code.aliases, linear * 5 // 4 + DEPENDENCY_BYTES * math.comb(code.thunks, 2)
 
 
 def worker_bounds(executables: Collection[Executable], held_bytes: int) -> MemoryBounds:
@@ -54,15 +64,15 @@ def worker_bounds(executables: Collection[Executable], held_bytes: int) -> Memor
     running = max(each.peak_bytes for each in executables)
     loading_constants = LOADING_COPIES * max(each.embedded_bytes for each in executables)
     constants = _constant_bytes(executables)
-    peak_bytes = max(running, loading_constants) + constants + held_bytes
+    peak_bytes = max(running, loading_constants) + constants + _kept_bytes(executables) + held_bytes
 
-    code = [each.loaded_bytes for each in executables]
-    idle = idle_bytes() + (LAPACK_BYTES if any(each.uses_lapack for each in executables) else 0) + sum(code)
+    code = sum(each.loaded_bytes for each in executables)
+    idle = idle_bytes() + (LAPACK_BYTES if any(each.uses_lapack for each in executables) else 0) + code
     # Of `peak_bytes`, the constants and some of the objects that describe arrays exist as soon as the code is loaded.
     descriptions = ARRAY_OVERHEAD_BYTES * max(len(each.inputs) + len(each.outputs) for each in executables)
     loaded = constants + descriptions // 2
-    # Loading code briefly takes about as much again, but the worker has no state yet.
-    process_bytes = idle + max(peak_bytes, loaded + max(code) * 5 // 4)
+    # A worker has no state yet while it loads.
+    process_bytes = idle + max(peak_bytes, loaded + max(each.loading_bytes for each in executables))
     return MemoryBounds(peak_bytes, process_bytes, process_bytes - peak_bytes + loaded)
 
 
@@ -72,6 +82,12 @@ def idle_bytes() -> int:
     if not given.isdecimal():
         raise BadInput(f"MESHCUT_IDLE_MIB is {given!r}. Set it to a whole number of MiB, such as 200.")
     return int(given) * MIB
+
+
+def _kept_bytes(executables: Collection[Executable]) -> int:
+    """Returns what libraries keep after the calls of all these functions."""
+    names = {name for each in executables for name in each.kept_bytes}
+    return sum(max(each.kept_bytes.get(name, 0) for each in executables) for name in names)
 
 
 def _constant_bytes(executables: Collection[Executable]) -> int:

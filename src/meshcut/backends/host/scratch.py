@@ -3,20 +3,49 @@
 The figures were measured (journal/worker-memory.md), and tests/backends/test_cpu_memory.py holds each to the kernel's.
 """
 
+import ctypes
 import math
 from collections.abc import Collection
 
 from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
+from meshcut.jax_compat import SORTS_IN_PLACE
 from meshcut.sharding.mesh import prime_factors
 
 MIB = 1 << 20
+LARGE_BLOCK_BYTES = 64 << 10
+_M_MMAP_THRESHOLD = -3
+
+
+def unmap_when_freed() -> None:
+    """Makes glibc give every large block of this process a mapping of its own, which it unmaps when that is freed.
+
+    By default it raises that threshold up to 32 MiB, and each thread then keeps freed blocks that no bound counts.
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES)
 
 
 def scratch_bytes(module: ir.Module) -> int:
     """Returns the scratch of the module's most demanding kernel. One runs at a time, and frees its scratch."""
     return max((_SCRATCH[op.name](op) for op in mlir.operations(module, *_SCRATCH)), default=0)
+
+
+def kept_bytes(module: ir.Module) -> dict[str, int]:
+    """Returns what the module's kernels never free, by name: OpenBLAS's buffer, and the tables of each FFT length."""
+    kept = {}
+    if calls := [op for op in mlir.operations(module, "stablehlo.custom_call") if _is_lapack(op)]:
+        # OpenBLAS packs pieces of two matrices into a buffer of 32 MiB, whose pages stay once they are touched.
+        kept["OpenBLAS"] = min(2 * max(_matrix_bytes(_largest_matrix(op)) for op in calls), 32 * MIB) + MIB
+    for op in mlir.operations(module, "stablehlo.fft"):
+        element_bytes, lengths = _complex_bytes(op), mlir.integers(op, "fft_length")
+        is_real = mlir.element(op.operands[0]) != mlir.element(op.result)
+        for axis, length in enumerate(lengths, 1):
+            kind = "real" if is_real and axis == len(lengths) else "complex"
+            copies = 2.5 if _needs_bluestein(length) else 1
+            kept[f"{kind} FFT of {length} x {element_bytes}"] = int(copies * length * element_bytes)
+    return kept
 
 
 def expected_opcodes(module: ir.Module) -> set[str]:
@@ -34,11 +63,11 @@ def _is_top_k(target: str) -> bool:
 
 
 def _sort_scratch(op: ir.Operation) -> int:
-    """A stable sort has a buffer of 16 bytes for each operand, for each element of the sorted dimension."""
-    if "is_stable" in op.attributes and not ir.BoolAttr(op.attributes["is_stable"]).value:
-        return 0
+    """A stable sort has 16 bytes for each operand and element of a line. An unstable one may copy and index it."""
     length = mlir.shape(op.operands[0])[ir.IntegerAttr(op.attributes["dimension"]).value]
-    return 17 * len(op.operands) * length
+    if "is_stable" not in op.attributes or ir.BoolAttr(op.attributes["is_stable"]).value:
+        return 17 * len(op.operands) * length
+    return 0 if SORTS_IN_PLACE else (9 + sum(mlir.element_bytes(mlir.element(each)) for each in op.operands)) * length
 
 
 def _top_k_scratch(op: ir.Operation) -> int:
@@ -49,22 +78,29 @@ def _top_k_scratch(op: ir.Operation) -> int:
 def _fft_scratch(op: ir.Operation) -> int:
     """An FFT copies the array and buffers up to 16 lines. Large primes need Bluestein's longer transforms."""
     largest = max(op.operands[0], op.result, key=mlir.size_bytes)
-    complex_bytes = max(mlir.element_bytes(mlir.element(value)) for value in (op.operands[0], op.result))
     total = mlir.size_bytes(largest) + MIB
     for length in filter(None, mlir.integers(op, "fft_length")):
-        copies = 8 if max(prime_factors(length), default=1) > 11 else 3
+        copies = 8 if _needs_bluestein(length) else 3
         lines = -(-max(mlir.size(op.operands[0]), mlir.size(op.result)) // length)
-        total += copies * min(lines, 16) * length * complex_bytes
+        total += copies * min(lines, 16) * length * _complex_bytes(op)
     return total
 
 
+def _complex_bytes(fft: ir.Operation) -> int:
+    return max(mlir.element_bytes(mlir.element(value)) for value in (fft.operands[0], fft.result))
+
+
+def _needs_bluestein(length: int) -> bool:
+    return length > 1 and max(prime_factors(length)) > 11
+
+
 def _linear_algebra_scratch(op: ir.Operation) -> int:
-    """LAPACK works on one matrix at a time. OpenBLAS packs pieces of it into a buffer of 32 MiB."""
-    largest = max([*op.operands, *op.results], key=_matrix_bytes)
-    packing = min(2 * _matrix_bytes(largest), 32 * MIB) + MIB
+    """LAPACK works on one matrix at a time."""
+    largest = _largest_matrix(op)
     if mlir.call_target(op).removesuffix("_ffi").endswith(_IN_PLACE_ROUTINES):
-        return packing + 64 * sum(mlir.shape(largest)[-2:]) * mlir.element_bytes(mlir.element(largest))
-    return packing + 8 * _matrix_bytes(largest)
+        rows, columns = (1, 1, *mlir.shape(largest))[-2:]
+        return (64 * columns + min(64, columns) * rows) * mlir.element_bytes(mlir.element(largest))
+    return 8 * _matrix_bytes(largest)
 
 
 def _eigen_scratch(op: ir.Operation) -> int:
@@ -72,15 +108,22 @@ def _eigen_scratch(op: ir.Operation) -> int:
     return 2 * sum(mlir.size_bytes(value) for value in (*op.operands, op.result))
 
 
+def _is_lapack(call: ir.Operation) -> bool:
+    return mlir.call_target(call).startswith("lapack_")
+
+
+def _largest_matrix(call: ir.Operation) -> ir.Value:
+    return max([*call.operands, *call.results], key=_matrix_bytes)
+
+
 def _matrix_bytes(value: ir.Value) -> int:
     return math.prod(mlir.shape(value)[-2:]) * mlir.element_bytes(mlir.element(value))
 
 
 def _custom_call_scratch(op: ir.Operation) -> int:
-    target = mlir.call_target(op)
-    if target.startswith("lapack_"):
+    if _is_lapack(op):
         return _linear_algebra_scratch(op)
-    return _top_k_scratch(op) if _is_top_k(target) else 0
+    return _top_k_scratch(op) if _is_top_k(mlir.call_target(op)) else 0
 
 
 _IN_PLACE_ROUTINES = ("potrf", "getrf", "geqrf", "orgqr", "ungqr", "trsm")

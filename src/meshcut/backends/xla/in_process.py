@@ -19,6 +19,7 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.backends import lowering, xla_options
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
+from meshcut.backends.host import scratch
 from meshcut.backends.host.compiler import array_bytes, constant_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, MemoryBounds, Numerics
 from meshcut.backends.xla import axes
@@ -100,6 +101,8 @@ class InProcessBackend:
             self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
         peak_bytes = _peak(self.loaded[code].compiled, platform_name)
+        if platform_name == "cpu":  # The other compilers count their kernels' scratch.
+            peak_bytes += scratch.scratch_bytes(module) + sum(scratch.kept_bytes(module).values())
         built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes))
         return built
 
@@ -107,6 +110,11 @@ class InProcessBackend:
         """Bounds what one call holds on a device. The process is the caller's, so nothing is known of the rest."""
         peak_bytes = max(each.peak_bytes for each in functions.values()) + held.total
         return MemoryBounds(peak_bytes, peak_bytes, 0)
+
+    def prepare_for_cap(self) -> None:
+        """Keeps XLA's threads on CPUs from each holding on to freed scratch. It affects the whole process's malloc."""
+        if platform_of(self.mesh) == "cpu":
+            scratch.unmap_when_freed()
 
     def _compile(self, lowered: jax.stages.Lowered, platform_name: str, numerics: Numerics) -> jax.stages.Compiled:
         if platform_name != "cuda":

@@ -47,7 +47,7 @@ class LocalPool:
 
     If a worker fails or a call is interrupted, all workers are ended and the call raises. The next starts new ones.
     Each bundle gets new workers too, because its memory bound has no room for what another has left behind. With
-    `reuses_workers` they are kept if the engine allows it, which is faster.
+    `reuses_workers` they are kept if the engine allows it, which is faster, and no bound is enforced.
     """
 
     def __init__(self, engine: str = "native", reuses_workers: bool = False) -> None:
@@ -196,8 +196,12 @@ class _Pool:
                 self._end_all()
                 raise
 
+    @property
+    def _keeps_workers(self) -> bool:
+        return self._reuses_workers and all(worker.can_reconnect for worker in self._listening)
+
     async def _load(self, bundle: Bundle) -> None:
-        if not (self._reuses_workers and all(worker.can_reconnect for worker in self._listening)):
+        if not self._keeps_workers:
             self._end_all()
         self._forks = self._forks or ForkServer(self._setup, self._on_notice)
         size, had, forks = bundle.mesh.size, len(self._children), self._forks
@@ -207,7 +211,8 @@ class _Pool:
         self._listening += await self._exchange(dict.fromkeys(range(had, size)))
         self._bundle_file.replace(msgspec.msgpack.encode(bundle))
         generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
-        await self._exchange({rank: LoadBundle(generation, rank, endpoints) for rank in range(size)})
+        is_only_bundle = not self._keeps_workers
+        await self._exchange({rank: LoadBundle(generation, rank, endpoints, is_only_bundle) for rank in range(size)})
         self._loaded = bundle
 
     async def _exchange(self, requests: Mapping[int, Request | None]) -> list[Any]:

@@ -165,6 +165,11 @@ def memory_bytes(field: str) -> int:
     return read_status("/proc/self/status", field) * 1024
 
 
+def peak_resident_bytes() -> int:
+    """Returns VmHWM by one system call, which is cheap enough for every step. It may lag by some pages a core."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_maxrss * 1024
+
+
 def limit_fault_around() -> None:
     """Limits how much of a library one page fault can make resident, in this process and in those that it forks.
 

@@ -23,7 +23,8 @@ from meshcut.runtime.input.block_files import read_block, write_block
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.messages import Endpoint, Message
-from meshcut.runtime.worker.device import check_idle_memory, fault_of, open_device
+from meshcut.runtime.worker.device import fault_of, open_device
+from meshcut.runtime.worker.memory_guard import MemoryGuard
 
 
 class LoadBundle(Message, frozen=True):
@@ -32,6 +33,8 @@ class LoadBundle(Message, frozen=True):
     generation: int
     rank: int
     endpoints: tuple[Endpoint, ...]
+    is_only_bundle: bool
+    """Whether the worker never loads another. Only then can it be held to this one's memory bound."""
 
 
 class Call(Message, frozen=True):
@@ -86,20 +89,27 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     requests = RequestQueue[Request](channel)
     device, file = open_device(setup), os.open(setup.batches_path, os.O_RDWR)
     channel.send(Listening(device.endpoint, device.survives_abort))
-    generation, is_new = 0, True
+    generation, memory = 0, None
+
+    def refused_memory(reason: str) -> None:
+        channel.send(Raised(reason, is_consequence=False))
+
     while True:
         try:
             match requests.next():
-                case LoadBundle(generation, rank, endpoints):
+                case LoadBundle(generation, rank, endpoints, is_only_bundle):
                     bundle = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Bundle)
                     device.load(bundle)
                     device.connect(setup.agent, generation, rank, endpoints, slot=rank)
-                    if is_new and bundle.loaded_process_bytes and not bundle.target.accelerator:
-                        check_idle_memory(bundle)
-                    is_new = False
+                    if is_only_bundle:
+                        memory = MemoryGuard(bundle, refused_memory)
+                        memory.start()
                     channel.send(Returned())
                 case Call() as call:
-                    channel.send(_call(device, bundle, file, call))
+                    returned = _call(device, bundle, file, call)
+                    overrun = memory and memory.overrun(returned.process_bytes)
+                    channel.send(Raised(overrun, is_consequence=False) if overrun else returned)
         except Exception as error:
             reason = str(error) if isinstance(error, MeshcutError) else f"{type(error).__name__}: {error}"
+            reason = (memory and memory.failed_allocation(error)) or reason
             channel.send(Raised(reason, is_consequence=fault_of(device, generation) is not None))

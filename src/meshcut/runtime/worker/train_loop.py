@@ -32,14 +32,13 @@ from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
-from meshcut.runtime.worker.device import IdleMemoryTooLarge, check_idle_memory, fault_of, open_device
+from meshcut.runtime.worker.device import fault_of, open_device
+from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.snapshot import Snapshot
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
-BACKSTOP_SLACK_BYTES = 256 << 20
-"""The kernel's limit on a worker's memory is this much looser, because it counts reserves that are never touched."""
 
 
 class Worker:
@@ -58,7 +57,7 @@ class Worker:
         self._busy_s = 0.0
         """A moving average of the time that a step takes, not counting waits for other workers."""
         device.load(bundle)
-        self._is_memory_limited = False
+        self._memory = MemoryGuard(bundle, self._refused_memory)
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
         # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
@@ -99,12 +98,7 @@ class Worker:
         may_block = self._agent_link.blocking_io if self._device.connect_may_block else contextlib.nullcontext
         with may_block(), span("connect", start.step + 1):
             self._device.connect(self._program.id, generation, rank, start.endpoints, join.machine_ranks.index(rank))
-        # On an accelerator the bound is on the device's memory, and XLA's pool enforces it.
-        if not self._is_memory_limited and not self._bundle.target.accelerator:
-            check_idle_memory(self._bundle)
-            # The limit is set only now, because the stacks of the threads that connecting starts would count.
-            processes.limit_memory_growth(self._bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
-            self._is_memory_limited = True
+        self._memory.start()
         with span("restore", start.step + 1):
             if start.checkpoint:
                 self._restore(generation, rank, start.checkpoint)
@@ -112,6 +106,7 @@ class Worker:
                 self._initialise(generation, rank)
         nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
+        self._check_memory(generation, processes.memory_bytes("VmHWM"))
         step = start.step
         while True:
             with span("wait", step + 1):
@@ -126,6 +121,7 @@ class Worker:
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
                 own_s, network_s = self._clocks()
                 spent_s = own_s - own_began_s, network_s - network_began_s
+                self._check_memory(generation, processes.peak_resident_bytes())
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
                 del metrics  # They refer to the step's arrays, which the bound does not count during the next.
 
@@ -215,7 +211,19 @@ class Worker:
         with self._agent_link.blocking_io():
             yield
 
+    def _check_memory(self, generation: int, held_bytes: int) -> None:
+        """Reports an overrun. The worker goes on, so that the steps that have been granted can be committed."""
+        if reason := self._memory.overrun(held_bytes):
+            self._agent_link.tell(m.OverBound(generation, reason))
+
+    def _refused_memory(self, reason: str) -> None:
+        """Aborts the generation and asks to be replaced, because the thread that calls this is stuck inside XLA."""
+        if lease := self._agent_link.lease.current:
+            self._agent_link.apply(m.Failed(lease.generation, Fault(Cause.MEMORY, reason)))
+        self._agent_link.tell(m.NeedsRestart())
+
     def _saved(self, saved: m.Saved) -> None:
+        self._check_memory(saved.generation, saved.report.process_bytes)
         self._agent_link.tell(saved)
         self._agent_link.wake()
 
@@ -227,6 +235,8 @@ class Worker:
             return Fault(Cause.MACHINE, str(error), None if join.start.placement and join.start.checkpoint else rank)
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
+        if reason := self._memory.failed_allocation(error):
+            return Fault(Cause.MEMORY, reason, rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"
         return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
 

@@ -31,6 +31,10 @@ MIN_CHANNEL_BYTES = 2 * PAGE_BYTES
 MAX_CHANNEL_BYTES = 512 * 1024
 BUFFER_BUDGET_BYTES = 3 * 1024 * 1024
 SCRATCH_ALIGNMENT_BYTES = 64
+PEER_ENTRY_BYTES = 700
+"""What the transport's table of plans takes for each peer in a round of a move. The figure was measured."""
+PIECE_ENTRY_BYTES = 300
+"""The same for each piece of the array that the rounds name."""
 
 
 class Regions(NamedTuple):
@@ -132,6 +136,15 @@ def buffer_bytes(buckets: Iterable[Bucket], mesh: Mesh, target: Target) -> int:
         channels += min(mesh.size - 1, sum(num_shards(sub_axes) - 1 for sub_axes in groups))
     wanted = channels * _useful_channel_bytes(distinct)
     return max(min(wanted, BUFFER_BUDGET_BYTES), channels * MIN_CHANNEL_BYTES)
+
+
+def table_bytes(buckets: Iterable[Bucket], mesh: Mesh, target: Target) -> int:
+    """Estimates the memory of a worker's message plans for these buckets. It grows with the number of devices."""
+    total = 0
+    for transfer, count in Counter(move.transfer for bucket in set(buckets) for move in bucket.moves).items():
+        peers = list(map(num_shards, _peer_sub_axes(transfer, mesh, target)))
+        total += count * (PEER_ENTRY_BYTES * sum(peers) + PIECE_ENTRY_BYTES * min(math.prod(peers), mesh.size))
+    return total
 
 
 def channel_bytes(buckets: Iterable[Bucket], weights: Sequence[float]) -> list[int]:

@@ -1,0 +1,99 @@
+"""Holds a worker to its memory bound, so that a miscount by the compiler ends the run and does not go unnoticed.
+
+There are three lines of defence. The platform refuses a large allocation that would pass `process_bytes`, before it is
+touched. The worker compares the kernel's high-water mark with that bound after all that it does, which finds what came
+in small pieces or from other libraries. And RLIMIT_DATA stops those before they can harm the machine.
+"""
+
+import threading
+from collections.abc import Callable
+from typing import NoReturn
+
+from meshcut.backends.executable import Bundle
+from meshcut.backends.registry import backend_for
+from meshcut.errors import MeshcutError
+from meshcut.runtime.os import processes
+from meshcut.units import describe_bytes
+
+BACKSTOP_SLACK_BYTES = 256 << 20
+"""The kernel's limit on a worker's memory is this much looser, because it counts reserves that are never touched."""
+_ALLOCATION_FAILURES = ("RESOURCE_EXHAUSTED", "std::bad_alloc")
+"""XLA's errors say one of these if it could not allocate."""
+
+
+class IdleMemoryTooLarge(MeshcutError):
+    """A worker that holds no state yet already needs more memory than `process_bytes` allows for that."""
+
+
+class MemoryGuard:
+    """Watches the memory of a worker that runs one bundle. Its findings are messages for the user.
+
+    If an allocation is refused, `on_refusal` gets the message, and the thread that asked never goes on. A worker that
+    drives an accelerator is not watched: its bound is on the device's memory, and XLA's pool enforces it.
+    """
+
+    def __init__(self, bundle: Bundle, on_refusal: Callable[[str], None]) -> None:
+        self._bundle, self._on_refusal = bundle, on_refusal
+        self._has_started = self._is_watching = False
+
+    def start(self) -> None:
+        """Begins to watch, unless it has. Call it once the code is loaded and the threads of connecting exist."""
+        bundle, self._has_started = self._bundle, True
+        if self._is_watching or bundle.target.accelerator or not bundle.loaded_process_bytes:
+            return
+        self._check_idle_memory()
+        backend_for(bundle.engine).platform.limit_memory(bundle.process_bytes, self._refuse)
+        processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+        self._is_watching = True
+
+    def overrun(self, held_bytes: int) -> str | None:
+        """Returns a message if the most that the worker has held, by the kernel's count, is over the bound."""
+        if not self._is_watching or held_bytes <= self._bundle.process_bytes:
+            return None
+        return self._explain(f"has held {describe_bytes(held_bytes)} of memory", held_bytes)
+
+    def failed_allocation(self, error: Exception) -> str | None:
+        """Returns a message if the error means that an allocation has met the kernel's limit, or the pool's."""
+        is_xlas = any(words in str(error) for words in _ALLOCATION_FAILURES)
+        if not (self._has_started and (is_xlas or isinstance(error, MemoryError))):
+            return None
+        if self._bundle.target.accelerator:
+            return (
+                f"A worker ran out of memory, with a plan that needs {describe_bytes(self._bundle.peak_bytes)} on each "
+                f"device: {error!r}\nPlease report this with the job. A lower --memory leaves more room."
+            )
+        held_bytes = processes.memory_bytes("VmHWM")
+        what = f"has held {describe_bytes(held_bytes)} of memory and was refused more ({error!r})"
+        return self._explain(what, max(held_bytes, self._bundle.process_bytes))
+
+    def _refuse(self, requested_bytes: int, held_bytes: int) -> NoReturn:
+        what = f"holds {describe_bytes(held_bytes)} of memory and was refused {describe_bytes(requested_bytes)} more"
+        self._on_refusal(self._explain(what, held_bytes + requested_bytes))
+        while True:
+            threading.Event().wait()
+
+    def _explain(self, what: str, needed_bytes: int) -> str:
+        excess_mib = max(needed_bytes - self._bundle.process_bytes, 0) >> 20
+        return (
+            f"A worker {what}, and its bound is {describe_bytes(self._bundle.process_bytes)}.\n"
+            "Meshcut has miscounted, so please report this with the job. If the machines have room, raise "
+            f"MESHCUT_IDLE_MIB (by default 136, or 160 from JAX 0.11 on) by at least {excess_mib + 16} to go on."
+        )
+
+    def _check_idle_memory(self) -> None:
+        """Raises if this worker, which has loaded the bundle and holds no state, has no room left for `peak_bytes`.
+
+        The idle part of `process_bytes` is an estimate, which another Python, jaxlib or C library can make too low.
+        """
+        bundle, resident_bytes = self._bundle, processes.memory_bytes("VmRSS")
+        excess_bytes = max(
+            resident_bytes - bundle.loaded_process_bytes, processes.memory_bytes("VmHWM") - bundle.process_bytes
+        )
+        if excess_bytes > 0:
+            raise IdleMemoryTooLarge(
+                f"A worker holds {describe_bytes(resident_bytes)} before its first step, "
+                f"{describe_bytes(excess_bytes)} more than was estimated, so it could exceed its bound of "
+                f"{describe_bytes(bundle.process_bytes)}.\n"
+                "Meshcut assumes that Python and JAX take 136 MiB (160 from JAX 0.11 on), or MESHCUT_IDLE_MIB if set. "
+                f"Raise that variable by at least {(excess_bytes >> 20) + 16} and run the command again."
+            )
