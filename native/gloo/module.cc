@@ -1,7 +1,7 @@
 // Makes Gloo, which takes no credentials, use only connections that have proved the job's secret.
 //
 // Four functions that jaxlib imports are rebound. The proof itself is in Python (backends/xla/gloo_client.py), and once
-// it is over Gloo has the TCP socket to itself, so arrays cost no more than before.
+// it is over Gloo has the TCP socket to itself.
 //
 //   listen       gives Gloo's port to Python, and leaves a Unix socket under its number, which Gloo goes on to poll
 //   getsockname  still names the port
@@ -9,9 +9,12 @@
 //   connect      is made by Python, which returns when both ends have given their proofs
 //
 // jaxlib's other sockets are gRPC's, which Meshcut keeps to the Unix domain. Those pass through.
+//
+// The module also shows faults that Gloo hides: a damaged message (frames.h), and a blocked thread (waits.h).
 
 #include <fcntl.h>
 #include <nanobind/nanobind.h>
+#include <nanobind/stl/vector.h>
 #include <netdb.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -20,7 +23,10 @@
 #include <cerrno>
 #include <cstring>
 
+#include "../common/checksum_binding.h"
 #include "../common/imports.h"
+#include "frames.h"
+#include "waits.h"
 
 namespace nb = nanobind;
 
@@ -71,6 +77,7 @@ int guarded_accept(int socket, sockaddr* address, socklen_t* size) {
   if (!header) return fail(EMFILE);
   std::memcpy(&connection, CMSG_DATA(header), sizeof(connection));
   if (address) getpeername(connection, address, size);
+  meshcut::frames::begin(connection);
   return connection;
 }
 
@@ -89,7 +96,9 @@ int guarded_connect(int socket, const sockaddr* address, socklen_t size) {
       raised.discard_as_unraisable("connecting Gloo");
     }
   }
-  return error ? fail(error) : 0;
+  if (error) return fail(error);
+  meshcut::frames::begin(socket);
+  return 0;
 }
 
 }  // namespace
@@ -104,4 +113,9 @@ NB_MODULE(_gloo, module) {
     meshcut::redirect_import(library, "connect", reinterpret_cast<void*>(guarded_connect));
   });
   module.def("port", [] { return port.load(); });
+  module.def("set_hash_functions", meshcut::set_hash_functions);
+  module.def("frame_connections", meshcut::frames::install);
+  module.def("found_damage", meshcut::frames::found_damage);
+  module.def("watch_waits", meshcut::waits::install);
+  module.def("overdue_threads", meshcut::waits::overdue_threads);
 }

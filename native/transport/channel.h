@@ -46,6 +46,8 @@ class Channel {
   // always zero on a channel that does not leave the machine.
   virtual uint64_t sent_checksum() const { return 0; }
   virtual uint64_t received_checksum() const { return 0; }
+  // Returns whether what has been consumed or read has matched every mark so far (tcp_channel.cc).
+  virtual bool is_intact() const { return true; }
 
   // Returns whether the peer is on this machine. Polling such a channel is cheaper than going to sleep.
   virtual bool is_shared_memory() const { return false; }

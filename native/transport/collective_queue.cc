@@ -80,9 +80,9 @@ void CollectiveQueue::next_invocation() {
   header_.sequence = 0;
 }
 
-void CollectiveQueue::join() {
-  std::lock_guard lock(running_);
-  if (!pending_.empty()) withdraw_buffers();
+void CollectiveQueue::join(int64_t deadline_ns) {
+  const std::unique_lock lock = lock_until(running_, deadline_ns);
+  if (lock && !pending_.empty()) withdraw_buffers();
 }
 
 void CollectiveQueue::begin_span() {

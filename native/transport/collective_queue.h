@@ -7,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <thread>
 
 #include "pending_collective.h"
 #include "status.h"
@@ -29,6 +30,13 @@ struct Progress {
   int64_t waiting_since_ns;
 };
 
+// Locks a mutex, unless that takes until the deadline. Its holder may be a thread that has blocked for ever.
+inline std::unique_lock<std::mutex> lock_until(std::mutex& mutex, int64_t deadline_ns) {
+  std::unique_lock lock(mutex, std::defer_lock);
+  while (!lock.try_lock() && now_ns() < deadline_ns) std::this_thread::sleep_for(std::chrono::microseconds(100));
+  return lock;
+}
+
 // One thread at a time drives a queue. Any thread may call join() and progress().
 class CollectiveQueue {
  public:
@@ -45,8 +53,8 @@ class CollectiveQueue {
   bool run(const MessagePlan& plan, Call call, Buffers buffers);
   // Starts numbering the collectives of the next call of a function.
   void next_invocation();
-  // Waits until the queue has stopped using its buffers. The abort flag must have been raised.
-  void join();
+  // Waits until the queue has stopped using its buffers, or until the deadline. The abort flag must have been raised.
+  void join(int64_t deadline_ns);
 
   Progress progress() const;
   const Channels& channels() const { return channels_; }

@@ -11,6 +11,8 @@ namespace {
 
 // The number of pending background collectives is limited, because each is visited whenever a channel is ready.
 constexpr int kMostInFlight = 16;
+// A lease ends 9 s after a fault at the latest, and the abort must be reported within 10.
+constexpr int64_t kAbortPatienceNs = 500'000'000;
 
 }  // namespace
 
@@ -81,7 +83,7 @@ bool Generation::finish(Buffers buffers) {
 
 void Generation::abort(Fault fault) {
   abort_flag_.raise(std::move(fault));
-  stop();
+  stop(now_ns() + kAbortPatienceNs);
 }
 
 Progress Generation::progress() const {
@@ -102,10 +104,10 @@ const MessagePlan* Generation::find(Call call, Buffers buffers) {
 }
 
 // Waits for both queues to stop, once the abort flag is raised. It returns false, for the callers' convenience.
-bool Generation::stop() {
-  foreground_.join();
-  background_.join();
-  std::lock_guard lock(mutex_);
+bool Generation::stop(int64_t deadline_ns) {
+  foreground_.join(deadline_ns);
+  background_.join(deadline_ns);
+  const std::unique_lock lock = lock_until(mutex_, deadline_ns);
   changed_.notify_all();
   return false;
 }

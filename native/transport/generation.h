@@ -50,7 +50,8 @@ class Generation {
   Stream& stream(uint32_t first_site) { return streams_[first_site]; }
 
   // Ends the generation with this fault, unless it has one already. Any thread may call it, and nothing is sent once it
-  // has returned.
+  // has returned. But it gives up waiting for a thread that is frozen inside a collective, so that the worker can still
+  // report its abort. If that thread ever wakes, it stops after the few sends that it was about to make.
   void abort(Fault fault);
   std::optional<Fault> fault() const { return abort_flag_.fault(); }
   Progress progress() const;
@@ -64,7 +65,7 @@ class Generation {
   };
 
   const MessagePlan* find(Call call, Buffers buffers);
-  bool stop();
+  bool stop(int64_t deadline_ns = std::numeric_limits<int64_t>::max());
   void run_background();
 
   const GenerationOptions options_;

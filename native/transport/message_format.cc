@@ -1,6 +1,6 @@
 #include "message_format.h"
 
-#include "checksum.h"
+#include "../common/checksum.h"
 
 namespace meshcut {
 namespace {

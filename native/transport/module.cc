@@ -7,7 +7,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
-#include "checksum.h"
+#include "../common/checksum_binding.h"
 #include "ffi.h"
 #include "generation.h"
 
@@ -152,18 +152,6 @@ void bind_generation(nb::module_& module) {
         Progress progress = self.generation->progress();
         return nb::make_tuple(progress.sequence, progress.site, progress.waiting_for, progress.waiting_since_ns);
       });
-}
-
-void set_hash_functions(nb::kwargs addresses) {
-  auto set = [&]<typename Function>(Function& function, const char* name) {
-    function = reinterpret_cast<Function>(nb::cast<uintptr_t>(addresses[name]));
-  };
-  set(hash_functions.hash, "hash");
-  set(hash_functions.create_state, "create_state");
-  set(hash_functions.free_state, "free_state");
-  set(hash_functions.reset, "reset");
-  set(hash_functions.update, "update");
-  set(hash_functions.digest, "digest");
 }
 
 }  // namespace

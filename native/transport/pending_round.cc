@@ -105,6 +105,7 @@ bool PendingRound::push(Outgoing& message) {
 
 bool PendingRound::pull(Incoming& message) {
   Channel* channel = message.channel;
+  if (!channel->is_intact()) throw corrupt_message(channel->peer(), header_.sender);
   if (!message.header_checked) {
     if (channel->read(message.head) == 0) return blocked(channel, Need::kData);
     if (message.head.left() > 0) return true;

@@ -3,22 +3,44 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <utility>
 #include <vector>
 
+#include "../common/checksum.h"
 #include "channel.h"
-#include "checksum.h"
 
 namespace meshcut {
 namespace {
 
 constexpr size_t kMaxBufferBytes = 128 * 1024;
-constexpr size_t kSliceBytes = 512 * 1024;
+constexpr size_t kMarkEveryBytes = 256 * 1024;
+static_assert(kMaxBufferBytes < kMarkEveryBytes, "Each mark must be checked before the next is received.");
 constexpr size_t kDirectBytes = 32 * 1024;  // A run this long goes between its array and the kernel in one copy.
 constexpr int kSmallWindowBytes = 128 * 1024;  // A smaller send buffer may not hold two of the link's largest packets.
 constexpr size_t kSmallPacketBytes = 4 * 1024;
 
-// Long runs pass through the kernel in slices, so that each is still in the cache when it is checksummed.
-Bytes at_most_one_slice(Bytes run) { return run.first(std::min(run.size(), kSliceBytes)); }
+// A message may take minutes on a slow link, so its damage must show before its end. Each direction of a connection
+// therefore carries a mark after every so many bytes: the checksum of all that came before, without the marks.
+struct NextMark {
+  // Sends or receives the mark if it is due, with a function that moves some bytes. Returns whether more may follow.
+  template <typename Move>
+  bool pass(Move move) {
+    while (bytes_before == 0) {
+      const size_t bytes = move(std::as_writable_bytes(std::span(&checksum, 1)).subspan(moved_bytes));
+      if (bytes == 0) return false;
+      moved_bytes = (moved_bytes + bytes) % sizeof checksum;
+      if (moved_bytes == 0) bytes_before = kMarkEveryBytes;
+    }
+    return true;
+  }
+
+  size_t bytes_before = kMarkEveryBytes;
+  uint64_t checksum = 0;
+  size_t moved_bytes = 0;
+};
+
+// Stopping at each mark also means that the bytes of a long run are still in the cache when they are checksummed.
+Bytes up_to(const NextMark& mark, Bytes run) { return run.first(std::min(run.size(), mark.bytes_before)); }
 
 struct Buffer {
   explicit Buffer(size_t bytes) : memory(bytes) {}
@@ -37,15 +59,16 @@ class TcpChannel final : public Channel {
   // The buffer may be far smaller than a packet, so the kernel is told that there is more to come.
   // There always is, because every message ends with a trailer and a flush().
   size_t write(Cursor& from) override {
+    if (!pass_outgoing_mark()) return 0;
     if (from.run().size() >= out_.memory.size()) {
-      size_t bytes = drain(MSG_MORE) ? send_some(at_most_one_slice(from.run()), MSG_MORE) : 0;
-      sent_.add(from.run().first(bytes));
+      size_t bytes = drain(MSG_MORE) ? send_some(up_to(out_mark_, from.run()), MSG_MORE) : 0;
+      note_sent(from.run().first(bytes));
       from.advance(bytes);
       return bytes;
     }
     if (out_.room().empty()) drain(MSG_MORE);
-    size_t bytes = from.gather(out_.room());
-    sent_.add(out_.room().first(bytes));
+    size_t bytes = from.gather(up_to(out_mark_, out_.room()));
+    note_sent(out_.room().first(bytes));
     out_.end += bytes;
     return bytes;
   }
@@ -62,26 +85,50 @@ class TcpChannel final : public Channel {
   }
 
   void consume(size_t bytes) override {
-    received_.add(in_.filled().first(bytes));
+    note_received(in_.filled().first(bytes));
     in_.begin += bytes;
   }
 
   size_t read(Cursor& into) override {
     if (!in_.filled().empty() || into.run().size() < kDirectBytes) return Channel::read(into);
-    size_t bytes = receive_some(at_most_one_slice(into.run()));
-    received_.add(into.run().first(bytes));
+    size_t bytes = receive_some(into.run());
+    note_received(into.run().first(bytes));
     into.advance(bytes);
     return bytes;
   }
 
   uint64_t sent_checksum() const override { return sent_.value(); }
   uint64_t received_checksum() const override { return received_.value(); }
+  bool is_intact() const override { return is_intact_; }
 
   pollfd prepare_wait(Need need) override {
     return {socket_.fd(), static_cast<short>(need == Need::kData ? POLLIN : POLLOUT), 0};
   }
 
  private:
+  // Sends the mark if one is due, and returns whether more may be written.
+  bool pass_outgoing_mark() {
+    if (out_mark_.bytes_before > 0) return true;
+    out_mark_.checksum = sent_.value();
+    return drain(MSG_MORE) && out_mark_.pass([this](Bytes rest) { return send_once(rest, MSG_MORE); });
+  }
+
+  void note_sent(ConstBytes bytes) {
+    sent_.add(bytes);
+    out_mark_.bytes_before -= bytes.size();
+  }
+
+  // Bytes are checksummed as they leave the buffer, so a mark is checked with the first byte that came after it.
+  void note_received(ConstBytes bytes) {
+    if (bytes.size() > bytes_before_check_) {
+      received_.add(bytes.first(bytes_before_check_));
+      is_intact_ &= received_.value() == in_mark_.checksum;
+      bytes = bytes.subspan(std::exchange(bytes_before_check_, kMarkEveryBytes));
+    }
+    received_.add(bytes);
+    bytes_before_check_ -= bytes.size();
+  }
+
   bool drain(int flags) {
     if (!out_.filled().empty()) out_.begin += send_some(out_.filled(), flags);
     if (!out_.filled().empty()) return false;
@@ -112,7 +159,14 @@ class TcpChannel final : public Channel {
   size_t send_once(ConstBytes bytes, int flags) {
     return moved(send(socket_.fd(), bytes.data(), bytes.size(), flags | MSG_DONTWAIT | MSG_NOSIGNAL));
   }
-  size_t receive_some(Bytes bytes) { return moved(recv(socket_.fd(), bytes.data(), bytes.size(), MSG_DONTWAIT)); }
+
+  size_t receive_some(Bytes room) {
+    auto receive = [this](Bytes into) { return moved(recv(socket_.fd(), into.data(), into.size(), MSG_DONTWAIT)); };
+    if (!in_mark_.pass(receive)) return 0;
+    const size_t bytes = receive(up_to(in_mark_, room));
+    in_mark_.bytes_before -= bytes;
+    return bytes;
+  }
 
   size_t moved(ssize_t result) const {
     if (result > 0) return result;
@@ -123,6 +177,9 @@ class TcpChannel final : public Channel {
   File socket_;
   Buffer out_, in_;
   Checksum sent_, received_;
+  NextMark out_mark_, in_mark_;
+  size_t bytes_before_check_ = kMarkEveryBytes;
+  bool is_intact_ = true;
 };
 
 }  // namespace

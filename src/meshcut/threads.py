@@ -34,6 +34,17 @@ def name_thread(name: str) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_NAME, name.encode())
 
 
+@contextlib.contextmanager
+def thread_named(name: str) -> Iterator[None]:
+    """Renames the calling thread for a while. The threads that it starts meanwhile keep that name."""
+    before, _ = read_stat("/proc/thread-self/stat")
+    name_thread(name)
+    try:
+        yield
+    finally:
+        name_thread(before)
+
+
 def start_helper(name: str, target: Callable[[], None]) -> threading.Thread:
     """Runs `target` on a daemon thread whose name marks it as a helper."""
 

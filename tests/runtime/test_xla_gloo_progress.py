@@ -42,11 +42,11 @@ class Kernel:
             lambda: [TcpInfo(*[0] * len(TcpInfo._fields))._replace(received_bytes=self.received_bytes)],
         )
 
-    def stuck_s_after(self, seconds: float, share_of_a_core: float, runnable: bool = True) -> float:
+    def stuck_s_after(self, seconds: float, share_of_a_core: float, runnable: bool = True, **where: bool) -> float:
         self._thread = self._thread._replace(runnable=runnable)
         for _ in range(round(seconds / TIMING.heartbeat_s)):
             self._thread = self._thread._replace(cpu_s=self._thread.cpu_s + share_of_a_core * TIMING.heartbeat_s)
-            stalled_s = self._progress.stalled_s(TIMING.heartbeat_s, call=0)
+            stalled_s = self._progress.stalled_s(TIMING.heartbeat_s, call=0, **where)
         return stalled_s
 
 
@@ -59,6 +59,11 @@ def test_a_thread_that_spins_hides_no_deadlock(monkeypatch, share_of_a_core):
 @pytest.mark.parametrize("share_of_a_core", [0.0, 0.002])
 def test_a_thread_that_is_starved_is_waited_for(monkeypatch, share_of_a_core):
     assert Kernel(monkeypatch).stuck_s_after(20, share_of_a_core) == 0
+
+
+@pytest.mark.parametrize(("name", "is_excused"), [("python", False), ("tf_XLAEigen", True)])
+def test_outside_a_collective_only_xlas_threads_are_waited_for(monkeypatch, name, is_excused):
+    assert (Kernel(monkeypatch, name).stuck_s_after(8, 0.0, may_need_gloo=False) == 0) == is_excused
 
 
 def test_a_thread_that_spun_is_waited_for_again_once_it_has_new_bytes_to_read(monkeypatch):

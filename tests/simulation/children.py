@@ -234,6 +234,7 @@ class WorkerProcess(ChildProcess):
     def _run_generation(self, generation: int, rank: int, start: m.Start) -> None:
         self._all_reduce(generation, -1, 0)  # Connecting.
         state = self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
+        self.tell(m.HasState(generation))
         step = start.step
         while True:
             if self._await_turn(generation, step) == "save":

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from meshcut.runtime.protocol.coordinator.retry_policy import ALLOWED
 from meshcut.runtime.protocol.messages import Cause
+from tests.simulation import oracle
+from tests.simulation.arithmetic import DataPlane
 from tests.simulation.children import LoaderProcess
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
@@ -18,6 +20,24 @@ def test_workers_abort_when_the_one_that_diverged_has_nothing_more_to_do(slots, 
     world.run(10)
     assert aborted_ranks(world, 10) == [0, 1, 2, 3]
     assert world.outcome(0).committed_step == 1
+
+
+@pytest.mark.parametrize("slots", [1, 2, 4])
+def test_a_deadlock_before_the_first_step_is_found_although_no_step_is_due(monkeypatch, slots):
+    """One worker gets its state, and the others wait for a message that it has left out."""
+    contribute = DataPlane.contribute
+
+    def diverging(plane, worker, *arguments):
+        collective = contribute(plane, worker, *arguments)
+        if worker.rank == 3 and not worker.world.events("failure"):
+            collective.diverged = worker
+        return collective
+
+    monkeypatch.setattr(DataPlane, "contribute", diverging)
+    world = Scripted(last_step=0, hosts=4 // slots, slots=slots)
+    world.run(15)
+    assert aborted_ranks(world, 10) == [0, 1, 2, 3]
+    assert world.outcome(0).committed_step == 0
 
 
 @pytest.mark.parametrize("victim", ["machine", "coordinator"])
@@ -83,3 +103,18 @@ def test_a_hang_beside_a_long_operation_aborts_in_time_on_every_try_and_the_run_
         assert world.kernel.now - began < 10
     world.run(5)
     assert "--longest-operation" in world.outcome(0).error
+
+
+@pytest.mark.parametrize(("may_overrun", "limit_s"), [(True, 30), (False, 6.5)])
+def test_a_hang_is_found_under_longest_operation_and_later_only_beside_a_long_one(monkeypatch, may_overrun, limit_s):
+    config, patient = Scripted.coordinator_config, {"infers_stalls": True, "longest_operation_s": 30}
+    monkeypatch.setattr(Scripted, "coordinator_config", lambda *given: replace(config(*given), **patient))
+    if may_overrun:  # The user has given up the 10 s, which the oracle would demand.
+        monkeypatch.setattr(oracle, "ABORT_WITHIN_S", limit_s + 3.5)
+    world = running(step_s=0.1)
+    world.may_overrun = may_overrun
+    began, world.worker(3).diverges = world.kernel.now, True
+    world.run(limit_s + 5)
+    assert aborted_ranks(world, began + limit_s - 0.5) == []
+    assert aborted_ranks(world, began + limit_s + 3.5) == [0, 1, 2, 3]
+    assert_goes_on(world)

@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <source_location>
 
-#include "../checksum.h"
+#include "../../common/checksum.h"
 #include "../generation.h"
 
 namespace meshcut::test {

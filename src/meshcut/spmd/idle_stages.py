@@ -24,6 +24,7 @@ from meshcut.spmd.program import (
     Program,
     Reshard,
     ScanLoop,
+    needs_agreement,
 )
 
 
@@ -52,7 +53,7 @@ def _busy_flag(loop: ScanLoop) -> BusyFlag | None:
 
 def _stays_in_stage(instruction: Instruction, stages: SubAxes) -> bool:
     """Returns whether an instruction involves only devices of one stage, and only the foreground."""
-    if isinstance(instruction, AsyncStart):
+    if isinstance(instruction, AsyncStart) or needs_agreement(instruction):
         return False
     moves = instruction.transfers if isinstance(instruction, Compute | Reshard) else []
     return all(_is_within(transfer, stages) for transfer, _ in moves)

@@ -18,6 +18,8 @@ from fractions import Fraction
 from functools import cache
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import fingerprint
@@ -285,6 +287,16 @@ def communicates(instruction: Instruction) -> bool:
     if isinstance(instruction, Compute | Reshard):
         return any(transfer.kind is not Kind.SLICE for transfer, _ in instruction.transfers)
     return any(communicates(each) for body in bodies_of(instruction) for each in body.instructions)
+
+
+def needs_agreement(instruction: Instruction) -> bool:
+    """Returns whether data decides which collectives an instruction issues. All devices then check each decision."""
+    return isinstance(instruction, WhileLoop | Branch) and communicates(instruction)
+
+
+def agreement(mesh: Mesh) -> TypedTransfer:
+    """Returns the collective in which all devices meet to check a decision."""
+    return Transfer((), Sharding((), mesh.sub_axes), Sharding(())), np.dtype(np.int32)
 
 
 def is_light(instruction: Instruction) -> bool:

@@ -9,7 +9,18 @@ from meshcut.ir import Source
 from meshcut.sharding import Kind, Transfer
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.sharding.machine_traffic import leaving_elements, machines_of
-from meshcut.spmd.program import Body, Branch, Compute, Control, Program, Reshard, ScanLoop
+from meshcut.spmd.program import (
+    Body,
+    Branch,
+    Compute,
+    Control,
+    Program,
+    Reshard,
+    ScanLoop,
+    TypedTransfer,
+    agreement,
+    needs_agreement,
+)
 from meshcut.target import Target
 
 
@@ -48,6 +59,15 @@ def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffi
     """Returns the program's totals. `skips_idle` says whether the backend lets idle pipeline stages skip loops."""
     mesh = program.mesh
 
+    def of_bucket(bucket: list[TypedTransfer]) -> np.ndarray:
+        sums = np.zeros((3, mesh.size), np.int64)
+        for transfer, dtype in bucket:
+            if transfer.kind is not Kind.SLICE:
+                sums[0] += sent_elements(transfer, mesh, target) * dtype.itemsize
+                np.add.at(sums[1], machines_of(mesh, target), leaving_elements(transfer, mesh, target) * dtype.itemsize)
+                sums[2] = 1
+        return sums
+
     def total(body: Body, trips: int) -> np.ndarray:
         """Returns three rows: the bytes that each device sends, the bytes that leave each machine, and collectives."""
         sums = np.zeros((3, mesh.size), np.int64)
@@ -55,14 +75,11 @@ def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffi
             if isinstance(instruction, Control) and instruction.bodies:
                 inner = [total(each, _runs(instruction, trips, skips_idle)) for each in instruction.bodies]
                 sums += np.max(inner, 0) if isinstance(instruction, Branch) else sum(inner)
+                if needs_agreement(instruction):
+                    decisions = 1 if isinstance(instruction, Branch) else instruction.trips + 1
+                    sums += trips * decisions * of_bucket([agreement(mesh)])
             elif isinstance(instruction, Compute | Reshard):
-                for bucket in instruction.buckets:
-                    moves = [move for move in bucket if move[0].kind is not Kind.SLICE]
-                    for transfer, dtype in moves:
-                        sums[0] += trips * sent_elements(transfer, mesh, target) * dtype.itemsize
-                        leaving = trips * leaving_elements(transfer, mesh, target) * dtype.itemsize
-                        np.add.at(sums[1], machines_of(mesh, target), leaving)
-                    sums[2] += trips * bool(moves)
+                sums += trips * sum(map(of_bucket, instruction.buckets))
         return sums
 
     sent_bytes, machine_sent_bytes, collectives = total(program.main, 1).max(axis=1).tolist()

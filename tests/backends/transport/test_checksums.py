@@ -15,6 +15,8 @@ from tests.backends.transport.test_faults import PAIR, PROMISE_S, add_ones, faul
 from tests.support.ranks import Ranks
 
 HEADER_BYTES = 64
+MARK_BYTES = 256 << 10
+"""The distance between the marks of native/transport/tcp_channel.cc."""
 
 
 class DamagingLink:
@@ -22,6 +24,7 @@ class DamagingLink:
 
     def __init__(self, listener: socket.socket, target: tuple[str, int]) -> None:
         self._position, self._flips = 0, {}
+        self.stalls_after = float("inf")
         threading.Thread(target=self._accept, args=(listener, target), daemon=True).start()
 
     def flip(self, masks: dict[int, int]) -> None:
@@ -38,6 +41,8 @@ class DamagingLink:
     def _forward(self, source: socket.socket, target: socket.socket, damages: bool) -> None:
         with source, contextlib.suppress(OSError):
             while data := bytearray(source.recv(1 << 16)):
+                if damages and self._position > self.stalls_after:
+                    continue
                 if damages:
                     for position, mask in self._flips.items():
                         if 0 <= position - self._position < len(data):
@@ -82,6 +87,16 @@ def test_a_large_payload_that_is_received_in_place_is_checked(position):
     bucket, block = gathering(1 << 20), np.ones(1 << 20, np.int32)
     with over_a_damaging_link(bucket) as (ranks, link):
         assert_found(ranks, link, lambda _, end: end.transfer(bucket, [block]), {HEADER_BYTES + position: 0x10})
+
+
+@pytest.mark.parametrize("position", [HEADER_BYTES, MARK_BYTES - 1, MARK_BYTES, MARK_BYTES + 8, 3 * MARK_BYTES])
+@pytest.mark.parametrize("bucket", [gathering(1 << 21), summing(PAIR.sub_axes, 1 << 21)], ids=["in place", "summed"])
+def test_damage_is_found_long_before_the_end_of_a_large_message(bucket, position):
+    """The rest of the message never arrives, as if the link were very slow."""
+    block = np.ones(1 << 21, np.int32)
+    with over_a_damaging_link(bucket) as (ranks, link):
+        link.stalls_after = 5 * MARK_BYTES
+        assert_found(ranks, link, lambda _, end: end.transfer(bucket, [block]), {position: 0x10})
 
 
 def test_terms_of_a_sum_are_checked_even_if_the_errors_cancel_in_tcps_checksum():

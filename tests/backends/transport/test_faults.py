@@ -4,12 +4,14 @@ import contextlib
 import ctypes
 import os
 import select
+import signal
 import socket
 import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 
 import jax
 import msgspec
@@ -99,6 +101,31 @@ def test_an_abort_interrupts_a_wait_and_the_next_generation_works(per_machine):
         assert fault_of(waiting) == TransportFault("aborted", "rank 1 is hung", 1)
         ranks.connect()
         assert all((total == 2).all() for total in ranks.each(add_ones(bucket)))
+
+
+def test_an_abort_returns_although_a_thread_has_blocked_inside_a_collective():
+    """Otherwise the worker could not report it. The handler of one signal blocks the thread, until another comes."""
+    bucket, libc, threads = summing(PAIR.sub_axes, 8), ctypes.CDLL(None), []
+    handlers = {signal.SIGUSR1: libc.pause, signal.SIGUSR2: libc.getpid}
+
+    def is_in_handler() -> bool:
+        return bool(int(Path(f"/proc/self/task/{threads[0]}/status").read_text().split("SigBlk:")[1].split()[0], 16))
+
+    with connected(PAIR, 1, bucket) as ranks, contextlib.ExitStack() as cleanup:
+        for number, handler in handlers.items():
+            cleanup.callback(signal.signal, number, signal.getsignal(number))
+            cleanup.callback(signal.signal, number, signal.SIG_IGN)  # This discards one that is still on its way.
+            libc.signal(number, handler)
+        waiting = ranks.start(0, lambda *ends: threads.append(threading.get_native_id()) or add_ones(bucket)(*ends))
+        wait_until(lambda: ranks.transports[0].progress().waited_s > 0)
+        libc.tgkill(os.getpid(), threads[0], signal.SIGUSR1)
+        try:
+            wait_until(is_in_handler)
+            ranks.start(0, lambda _, transport: transport.abort("it is hung")).result(timeout=PROMISE_S)
+            assert not waiting.done()
+        finally:
+            wait_until(lambda: libc.tgkill(os.getpid(), threads[0], signal.SIGUSR2) or waiting.done())
+        assert fault_of(waiting).reason == "it is hung"
 
 
 @pytest.mark.parametrize("per_machine", [1, 2, 4])

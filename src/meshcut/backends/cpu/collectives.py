@@ -9,6 +9,7 @@ from meshcut.backends.cpu.kernels import KERNELS
 from meshcut.backends.cpu.transport.ops import Collectives, Moves, Pending
 from meshcut.backends.cpu.transport.streams import NativeStreams
 from meshcut.sharding import Mesh
+from meshcut.spmd.program import agreement
 from meshcut.target import Target
 
 
@@ -47,6 +48,15 @@ class TransportCollectives(Collectives):
         self, token: jax.Array, pending: Pending, after: Sequence[jax.Array] = ()
     ) -> tuple[jax.Array, list[jax.Array]]:
         return super().finish(token, pending, [placeholder()])
+
+    def agree(self, token: jax.Array, way: jax.Array, ways: int) -> jax.Array:
+        """Issues a collective of its own for each way. Each header names it, and the receiver checks that."""
+        transfer, dtype = agreement(self._mesh)
+
+        def one_way() -> Callable[[jax.Array], jax.Array]:  # JAX would trace one function only once.
+            return lambda token: self.transfer(token, [(transfer, self._rank.astype(dtype))])[0]
+
+        return jax.lax.switch(way, [one_way() for _ in range(ways)], token)
 
     def final_checks(self, token: jax.Array, may_diverge: bool) -> list[jax.Array]:
         """Returns no checks, because the transport checks each message against the collective that it arrives in."""

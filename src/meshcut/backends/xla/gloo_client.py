@@ -10,13 +10,19 @@ from typing import Any
 import numpy as np
 
 from meshcut import _gloo
+from meshcut.backends.checksum import install_xxhash
 from meshcut.backends.host.client import CpuClient
 from meshcut.backends.xla.coordination import NEVER_S, Group
+from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
 from meshcut.errors import BadInput
 from meshcut.jax_compat import XLA_LIBRARY, jaxlib_core, xla_client
 from meshcut.rpc import Address
 from meshcut.rpc.gate import pass_gate, start_gate
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
+from meshcut.threads import thread_named
+
+WAKEUP_NS = 250_000_000
+"""How often a thread wakes while it waits in a collective."""
 
 
 class GlooClient(CpuClient):
@@ -26,7 +32,11 @@ class GlooClient(CpuClient):
         # XLA reads its flags once, when the process makes its first client.
         os.environ["XLA_FLAGS"] = f"{os.environ.get('XLA_FLAGS', '')} --xla_cpu_collective_timeout_seconds={NEVER_S}"
         gloo = _guarded_collectives(group)
-        super().__init__(distributed_client=group.client, node_id=group.rank, num_nodes=group.size, collectives=gloo)
+        # Linux refuses the longer names of XLA's pools, such as the one that loads code. Those inherit this name.
+        with thread_named(XLA_THREAD_PREFIX):
+            super().__init__(
+                distributed_client=group.client, node_id=group.rank, num_nodes=group.size, collectives=gloo
+            )
 
     def load(self, code: bytes) -> Any:
         """Loads an executable that spans all devices of the group, in the order of their ranks."""
@@ -40,8 +50,11 @@ class GlooClient(CpuClient):
 def _guarded_collectives(group: Group) -> Any:
     """Starts Gloo with a gate at its port, and makes it pass its peers' gates (native/gloo/module.cc)."""
     to_gloo, admitted = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    install_xxhash(_gloo.set_hash_functions)
     with contextlib.suppress(RuntimeError):  # Another jaxlib may have renamed its library. That shows below.
         _gloo.guard(XLA_LIBRARY, admitted.detach(), partial(_dial, group.key))
+        _gloo.frame_connections(XLA_LIBRARY)
+        _gloo.watch_waits(XLA_LIBRARY, WAKEUP_NS)
     gloo = jaxlib_core.make_gloo_tcp_collectives(group.client, hostname=group.own_host)
 
     async def hand_over(connection: socket.socket) -> None:

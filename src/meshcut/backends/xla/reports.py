@@ -21,7 +21,7 @@ from meshcut.rules.registry import has_built_in_rule
 from meshcut.rules.rounding import name_of, wraps_code
 from meshcut.spmd import Body, Branch, Compute, Instruction, PipelinedScan, Program, WhileLoop
 from meshcut.spmd.memory import block_bytes
-from meshcut.spmd.program import Control, bodies_of, communicates
+from meshcut.spmd.program import Control, bodies_of, communicates, needs_agreement
 from meshcut.target import Target, WorkKind
 
 REPORT_S = 0.25
@@ -105,7 +105,8 @@ class Reports:
             if unchecked_s is not None or communicates(instruction):
                 unchecked_s = (unchecked_s or 0.0) + whole_s
             if reports_itself:
-                each_trip = is_long_loop and communicates(instruction) and not isinstance(instruction, Branch)
+                # The devices compare at each decision of a `while` or a branch anyway.
+                each_trip = is_long_loop and communicates(instruction) and not needs_agreement(instruction)
                 bodies = bodies_of(instruction)
                 repeated = bodies[1] if isinstance(instruction, PipelinedScan) else bodies[-1]
                 for inner in bodies if isinstance(instruction, Branch) else [repeated]:

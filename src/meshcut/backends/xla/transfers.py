@@ -31,7 +31,7 @@ class Token(NamedTuple):
     ready: jax.Array
     """A flag that is always true, through which the platform's `Ordering` chains the collectives."""
     path: jax.Array
-    """A hash of the buckets that this device has issued so far."""
+    """A hash of the buckets that this device has issued so far, and of the decisions that led to them."""
     balance: jax.Array
     """The checksums of what this device has sent since the last comparison, less those of what it has received."""
     status: jax.Array
@@ -110,6 +110,14 @@ class ShardMapCollectives:
         )
         ready = self.ordering.after(token.ready, totals)
         return Token(ready, token.path, jnp.zeros_like(token.balance), jnp.stack(status))
+
+    def agree(self, token: Token, way: jax.Array, ways: int) -> Token:
+        """Adds the way to the path, compares that, and reports at once. Without a worker, nobody could act on it."""
+        if self.reports is None:
+            return token
+        token = self.compare(token._replace(path=(token.path ^ way.astype(jnp.uint32)) * PATH_MULTIPLIER))
+        status = Status(*token.status).posted()
+        return token._replace(ready=self.ordering.after(token.ready, status), status=status)
 
     def final_checks(self, token: Token, may_diverge: bool) -> list[jax.Array]:
         """Returns whether all devices issued the same collectives, and whether all their messages were intact."""

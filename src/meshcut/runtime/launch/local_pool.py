@@ -12,7 +12,6 @@ import queue
 import secrets
 import selectors
 import threading
-import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -25,9 +24,10 @@ from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.input.block_files import block_of, read_block, write_block
+from meshcut.runtime.launch.pool_hangs import HangDetector
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.fork_client import Exited, ForkServer, Notice
-from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.protocol.messages import Heartbeat
 from meshcut.runtime.worker.call_loop import Call, Listening, LoadBundle, Raised, Reply, Request, Returned
 from meshcut.sharding import Box
 
@@ -45,8 +45,8 @@ class LocalPool:
             workers.load(bundle)
             outputs = workers.call([x, w])      # whole NumPy arrays in, whole NumPy arrays out
 
-    If a worker fails or a call is interrupted, all workers are ended and the call raises. The next starts new ones.
-    Each bundle gets new workers too, because its memory bound has no room for what another has left behind. With
+    If a worker fails or hangs, or a call is interrupted, all workers are ended and the call raises. The next starts new
+    ones. Each bundle gets new workers too, because its memory bound has no room for what another has left behind. With
     `reuses_workers` they are kept if the engine allows it, which is faster, and no bound is enforced.
     """
 
@@ -206,7 +206,7 @@ class _Pool:
         self._forks = self._forks or ForkServer(self._setup, self._on_notice)
         size, had, forks = bundle.mesh.size, len(self._children), self._forks
         for child in itertools.islice(self._ids, max(size - had, 0)):
-            self._children.append((child, await rpc.adopt(forks.fork(child, "caller"), Reply)))
+            self._children.append((child, await rpc.adopt(forks.fork(child, "caller"), Reply | Heartbeat)))
         # A new worker is sent no request, because it speaks first, to say where it listens.
         self._listening += await self._exchange(dict.fromkeys(range(had, size)))
         self._bundle_file.replace(msgspec.msgpack.encode(bundle))
@@ -217,8 +217,9 @@ class _Pool:
 
     async def _exchange(self, requests: Mapping[int, Request | None]) -> list[Any]:
         """Sends each rank its request, if it has one, and returns their replies."""
-        tasks = [asyncio.create_task(self._ask(rank, request)) for rank, request in requests.items()]
-        watching = asyncio.create_task(self._watch_for_pauses(list(requests)))
+        hangs = HangDetector(requests, self._setup.timing)
+        tasks = [asyncio.create_task(self._ask(rank, request, hangs)) for rank, request in requests.items()]
+        watching = asyncio.create_task(self._watch(hangs))
         replies = asyncio.gather(*tasks)
         try:
             await asyncio.wait([replies, watching], return_when=asyncio.FIRST_COMPLETED)
@@ -229,32 +230,28 @@ class _Pool:
             # Retrieve any exception, or asyncio would log that nobody did.
             replies.add_done_callback(lambda done: done.cancelled() or done.exception())
 
-    async def _ask(self, rank: int, request: Request | None) -> Reply:
+    async def _ask(self, rank: int, request: Request | None, hangs: HangDetector) -> Reply:
         child, channel = self._children[rank]
         if request is not None:
             channel.send(request)
         try:
-            reply = await channel.receive()
+            while isinstance(reply := await channel.receive(), Heartbeat):
+                hangs.hear(rank, reply)
         except rpc.ChannelClosed:
             await asyncio.sleep(0.1)  # The fork server is about to say how it ended.
             raise MeshcutError(f"Worker {rank} {self._exits.get(child, 'is gone')}.") from None
+        hangs.finish(rank)
         if isinstance(reply, Raised):
             await asyncio.sleep(0.3 if reply.is_consequence else 0)  # Let the real cause be raised first.
             raise MeshcutError(f"Worker {rank} failed: {reply.reason}")
         return reply
 
-    async def _watch_for_pauses(self, ranks: list[int]) -> list[Any]:
-        """Raises once a worker has been paused, as by SIGSTOP, for as long as a training run would tolerate."""
-        paused_since: dict[int, float] = {}
+    async def _watch(self, hangs: HangDetector) -> list[Any]:
+        """Raises once the workers hang."""
         while True:
-            await asyncio.sleep(1.0)
-            now = time.monotonic()
-            pids = {rank: self._forks.pids.get(self._children[rank][0]) for rank in ranks} if self._forks else {}
-            paused = [rank for rank, pid in pids.items() if pid and processes.is_paused(pid)]
-            paused_since = {rank: paused_since.get(rank, now) for rank in paused}
-            for rank, since in paused_since.items():
-                if now - since >= Timing().silence_s:
-                    raise MeshcutError(f"Worker {rank} has been paused for {now - since:.0f} s.")
+            await asyncio.sleep(self._setup.timing.heartbeat_s)
+            pids = self._forks.pids if self._forks else {}
+            hangs.check({rank: pids[child] for rank, (child, _) in enumerate(self._children) if child in pids})
 
     def _end_all(self) -> None:
         for child, channel in self._children:

@@ -107,6 +107,7 @@ class Worker:
         nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
+        self._agent_link.tell(m.HasState(generation))
         step = start.step
         while True:
             with span("wait", step + 1):

@@ -46,13 +46,15 @@ class GlooProgress:
         """How often each thread had slept, of those that were waiting for a core at the last sample."""
         self._was_starved = False
 
-    def stalled_s(self, elapsed_s: float, call: object) -> float:
+    def stalled_s(self, elapsed_s: float, call: object, may_need_gloo: bool = True) -> float:
         """Takes a sample, `elapsed_s` after the last, and returns for how long the worker has made no progress.
 
         `call` names the running call and how far it has got, or is None if none runs. The result is zero while a thread
         is starved of a core, since it may have work. If it turns out to have had none, the whole time counts after all.
+        Without `may_need_gloo` the call is outside any collective, so only XLA's threads can be what it waits for.
         """
         threads = list(thread_states(os.getpid())) if self._calling_thread else []
+        threads = [thread for thread in threads if may_need_gloo or self._computes(thread)]
         is_idle = call is not None and not self._has_progressed(threads, call)
         self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
         # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.

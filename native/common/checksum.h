@@ -4,13 +4,12 @@
 #include <cstdint>
 #include <memory>
 #include <new>
-
-#include "regions.h"
+#include <span>
 
 namespace meshcut {
 
-// The functions of xxHash's C interface (XXH3, 64 bits) that the transport calls. They come from Python's xxhash
-// package, which Meshcut depends on anyway, so building the transport needs no system library.
+// The functions of xxHash's C interface (XXH3, 64 bits) that Meshcut calls. They come from Python's xxhash
+// package, which Meshcut depends on anyway, so building needs no system library.
 struct HashFunctions {
   uint64_t (*hash)(const void* data, size_t bytes);
   void* (*create_state)();
@@ -20,7 +19,7 @@ struct HashFunctions {
   uint64_t (*digest)(const void* state);
 };
 
-// This must be set once, before the first channel is made.
+// This must be set once, before the first Checksum is made.
 inline HashFunctions hash_functions;
 
 // The checksum of a stream of bytes so far. It does not depend on the pieces in which they were added.
@@ -31,7 +30,7 @@ class Checksum {
     hash_functions.reset(state_.get());
   }
 
-  void add(ConstBytes bytes) {
+  void add(std::span<const std::byte> bytes) {
     if (!bytes.empty()) hash_functions.update(state_.get(), bytes.data(), bytes.size());
   }
   uint64_t value() const { return hash_functions.digest(state_.get()); }

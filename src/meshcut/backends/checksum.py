@@ -1,16 +1,16 @@
-"""Gives the C++ transport the xxHash functions with which it checks every message between machines.
+"""Gives the C++ of both engines the xxHash functions with which it checks the bytes between machines.
 
-They are the C functions that Python's `xxhash` package is built from. The transport calls them directly, without the
+They are the C functions that Python's `xxhash` package is built from. The C++ calls them directly, without the
 GIL, so Meshcut neither carries a copy of xxHash nor needs it as a system library.
 """
 
 import ctypes
 import functools
+from collections.abc import Callable
 
 import xxhash
 from xxhash import _xxhash  # type: ignore[attr-defined]
 
-from meshcut import _transport
 from meshcut.errors import MeshcutError
 
 SYMBOLS = {
@@ -24,10 +24,10 @@ SYMBOLS = {
 
 
 @functools.cache
-def install_xxhash() -> None:
-    """Finds xxHash's functions and passes their addresses to the transport."""
+def install_xxhash(set_hash_functions: Callable[..., None]) -> None:
+    """Finds xxHash's functions and passes their addresses to an extension module."""
     library = ctypes.CDLL(_xxhash.__file__)
-    _transport.set_hash_functions(**{name: _address(library, symbol) for name, symbol in SYMBOLS.items()})
+    set_hash_functions(**{name: _address(library, symbol) for name, symbol in SYMBOLS.items()})
 
 
 def _address(library: ctypes.CDLL, symbol: str) -> int:

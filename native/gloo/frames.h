@@ -1,0 +1,17 @@
+// Cuts what Gloo sends into frames with checksums, so that damage shows as it arrives, even inside a long message.
+//
+// The program's own checksums keep damage out of every result, but it compares them only now and then, between
+// collectives. Gloo moves its messages with writev() and recv(), which are rebound. It copes with short counts from
+// both, and goes on with the same bytes after one.
+#pragma once
+
+namespace meshcut::frames {
+
+// Rebinds the imports of the library that holds Gloo.
+void install(const char* library);
+// Starts framing both directions of a new connection, until the library closes it.
+void begin(int socket);
+// Returns whether any frame has failed to match its checksum.
+bool found_damage();
+
+}  // namespace meshcut::frames

@@ -1,0 +1,221 @@
+"""Faults that hide behind a long step or a long message end a call in time, on a pool of workers as in a run."""
+
+import ctypes
+import os
+import signal
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import jax.numpy as jnp
+import numpy as np
+import psutil
+import pytest
+from jax import lax
+from jax.sharding import PartitionSpec as P
+
+from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
+from meshcut.compiler import Options, compile_function
+from meshcut.errors import MeshcutError
+from meshcut.runtime import LocalPool
+from meshcut.runtime.launch import local_pool
+from meshcut.runtime.worker.call_loop import Call
+from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states
+from tests.runtime.commands import ABORT_BOUND_S, eventually
+from tests.runtime.diverging_job import spin
+
+pytestmark = pytest.mark.processes
+
+both_engines = pytest.mark.parametrize("engine", ["native", "jax"])
+X = np.arange(1 << 16, dtype=np.int32)
+MINUTES = np.int32(100_000)
+"""A count for which `spin` takes minutes."""
+BLOCK_ON_SIGNAL = "import ctypes, signal\nlibc = ctypes.CDLL(None)\nlibc.signal(signal.SIGUSR1, libc.pause)\n"
+
+
+@pytest.fixture
+def in_workers(tmp_path, monkeypatch):
+    """Gives a function that makes each worker run some code as it starts."""
+
+    def run(code: str) -> None:
+        hook = f"import os\nos.register_at_fork(after_in_child=lambda: exec({code!r}, {{}}))\n"
+        (tmp_path / "sitecustomize.py").write_text(hook)
+        monkeypatch.setenv("PYTHONPATH", os.pathsep.join([str(tmp_path), *sys.path]))
+
+    return run
+
+
+@pytest.fixture
+def rank_1_differs(monkeypatch):
+    """Rank 1 gets the last argument in place of the one before it, although both are replicated."""
+    write = local_pool._write_arguments
+
+    def altered(*arguments):
+        calls = write(*arguments)
+        calls[1].inputs[-2] = calls[1].inputs[-1]
+        return calls
+
+    monkeypatch.setattr(local_pool, "_write_arguments", altered)
+
+
+def bundle_of(engine: str, function, x: np.ndarray = X, scalars: int = 0):
+    arguments, specs = [x, *[np.int32(0)] * scalars], [P("a"), *[P()] * scalars]
+    return compile_function(function, arguments, {"a": 2}, specs, None, Options(engine=engine)).bundle
+
+
+@contextmanager
+def loaded(engine: str, bundle) -> Iterator[LocalPool]:
+    with LocalPool(engine) as workers:
+        workers.load(bundle)
+        yield workers
+
+
+@contextmanager
+def fails_in_time(reason: str) -> Iterator[None]:
+    began_at = time.monotonic()
+    with pytest.raises(MeshcutError, match=reason):
+        yield
+    assert time.monotonic() - began_at < ABORT_BOUND_S
+
+
+def threads_of(workers: LocalPool, rank: int) -> list[ThreadState]:
+    """Returns a worker's threads in the order of their birth, without the helpers."""
+    pid = workers._pool._forks.pids[workers._pool._children[rank][0]]
+    return [thread for thread in thread_states(pid) if not thread.name.startswith(HELPER_PREFIX)]
+
+
+def block(threads: list[ThreadState], chosen: list[ThreadState]) -> None:
+    assert chosen and not any(ctypes.CDLL(None).tgkill(threads[0].id, thread.id, signal.SIGUSR1) for thread in chosen)
+
+
+def add_sum(x, tally):
+    return lax.with_sharding_constraint(3 * x + x.sum(), P("a")), 3 * tally + 1
+
+
+def in_a_loop(x, spins, trips, _):
+    x, tally = lax.fori_loop(0, trips, lambda _, carry: add_sum(*carry), (x, 0))
+    return x + spin(spins + tally % 2)
+
+
+def in_a_branch(x, spins, way, _):
+    return lax.cond(way > 1, lambda: add_sum(x, 0)[0], lambda: x + spin(spins))
+
+
+@both_engines
+@pytest.mark.parametrize("function", [in_a_loop, in_a_branch])
+def test_a_worker_that_leaves_out_a_collective_and_computes_on_is_found(rank_1_differs, engine, function):
+    with loaded(engine, bundle_of(engine, function, scalars=3)) as workers:
+        (agreed,) = workers.call([X, *np.int32([0, 2, 2])])
+        np.testing.assert_array_equal(agreed, summed(2 if function is in_a_loop else 1))
+        with fails_in_time("issued collective|the same collectives"):
+            workers.call([X, MINUTES, *np.int32([2, 1])])
+
+
+def summed(times: int) -> np.ndarray:
+    x = X
+    for _ in range(times):
+        x = 3 * x + x.sum(dtype=np.int32)
+    return x
+
+
+def counted_trips(x, _):
+    return lax.while_loop(lambda carry: carry[1] < 3, lambda carry: (add_sum(*carry)[0], carry[1] + 1), (x, 0))
+
+
+@pytest.mark.parametrize("function", [counted_trips, lambda x, way: in_a_branch(x, 0, way, 0)], ids=["while", "cond"])
+def test_the_plan_counts_the_bytes_with_which_workers_agree(function):
+    bundle = bundle_of("native", function, scalars=1)
+    with loaded("native", bundle) as workers:
+        workers.call([X, np.int32(2)])
+        assert workers.sent_bytes == bundle.sent_bytes
+
+
+def sum_after_spinning(x, spins, _):
+    return add_sum(x + spin(spins), 0)
+
+
+@pytest.mark.parametrize(("engine", "victim"), [("native", "caller"), ("jax", "caller"), ("jax", "gloo")])
+def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers, rank_1_differs, engine, victim):
+    in_workers(BLOCK_ON_SIGNAL)
+    with ThreadPoolExecutor(1) as caller, loaded(engine, bundle_of(engine, sum_after_spinning, scalars=2)) as workers:
+        workers.call([X, *np.int32([0, 0])])
+        cpu_s = lambda: sum(thread.cpu_s for thread in threads_of(workers, 0))  # noqa: E731
+        before_s, call = cpu_s(), caller.submit(workers.call, [X, MINUTES, np.int32(0)])
+        eventually(lambda: cpu_s() > before_s + 1 and not any(thread.runnable for thread in threads_of(workers, 1)))
+        threads = threads_of(workers, 1)
+        in_xla = [thread for thread in threads if thread.name.startswith(XLA_THREAD_PREFIX)]
+        unnamed = [thread for thread in threads[1:] if thread.name == threads[0].name]
+        if victim == "gloo":
+            block(threads, [max(unnamed, key=lambda thread: psutil.Process(thread.id).num_ctx_switches().voluntary)])
+        else:
+            block(threads, [*in_xla, threads[0] if engine == "native" else unnamed[0]])
+        with fails_in_time("Worker 1 is hung|worker 1 is paused or blocked"):
+            call.result()
+
+
+@both_engines
+def test_a_deadlock_is_found(monkeypatch, engine):
+    exchange = local_pool._Pool._exchange
+
+    def without_rank_1(pool, requests):
+        return exchange(pool, {0: requests[0]} if isinstance(requests[0], Call) else requests)
+
+    with loaded(engine, bundle_of(engine, jnp.sum)) as workers:
+        workers.call([X])
+        monkeypatch.setattr(local_pool._Pool, "_exchange", without_rank_1)
+        with fails_in_time("No worker can go on"):
+            workers.call([X])
+
+
+DAMAGE_AND_THEN_STALL = """
+import socket, threading
+from meshcut.backends.xla import gloo_client
+
+def forward(source, target, passed=0):
+    while passed < 1 << 20 and (data := bytearray(source.recv(1 << 16))):
+        if 0 <= 100_000 - passed < len(data):
+            data[100_000 - passed] ^= 1
+        target.sendall(data)
+        passed += len(data)
+    threading.Event().wait()
+
+def through_a_proxy(*arguments, pass_gate=gloo_client.pass_gate):
+    far = pass_gate(*arguments)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        gloos, near = socket.create_connection(listener.getsockname()), listener.accept()[0]
+    far.setblocking(True)
+    for ends in ((near, far), (far, near)):
+        threading.Thread(target=forward, args=ends, daemon=True).start()
+    return gloos
+
+gloo_client.pass_gate = through_a_proxy
+"""
+
+
+def test_on_gloo_damage_is_found_before_the_end_of_its_message(in_workers):
+    in_workers(DAMAGE_AND_THEN_STALL)
+    x = np.zeros((2, 1 << 20), np.int32)
+    swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
+    with loaded("jax", swap) as workers, pytest.raises(MeshcutError, match="damaged on the way"):
+        workers.call([x])
+
+
+def test_xla_loads_code_on_threads_whose_work_counts_as_progress():
+    def long_program(x):
+        for _ in range(25):
+            x = lax.with_sharding_constraint(lax.with_sharding_constraint(x[:, :-1], P(None, "a")), P("a"))
+        return x
+
+    with loaded("jax", bundle_of("jax", long_program, np.ones((8, 80), np.float32))) as workers:
+        _, *threads = threads_of(workers, 0)
+    caller = next(thread for thread in threads if not thread.name.startswith(XLA_THREAD_PREFIX))
+    counted_s = sum(thread.cpu_s for thread in threads if thread is caller or thread.name.startswith(XLA_THREAD_PREFIX))
+    assert counted_s > sum(thread.cpu_s for thread in threads) / 2
+
+
+def test_a_load_that_hangs_is_found(in_workers):
+    in_workers("import time, meshcut.backends.xla.gloo_client as c\nc.GlooClient.load = lambda *_: time.sleep(100)")
+    with LocalPool("jax") as workers, pytest.raises(MeshcutError, match="No worker can go on"):
+        workers.load(bundle_of("jax", jnp.sum))
