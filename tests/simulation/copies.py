@@ -90,7 +90,7 @@ class Copies(CopyService):
     def __init__(self, agent: "AgentProcess", location: rpc.Address) -> None:
         self.agent, self.location = agent, location
         self.name = agent.machine.name
-        self.stored = {}
+        self.stored, self._checksums = {}, {}
         self.shards = self._shards = agent.machine.open_shards()
 
     def tend(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
