@@ -9,7 +9,7 @@ import dataclasses
 import os
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +37,9 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 
 class Source(abc.ABC):
     """The base class of Meshcut's own `batch` functions."""
+
+    hashed_files: Sequence[str] = ()
+    """The files of which `hash_corpus` covers every byte."""
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):

@@ -22,13 +22,21 @@ from meshcut.data import Rows, TokenFiles
 
 folder = pathlib.Path(os.environ["DATA"])
 
-def build(mesh, kind="array", rule="data", waits_at=""):
-    table, generator = np.load(folder / "table.npy"), np.random.default_rng(0)
+def noted(n, row):
+    with open(folder / "log", "a+") as log:
+        log.write(f"{n} {row} {os.getpid()}\\n")
+    (folder / "log").read_text()
+
+def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
+    table, generator = None if kind == "file_a_row" else np.load(folder / "table.npy"), np.random.default_rng(0)
     tokens = TokenFiles(folder / "tokens*.npy", 4, 2) if kind == "tokens" else None
     make = {
         "array": lambda n: table[n],
         "rows": lambda n: Rows((4,), "int32", table[n].__getitem__),
         "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
+        "file_a_row": lambda n: Rows((4,), "int32", lambda row: int((folder / f"row{4 * n + row}").read_text())),
+        "by_setting": lambda n: table[n] + (n == 1) * int(os.environ.get("SHIFT", shift)),
+        "noted": lambda n: Rows((4,), "int32", lambda row: noted(n, row) or table[n, row]),
         "generator": lambda n: generator.integers(0, 1000, 4),
         "rounds": lambda n: table[n] + np.float32(1e-6 * ("PJRT_NPROC" in os.environ)),
         "by_process": lambda n: table[n] + os.getpid(),
@@ -44,7 +52,6 @@ def build(mesh, kind="array", rule="data", waits_at=""):
     step = lambda total, batch: (3 * total + batch["x"].sum(), {})
     return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)})
 """
-ONLY_ONE_LOADS_THEM = pytest.mark.xfail(strict=True, reason="Nothing is compared with them (README, Known issues).")
 
 
 def write_data(folder, changed=np.s_[:0]):
@@ -53,6 +60,8 @@ def write_data(folder, changed=np.s_[:0]):
     table[changed] = 1
     np.save(folder / "table.npy", table)
     np.save(folder / "tokens.npy", np.concatenate([np.arange(5000), table.ravel(), np.arange(5000)]))
+    for row, value in enumerate(table.flat):
+        (folder / f"row{row}").write_text(str(value))
     return folder
 
 
@@ -71,24 +80,37 @@ def start(tmp_path, monkeypatch):
         yield start
 
 
+@contextlib.contextmanager
+def second_machine(tmp_path, data):
+    """Runs an agent that reads `data`, and yields the flags of the command that it is to join."""
+    Secret.generate().write(tmp_path / "secret")
+    with open_listener(Address()) as free:
+        address = Address(*free.getsockname())
+    shared, own = ("--secret-file", tmp_path / "secret", "--workers", 1), ("env", f"DATA={data}")
+    with Command("agent", "--coordinators", address, "--machine=b", *shared, run_dir=tmp_path / "run", prefix=own):
+        yield "--listen", address, "--machine=a", *shared
+
+
 @pytest.mark.parametrize(
     ("kind", "rule", "what", "committed"),
     [
         ("rows", "", 'the leaf "x" of batch(3)', [3]),
         ("array", "data", 'the leaf "x" of batch(3)', [3]),
         ("tokens", "data", "the corpus", []),
-        pytest.param("rows", "data", 'the leaf "x" of batch(3)', [3], marks=ONLY_ONE_LOADS_THEM),
+        ("rows", "data", 'the leaf "x" of batch(3)', [3]),
+        ("file_a_row", "data", 'the leaf "x" of batch(3)', [3]),
     ],
-    ids=["a block that both hold", "rows that one holds", "a token that no batch has yet", "lazy rows that one holds"],
+    ids=[
+        "a block that both hold",
+        "rows that one holds",
+        "a token that no batch has yet",
+        "lazy rows that one holds",
+        "a file that one opens",
+    ],
 )
 def test_a_machine_with_a_stale_file_ends_the_run_after_the_steps_before(tmp_path, start, kind, rule, what, committed):
-    Secret.generate().write(tmp_path / "secret")
-    with open_listener(Address()) as free:
-        address = Address(*free.getsockname())
-    shared = "--secret-file", tmp_path / "secret", "--workers", 1
-    stale = "env", f"DATA={write_data(tmp_path / 'stale', changed=np.s_[3, 2])}"
-    with Command("agent", "--coordinators", address, "--machine=b", *shared, run_dir=tmp_path / "run", prefix=stale):
-        run = start("--listen", address, "--machine=a", "--commit-every=100", *shared, kind=kind, rule=rule)
+    with second_machine(tmp_path, write_data(tmp_path / "stale", changed=np.s_[3, 2])) as flags:
+        run = start(*flags, "--commit-every=100", kind=kind, rule=rule)
         assert f"{what} has other values on a than on b" in run.refusal(exit_code=1)
     assert [event["step"] for event in run.events("commit")] == committed
     assert len(run.events("step")) == max(committed, default=0) and run.events("abort")
@@ -112,11 +134,34 @@ def test_a_resume_notices_a_change_anywhere_in_the_corpus_unless_that_is_allowed
     start("--allow-change=data", kind="tokens").result()
 
 
-@pytest.mark.xfail(strict=True, reason="Only Meshcut's own sources are compared whole (README, Known issues).")
-def test_a_resume_notices_a_change_in_any_batch_that_was_trained_on(tmp_path, start):
-    start(steps=3).result()
+@pytest.mark.parametrize("kind", ["array", "file_a_row"])
+def test_a_resume_notices_a_change_in_any_batch_that_was_trained_on(tmp_path, start, kind):
+    start(steps=3, kind=kind).result()
     write_data(tmp_path / "data", changed=np.s_[1::3])
-    assert start().wait() == 2
+    assert "data: at least one of batch(0) to batch(2) has other values" in start(kind=kind).refusal()
+
+
+def test_the_history_spans_commands_and_meshes_and_begins_again_where_the_data_may_change(start):
+    start(steps=2, kind="by_setting").result()
+    start("--allow-change=mesh", steps=3, mesh="data=1", kind="by_setting").result()
+    assert "one of batch(0) to batch(2)" in start(mesh="data=1", kind="by_setting", shift=1).refusal()
+    start("--allow-change=data", steps=4, mesh="data=1", kind="by_setting", shift=1).result()
+    start(mesh="data=1", kind="by_setting", shift=2).result()
+
+
+def test_files_that_differ_in_what_no_batch_has_used_end_no_run(tmp_path, start):
+    with second_machine(tmp_path, write_data(tmp_path / "other", changed=np.s_[7])) as flags:
+        run = start(*flags, steps=3, kind="noted")
+        assert run.result()["committed_step"] == 3 and not run.events("abort")
+    write_data(tmp_path / "data", changed=np.s_[3:])
+    assert start(kind="noted").result()["committed_step"] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="No file and no code shows the change (README, Known issues).")
+def test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file(start, monkeypatch):
+    start(steps=3, kind="by_setting").result()
+    monkeypatch.setenv("SHIFT", "1")
+    assert start(kind="by_setting").wait() == 2
 
 
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])

@@ -60,7 +60,7 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     nans: NanCounts = ()
     """The NaNs that training has added to this state, so that a resume does not report them as new."""
     data: DataHashes = ()
-    """Hashes of the corpus, of batch(0) and of this step's batch, by which a resume notices other data."""
+    """Hashes of the corpus, of batch(0), and of the batches up to this step, by which a resume notices other data."""
 
     @staticmethod
     def of(

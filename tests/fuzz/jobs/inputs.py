@@ -18,8 +18,12 @@ MARKED_JOB = """
 import os
 import helper, jax.numpy as jnp, numpy as np, types
 from jax.sharding import PartitionSpec as P
+from meshcut.data import Rows
 
 build_unmarked = build
+
+def maybe_lazy(marks):
+    return Rows(marks.shape, marks.dtype, marks.__getitem__) if %r else marks
 
 def build(mesh, shift="0", factor="3"):
     job, marks = build_unmarked(mesh), np.load(os.environ.get("MARKS", "marks.npy"))
@@ -33,7 +37,7 @@ def build(mesh, shift="0", factor="3"):
 
     return types.SimpleNamespace(
         init=lambda key: (job.init(key), jnp.int32(0)),
-        batch=lambda n: (job.batch(n), marks[n] + np.int32((int(shift) + helper.SHIFT) * (n > 0))),
+        batch=lambda n: (job.batch(n), maybe_lazy(marks[n] + np.int32((int(shift) + helper.SHIFT) * (n > 0)))),
         step=step,
         state_rules=moved(job.state_rules),
         batch_rules=moved(job.batch_rules) | {"^1$": P(tuple(mesh)) if %r else P()},
@@ -47,7 +51,7 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
     """Runs the whole sequence in a workspace of its own, and raises a `Finding` if a change goes unnoticed."""
     rng, directory = Random(f"{case.seed}-inputs"), workspace.directory
     with (directory / "job.py").open("a") as file:
-        file.write(MARKED_JOB % (rng.random() < 0.5))
+        file.write(MARKED_JOB % (rng.random() < 0.5, rng.random() < 0.5))
     steps, mesh = rng.randint(2, 5), ",".join(f"{axis}={size}" for axis, size in case.mesh.items())
 
     def train(last_step: int, *flags: object) -> Outcome:
@@ -81,6 +85,7 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
 
     changes = [
         ("data", lambda: write_inputs(marks=altered(rng.randint(1, steps), len(MARKS)))),
+        ("data", lambda: write_inputs(marks=altered(*[rng.randint(1, steps)] * 2))),
         ("data", lambda: write_inputs(shift=100)),
         ("data", lambda: ("--set", "shift=1")),
         ("program", lambda: write_inputs(factor=500)),

@@ -3,8 +3,10 @@
 A plain array is hashed whole, so every machine vouches for all of it, including the rows that only others train on.
 Of a leaf that loads its rows on demand, a machine hashes those that it loads. Rows that no other machine loads are
 vouched for by the identity of the data: the whole corpus of each of Meshcut's own sources, and the start of batch(0).
+If they may come from a machine's own copy of other files, a second machine loads them too.
 """
 
+import functools
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -19,7 +21,7 @@ from meshcut.frontend import named_leaves, user_code
 from meshcut.ir.keys import to_stored
 from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
-from meshcut.runtime.protocol.batch_hashes import BatchHashes, Kind, Totals, totals_of
+from meshcut.runtime.protocol.batch_hashes import BatchHashes, History, Kind, Totals, totals_of
 
 MOST_SEPARATE_ARRAYS = 16
 """Any further plain arrays of a batch share one hash, which keeps the messages to the coordinator small."""
@@ -86,10 +88,20 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
 
 def commit_totals(job: Any, sources: Iterable[Source], step: int) -> Totals:
     """Makes all of a step's batch, and returns what a commit of that step would record."""
-    hashes = identify(job, sources)
+    return totals_of(identify(job, sources)) | batch_totals(job, step)
+
+
+def history_totals(job: Any, first: int, last: int) -> Totals:
+    """Makes all of the batches of these steps, and returns the history that a commit of the last would record."""
+    batches = (batch_totals(job, step) for step in range(first, last + 1))
+    return functools.reduce(History.then, batches, History(first)).totals
+
+
+def batch_totals(job: Any, step: int) -> Totals:
+    """Makes all of a step's batch, and returns its hashes."""
     with user_code(f"running batch({step - 1})", remedy=""):
         arrays = arrays_of(job.batch(step - 1))
-        hashes |= hash_plain_arrays("batch", arrays)
+        hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():
             for first in range(0, array.shape[0] if isinstance(array, Rows) else 0, ROWS_AT_ONCE):
                 hashes |= hash_loaded_rows("batch", name, array[first : first + ROWS_AT_ONCE], first)

@@ -13,7 +13,7 @@ from meshcut.corpus import recording_sources
 from meshcut.errors import MeshcutError
 from meshcut.frontend import JobSpec, as_target, load_job
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input.hashing import commit_totals
+from meshcut.runtime.input.hashing import commit_totals, history_totals
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.os import processes
 
@@ -24,6 +24,8 @@ class Request(msgspec.Struct, frozen=True):
     source: JobSource
     code: JobCode
     step: int
+    history_from: int | None = None
+    """The first step of the history, if that is wanted too."""
 
 
 def main(file: Path) -> int:
@@ -37,7 +39,10 @@ def main(file: Path) -> int:
         with as_target(source.accelerator):
             with recording_sources() as sources:
                 job = load_job(spec, source.mesh)
-            file.write_bytes(msgspec.msgpack.encode(commit_totals(job, sources, request.step)))
+            totals = commit_totals(job, sources, request.step)
+            if request.history_from is not None:
+                totals |= history_totals(job, request.history_from, request.step)
+            file.write_bytes(msgspec.msgpack.encode(totals))
     except MeshcutError:
         return 1
     return 0

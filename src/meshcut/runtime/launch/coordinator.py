@@ -42,6 +42,7 @@ def coordinator_setup(
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
         commit_of_other_data=prepared.commit_of_other_data,
+        origin=tuple(prepared.origin.items()),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(

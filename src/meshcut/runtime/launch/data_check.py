@@ -2,10 +2,14 @@
 
 The commit's hashes were made by batch loaders, whose libraries are set up to round floats alike on every machine. The
 command's may round differently. So a difference that it finds counts only if a process like theirs finds it too.
+
+Only making every earlier batch again can show that none has changed, which may take as long as the run's loading did.
+So that is done if a file that the job reads has changed, or if its code may have and it is quick.
 """
 
 import contextlib
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 
 import msgspec
 import xxhash
@@ -15,15 +19,19 @@ from meshcut.backends.registry import worker_environment
 from meshcut.corpus import Source, recording_sources
 from meshcut.errors import BadInput
 from meshcut.frontend import Job
+from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input import hashing, rehash
+from meshcut.runtime.input import data_files, hashing, rehash
 from meshcut.runtime.input.data_sample import DataSample
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
-from meshcut.runtime.protocol.batch_hashes import Totals, find_change
+from meshcut.runtime.protocol.batch_hashes import CODE, FILES, History, Totals, find_change
 from meshcut.sharding import Mesh
+
+QUICK_S = 10.0
+"""An edit to the code is far more often harmless than one to the data, so it may delay a resume only by this much."""
 
 
 class DataCheck:
@@ -34,12 +42,18 @@ class DataCheck:
     """
 
     def __init__(
-        self, job: Job, compared: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog
+        self,
+        job: Job,
+        compared: Job,
+        sources: Sequence[Source],
+        opened: OpenedFiles,
+        training: Training,
+        log: checkpoint.CommitLog,
     ) -> None:
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         self.sample: DataSample = {}
-        with recording_sources() as made_on_demand:
+        with recording_sources() as made_on_demand, recording_files(opened):
             self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
         if _hash_first_batch(job) != self.data_hash:
@@ -47,14 +61,19 @@ class DataCheck:
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
+        sources = [*sources, *made_on_demand]
+        self.origin: Totals = {FILES: data_files.hash_contents(opened, sources)}
+        """What commits are to record of the job's files, and once `find_change` has been called, of its code."""
+        self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
         start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
-        self._start = start if start and start.commit.data else None
+        is_compared = start and start.commit.data and "data" not in training.allow_changes
+        self._start = start if is_compared else None
         self._change: str | None = None
         if "data" in training.allow_changes:
             self.commit_of_other_data = start.commit.save if start else None
         elif start and self._start:
-            sources, commit = [*sources, *made_on_demand], start.commit
+            commit = start.commit
             self._change = _compare(commit, hashing.commit_totals(job, sources, commit.step))
             if self._change and start.schema.mesh != Mesh.of(job.mesh):
                 self.commit_of_other_data = commit.save
@@ -64,14 +83,49 @@ class DataCheck:
         elif recorded_hash not in ("", self.data_hash) and recorded_hash != _hash_first_batch(compared):
             self._change = "batch(0) has other values than it had before"
 
-    def find_change(self, source: JobSource, code: JobCode | None) -> str | None:
+    def find_change(self, source: JobSource, code: JobCode | None, say: Callable[[str], None]) -> str | None:
         """Describes how the data differs from the run's, if it does."""
-        if not self._change or not self._start or code is None:
+        if code:
+            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((code.hash, sorted(source.settings.items()))).encode())
+        if not self._start:
             return self._change
         commit = self._start.commit
-        request = rehash.Request(msgspec.structs.replace(source, mesh=self._start.schema.mesh.sizes), code, commit.step)
-        totals = _hash_as_a_loader(request)
-        return self._change if totals is None else _compare(commit, totals)
+        on_own_mesh = msgspec.structs.replace(source, mesh=self._start.schema.mesh.sizes)
+
+        def confirmed(change: str | None, history_from: int | None) -> str | None:
+            if not change or code is None:
+                return change
+            totals = _hash_as_a_loader(rehash.Request(on_own_mesh, code, commit.step, history_from))
+            return change if totals is None else _compare(commit, totals)
+
+        try:
+            if (change := confirmed(self._change, None)) or not (first := self._first_step_to_remake(commit, say)):
+                return change
+            return confirmed(_compare(commit, hashing.history_totals(self._compared, first, commit.step)), first)
+        except BadInput as error:
+            return f"an earlier batch can no longer be made. {error}"
+
+    def _first_step_to_remake(self, commit: checkpoint.Commit, say: Callable[[str], None]) -> int | None:
+        """Returns the step from which the batches are to be made again, or None if they are not."""
+        committed = dict(commit.data)
+        history = History.in_commit(committed)
+        has_same_files = committed.get(FILES) == self.origin[FILES]
+        if not history or (has_same_files and CODE in committed and committed[CODE] == self.origin.get(CODE)):
+            return None
+        count = commit.step - history.first + 1
+        if (expected_s := count * min(map(self._seconds_to_make, [history.first] * 2))) > QUICK_S:
+            if has_same_files:
+                return None
+            say(
+                f"A file that the job reads has changed, so its {count:,} earlier batches are made again and compared. "
+                f"That takes about {expected_s:,.0f} s. To go on without it, add --allow-change data."
+            )
+        return history.first
+
+    def _seconds_to_make(self, step: int) -> float:
+        began_at = time.monotonic()
+        hashing.batch_totals(self._compared, step)
+        return time.monotonic() - began_at
 
 
 def _compare(commit: checkpoint.Commit, totals: Totals) -> str | None:

@@ -3,6 +3,7 @@
 import msgspec
 
 from meshcut.checkpoint import Save
+from meshcut.checkpoint.records import DataHashes
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 from meshcut.runtime.protocol.policy import Policy
 
@@ -49,6 +50,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     links: ExpectedLinks | None = None
     commit_of_other_data: Save | None = None
     """The commit that the command starts from, if it has been allowed to go on with other batches."""
+    origin: DataHashes = ()
+    """Hashes of the job's files and code as the command found them, which each commit records."""
     verifies_last_commit: bool = False
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None

@@ -1,0 +1,93 @@
+"""Records which files and folders a job's code reads, since Meshcut cannot otherwise tell where its data comes from.
+
+Python's audit events show what is opened through Python, and /proc shows what a library in C opens and keeps open.
+"""
+
+import contextlib
+import fcntl
+import functools
+import os
+import stat
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from meshcut.corpus import Stamp, stamp_of
+from meshcut.ir.graph import installed_path
+
+_NOT_DATA = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/share/", "/memfd:")
+_CODE = (".py", ".pyc", ".so")
+
+
+@dataclass(eq=False)
+class OpenedFiles:
+    """The absolute paths that some code has used."""
+
+    read: dict[str, Stamp] = field(default_factory=dict)
+    """The files and folders that it read, with their stamps from when it first did."""
+    written: set[str] = field(default_factory=set)
+
+    def add(self, other: "OpenedFiles") -> None:
+        """Takes in another record."""
+        self.read = other.read | self.read
+        self.written |= other.written
+
+
+_recordings: list[OpenedFiles] = []
+
+
+@contextlib.contextmanager
+def recording_files(opened: OpenedFiles) -> Iterator[OpenedFiles]:
+    """Adds to `opened` what any thread opens during the block."""
+    _listen()
+    held_before = _held_files()
+    _recordings.append(opened)
+    try:
+        yield opened
+        for path, flags in _held_files() - held_before:
+            _note(path, flags)
+    finally:
+        _recordings.remove(opened)
+
+
+def count_as_opened(earlier: OpenedFiles) -> None:
+    """Adds an earlier record to those being made, for code whose result is reused."""
+    for opened in list(_recordings):
+        opened.add(earlier)
+
+
+@functools.cache
+def _listen() -> None:
+    sys.addaudithook(_on_event)
+
+
+def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if not _recordings or event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
+        return
+    with contextlib.suppress(OSError, TypeError, ValueError):  # An error here would fail the job's own call.
+        caller = sys._getframe(1).f_globals.get("__name__", "")
+        if "importlib" not in caller and caller not in (__name__, "meshcut.corpus"):
+            _note(os.fsdecode(arguments[0] or "."), arguments[2] if event == "open" else os.O_RDONLY)
+
+
+def _note(path: str, flags: int) -> None:
+    path, access = os.path.abspath(path), flags & os.O_ACCMODE
+    if path.startswith(_NOT_DATA) or path.endswith(_CODE) or installed_path(path):
+        return
+    for opened in list(_recordings):
+        if access == os.O_WRONLY or flags & os.O_CREAT:
+            opened.written.add(path)
+        with contextlib.suppress(OSError):
+            if access != os.O_WRONLY and stat.S_IFMT(os.stat(path).st_mode) in (stat.S_IFREG, stat.S_IFDIR):
+                opened.read.setdefault(path, stamp_of(path))
+
+
+def _held_files() -> set[tuple[str, int]]:
+    """Returns the path and the access mode of each file that this process has open."""
+    held = set()
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if os.path.isabs(path := os.readlink(f"/proc/self/fd/{number}")):
+                held.add((path, fcntl.fcntl(int(number), fcntl.F_GETFL) & os.O_ACCMODE))
+    return held

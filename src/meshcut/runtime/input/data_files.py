@@ -1,0 +1,70 @@
+"""Identifies the files behind a job's own data, to tell when its batches need a closer look.
+
+A file that differs proves nothing, because it may be a cache, or hold only what no batch has used. So no run is ever
+refused for one. It only makes machines load each other's rows, or a resume make its earlier batches again.
+
+The files are those that building the job and `batch(0)` have read, and others of the same series: if it has read
+"part-000.npy", then "part-001.npy" counts too. Those that a source of Meshcut's hashes whole are left out.
+"""
+
+import contextlib
+import itertools
+import os
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import xxhash
+
+from meshcut.corpus import Source, Stamp, hash_file, stamp_of
+from meshcut.frontend.opened_files import OpenedFiles
+
+MOST_FILES = 4096
+MOST_HASHED_BYTES = 16 << 30
+"""The smallest files are hashed up to these two totals, and the others count by their sizes."""
+
+
+def hash_stamps(opened: OpenedFiles, sources: Iterable[Source]) -> int | None:
+    """Returns a hash that is equal on machines which read the very same files, and not copies. None means no files."""
+    stamps = sorted(_data_files(opened, sources).values())
+    return xxhash.xxh3_64_intdigest(repr(stamps).encode()) if stamps else None
+
+
+def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
+    """Returns a hash of what is in the files, wherever they are. It leaves out those that the job has written."""
+    files = _data_files(opened, sources)
+    paths = [path for path in files if path not in opened.written and os.path.isfile(path)]
+    hasher, total_bytes = xxhash.xxh3_64(), 0
+    by_size = sorted((files[path][1], os.path.basename(path), path) for path in paths)
+    for count, (size, name, path) in enumerate(by_size):
+        total_bytes += size
+        is_hashed = count < MOST_FILES and total_bytes <= MOST_HASHED_BYTES
+        with contextlib.suppress(OSError):
+            hasher.update(repr((name, size, is_hashed and hash_file(path))).encode())
+    return hasher.intdigest()
+
+
+def _data_files(opened: OpenedFiles, sources: Iterable[Source]) -> dict[str, Stamp]:
+    hashed = {os.path.abspath(path) for source in sources for path in source.hashed_files}
+    hashed |= set(map(os.path.dirname, hashed))
+    hashed |= set(map(os.path.realpath, hashed))
+    files = {path: stamp for path, stamp in opened.read.items() if path not in hashed}
+    for path in itertools.islice(_series_with(sorted(files)), MOST_FILES):
+        with contextlib.suppress(OSError):
+            files.setdefault(path, stamp_of(path))
+    return files
+
+
+def _series_with(paths: list[str]) -> Iterator[str]:
+    """Yields the paths that differ from one of these only in the numbers of the file's name."""
+    series: dict[str, set[str]] = defaultdict(set)
+    for folder, name in map(os.path.split, paths):
+        if "0" in _series_of(name):
+            series[folder].add(_series_of(name))
+    for folder, wanted in series.items():
+        with contextlib.suppress(OSError):
+            yield from (os.path.join(folder, name) for name in sorted(os.listdir(folder)) if _series_of(name) in wanted)
+
+
+def _series_of(name: str) -> str:
+    return re.sub("[0-9]+", "0", name)
