@@ -169,18 +169,28 @@ DIFFERENTIATING_ROWS = """
 import sys, jax, jax.numpy as jnp, numpy as np, meshcut
 
 jax.distributed.initialize(sys.argv[2], 2, int(sys.argv[-1]))
-total = meshcut.jit(jnp.sum, jax.sharding.Mesh(jax.devices(), ("data",)), jax.P("data"))
-try:
-    jax.grad(total)(np.ones(8, np.float32))
-except meshcut.BadInput:
-    print("refused")
+total = meshcut.jit(jnp.sum, mesh := jax.sharding.Mesh(jax.devices(), ("data",)), jax.P("data"))
+rows, whole = np.ones(8, np.float32), jax.device_put(np.ones(8, np.float32), jax.NamedSharding(mesh, jax.P("data")))
+for call in (
+    lambda: jax.grad(total)(rows),
+    lambda: jax.jvp(total, (whole,), (rows,)),
+    lambda: jax.vmap(total)(rows.reshape(2, 4)),
+    lambda: jax.grad(lambda scale: scale * total(rows))(1.0),
+    lambda: jax.grad(total)(whole),
+    lambda: jax.jit(lambda: total(rows))(),
+):
+    try:
+        call()
+        print("\\n= ran")
+    except meshcut.BadInput:
+        print("\\n= refused")
 """
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path):
     (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS)
-    assert all("refused" in output for output in outputs(start_two(tmp_path / "script.py")))
+    for output in outputs(start_two(tmp_path / "script.py")):
+        assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused"] * 4 + ["ran"] * 2
 
 
 CALLING_ITS_OWN_PORT = """

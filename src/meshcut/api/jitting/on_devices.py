@@ -14,7 +14,6 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 import jax
-import numpy as np
 
 from meshcut import jax_compat
 from meshcut.api.jitting import boundary
@@ -120,8 +119,7 @@ class JitFunction:
     def _check_transformed(self, call: Call) -> None:
         """Refuses a split NumPy argument under `jax.grad` or the like. Under an outer `jit` it is only a constant."""
         definition = self._definition
-        has_both = all(any(isinstance(leaf, kind) for leaf in call.leaves) for kind in (np.ndarray, jax.core.Tracer))
-        if not has_both or jax_compat.is_staging():
+        if not any(map(boundary.is_host_array, call.leaves)) or jax.config.jax_disable_jit or jax_compat.is_staging():
             return
         given = call.shardings_of_arguments(definition.in_shardings)
         meshes = definition.mesh, *(getattr(each, "mesh", None) for each in jax.tree.leaves(given))
