@@ -134,10 +134,42 @@ def test_a_caller_is_told_that_the_job_does_not_see_what_it_assigned_to_a_module
     assert result.stdout.split() == ["1", "1"] and result.stderr.count("config.size is 1 for the job, and 5 ") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="Each call imports the job's modules afresh (README, Known issues).")
+ONLY_ONCE = "import copyreg; copyreg.add_extension('m', str(init), 240)"
+
+
 def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(tmp_path):
-    result = sweep(tmp_path, "size(), size()", library="import copyreg; copyreg.add_extension('m', str(init), 240)")
-    assert result.stdout.split() == ["1", "1"]
+    result = sweep(tmp_path, "size(), size(size='2'), size(size='3'), size()", library=ONLY_ONCE)
+    assert result.stdout.split() == ["1", "2", "3", "1"], result.stderr
+
+
+@pytest.mark.parametrize(
+    ("change", "library"),
+    [
+        ("open('config.py', 'w').write('size = 5')", ""),
+        ("import os; os.environ['SIZE'] = '5'", ""),
+        ("open('size.txt', 'w').write('55')", "open('size.txt').read()"),
+        ("", "rng = numpy.random.default_rng(0); init = lambda: rng.random(1)"),
+        ("", "class Sizes: seen = []\ninit = lambda: Sizes.seen.append(0) or numpy.ones(1)"),
+    ],
+    ids=["source", "environment", "file", "generator", "class"],
+)
+def test_such_a_module_is_not_used_again_if_a_fresh_one_might_differ(tmp_path, change, library):
+    (tmp_path / "size.txt").write_text("1")
+    result = sweep(tmp_path, f"size()\n{change}\nsize()", library=f"{library}\n{ONLY_ONCE}")
+    assert result.stdout.split() == ["1"] and "start a new one" in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="Only the library could undo the registration (README, Known issues).")
+def test_such_a_module_may_be_edited_between_calls(tmp_path):
+    result = sweep(tmp_path, "size(), open('config.py', 'w').write('size = 5'), size()", library=ONLY_ONCE)
+    assert result.stdout.split() == ["1", "5"]
+
+
+def test_code_that_uses_gin_may_be_edited_between_calls_and_imported_by_the_caller(tmp_path):
+    pytest.importorskip("gin")
+    script = "import sys; sys.path += ['src']; import model\nsize(), open('config.py', 'w').write('size = 5'), size()"
+    result = sweep(tmp_path, script, library="import gin\n@gin.configurable\ndef rate(value=1): return value")
+    assert result.stdout.split() == ["1", "5"], result.stderr
 
 
 WITH_A_GLOBAL = """

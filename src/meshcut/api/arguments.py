@@ -13,6 +13,7 @@ from typing import Any
 from meshcut.compiler import Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, JobSpec, load_job
+from meshcut.frontend.load import expect_more_calls
 from meshcut.frontend.target_devices import on_host
 from meshcut.runtime.input.job_code import expire_job_imports, job_imports
 from meshcut.sharding import Mesh
@@ -22,6 +23,7 @@ from meshcut.sharding import Mesh
 def running_job_code(job: Any) -> Iterator[None]:
     """Begins a call of `plan`, `check` or `train`. A job file runs as it is now, and nothing computes on a GPU."""
     expire_job_imports()
+    expect_more_calls()
     with job_imports(job if is_file(job) else None), on_host():
         yield
 
