@@ -17,6 +17,7 @@ from jax import lax
 from jax.experimental import pallas as pl
 from jax.experimental.pallas import tpu as pltpu
 from jax.extend.core import ClosedJaxpr, Jaxpr, Literal, Primitive
+from jax.interpreters import mlir
 from jax.sharding import PartitionSpec as P
 
 import meshcut
@@ -333,9 +334,6 @@ def test_an_edit_to_the_helper_of_a_callback_is_seen():
     assert callback_with(2) == callback_with(2) != callback_with(3)
 
 
-SKIPPED_AS_A_LOG = pytest.mark.xfail(strict=True, reason="It might be a log or a cache (README, Known issues).")
-
-
 @pytest.mark.parametrize(
     "source",
     [
@@ -350,7 +348,6 @@ SKIPPED_AS_A_LOG = pytest.mark.xfail(strict=True, reason="It might be a log or a
         "LOG, SEEN, MEMO = [], set(), {}\ndef f(): LOG.append(0); SEEN.add(0); MEMO[0] = 0; return ?",
         "MEMO = {}\ndef f(): MEMO[0] = 0; return ?",
         "class C:\n log = []\n def g(self): self.log.append(0)\nc = C()\ndef f(): c.g(); return ?",
-        pytest.param("C, LOG = [?], []\ndef f(): LOG.append(0); return C[0]", marks=SKIPPED_AS_A_LOG),
     ],
 )
 def test_an_edit_to_what_a_function_reads_is_seen_and_what_it_notes_down_is_not(source):
@@ -361,6 +358,40 @@ def test_an_edit_to_what_a_function_reads_is_seen_and_what_it_notes_down_is_not(
         return fingerprint(names["f"])
 
     assert fingerprint_with(1) == fingerprint_with(1, calls=1) != fingerprint_with(2)
+
+
+USES_OF_F = {
+    "rule": "meshcut.rule('cos')(lambda op: meshcut.Rule.einsum(op, 'i->i', lower=lambda context, x: x * f()))",
+    "rule when split": "meshcut.rule('cos')(lambda op: meshcut.Rule.einsum(op, 'i->i', lower=lambda context, x: "
+    "x * f() if context.operand().num_shards(0) > 1 else x))",
+    "lowering": "mlir.register_lowering(own_p, lambda c, x: mlir.lower_fun(lambda x: x * f(), False)(c, x))",
+}
+
+
+@pytest.mark.parametrize("use", USES_OF_F)
+@pytest.mark.parametrize(
+    "source",
+    [
+        "C, LOG = [?], []\ndef f(): LOG.append(0); return C[0]",
+        "C, MEMO = {0: ?}, {}\ndef f(): MEMO[0] = C[0]; return MEMO[0]",
+        "C, CALLS = {?}, {'f': 0}\ndef f(): CALLS['f'] += 1; return max(C)",
+        "LOG = []\ndef note(log): log.append(0)\ndef f(): note(LOG); return ?",
+        "TABLE = {}\ndef fill(): TABLE[len(TABLE)] = ?\ndef f(): fill(); return TABLE[0]",
+    ],
+)
+def test_code_that_fills_containers_counts_by_what_it_computes(source, use):
+    def fingerprint_with(number, calls=0):
+        (own_p := Primitive("own")).def_abstract_eval(lambda x: x)
+        names = {"__name__": "job", "meshcut": meshcut, "mlir": mlir, "own_p": own_p}
+        with mock.patch.dict(registry.RULES):
+            exec(f"{source.replace('?', str(number))}\n{USES_OF_F[use]}", names)
+            for _ in range(calls):
+                names["f"]()
+            value = Value(ArrayType((8,), np.dtype(np.float32)))
+            primitive = own_p if use == "lowering" else lax.cos_p
+            return fingerprint(*registry.users_code_for(Op(primitive.name, [value], [value], primitive=primitive)))
+
+    assert fingerprint_with(1) == fingerprint_with(1, calls=2) != fingerprint_with(2)
 
 
 def test_what_jax_has_cached_on_a_type_is_no_part_of_it():

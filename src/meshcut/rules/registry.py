@@ -15,9 +15,10 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.ir import Op, Value
-from meshcut.ir.fingerprint import fingerprint
+from meshcut.ir.fingerprint import fingerprint, without_containers
 from meshcut.ir.settings import applied
 from meshcut.jax_compat import lowering_of
+from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule
 from meshcut.rules.context import with_wide_terms
 from meshcut.rules.factors import Dim, Factor, Rule, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
@@ -94,9 +95,15 @@ def users_code_for(op: Op) -> list[Any]:
 
     That is a rule which the user registered, and the definition of their own primitive. A fingerprint must cover both.
     """
-    code: list[Any] = [RULES[op.name]] if op.name in RULES and not has_built_in_rule(op.name) else []
+    code: list[Any] = []
+    callbacks = tuple(filter(callable, op.params.values()))
+    if op.name in RULES and not has_built_in_rule(op.name):
+        bare = without_containers((RULES[op.name], callbacks))
+        code += [bare, behaviour_of_rule(op, _own_rule(op))] if bare else [RULES[op.name]]
     if op.primitive is not None and not fingerprint(op.primitive).is_exact:
-        code += [op.primitive.impl, lowering_of(op.primitive)]
+        parts = op.primitive.impl, lowering_of(op.primitive)
+        bare = without_containers((parts, callbacks))
+        code += [bare, behaviour_of_primitive(op)] if bare else parts
         if definition := implementation(op):
             code.append(jax.make_jaxpr(definition)(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands)))
     return code

@@ -1,0 +1,63 @@
+"""Traces a user's rule or primitive, so that a fingerprint can cover what it computes, whichever data it reads.
+
+A fingerprint must not depend on the plan, so a rule is traced whole, and with each of its factors split in turn.
+"""
+
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+
+from meshcut.ir import Op
+from meshcut.ir.settings import applied
+from meshcut.rules.context import ShardContext
+from meshcut.rules.factors import Rule, Strategy
+from meshcut.sharding import Mesh, Transfer
+
+SHARD_COUNTS = (2, 3, 4, 8)
+
+
+def behaviour_of_rule(op: Op, rule: Rule | None) -> Any:
+    """Returns how a rule splits an operation, and the jaxprs of its `lower`."""
+    if rule is None:
+        return None
+    whole: Strategy = ((),) * (len(rule.factors) + len(rule.linear))
+    splits = [
+        (*whole[:slot], Mesh.of({"shards": count}).sub_axes, *whole[slot + 1 :])
+        for slot in range(len(rule.factors))
+        for count in SHARD_COUNTS
+    ]
+    traces = [_trace(op, rule, strategy) for strategy in (whole, *splits)] if rule.lower else []
+    return [(port.dims, port.partial, port.reduce_op) for port in rule.ports], traces
+
+
+def _trace(op: Op, rule: Rule, strategy: Strategy) -> Any:
+    transfers: list[Transfer] = []
+
+    def transfer(movement: Transfer, block: jax.Array) -> jax.Array:
+        transfers.append(movement)
+        return jnp.resize(block, movement.destination_shape)
+
+    def run(device: jax.Array, *blocks: jax.Array) -> list[jax.Array]:
+        return ShardContext(op, rule, strategy, device, transfer, kernel=lambda _: None).run(blocks)
+
+    try:
+        shapes = (
+            port.sharding(strategy).block_shape(x.shape) for port, x in zip(rule.ports, op.operands, strict=False)
+        )
+        blocks = [jax.ShapeDtypeStruct(shape, x.dtype) for shape, x in zip(shapes, op.operands, strict=True)]
+        return jax.make_jaxpr(run)(jax.ShapeDtypeStruct((), jnp.int32), *blocks), transfers
+    except Exception:  # The rule is the user's, and may refuse in any way a split that no plan would choose.
+        return None
+
+
+def behaviour_of_primitive(op: Op) -> str | None:
+    """Returns the StableHLO of an operation on the host, or None if it has none there."""
+    try:
+        with applied(op.context):
+            bind = partial(op.primitive.bind, **op.primitive.get_bind_params(op.params))
+            traced = jax.jit(bind).trace(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands))
+            return traced.lower(lowering_platforms=("cpu",)).as_text()
+    except Exception:  # The primitive is the user's, and may lack a lowering, or have one only for accelerators.
+        return None
