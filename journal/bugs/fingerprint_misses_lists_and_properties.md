@@ -11,5 +11,5 @@ are followed.
 
 **Test.** `test_an_edit_to_what_a_function_reads_is_seen_and_what_it_notes_down_is_not`.
 
-**Cost.** Programs with a user's rule or primitive have new hashes. A constant list beside a log is still missed, which is a
-known issue.
+**Cost.** Programs with a user's rule or primitive have new hashes. A constant list beside a log was
+[still missed](constant_beside_a_log_is_missed.md).

@@ -13,4 +13,4 @@ notebook whose file was edited.
 `test_a_caller_is_told_that_the_job_does_not_see_what_it_assigned_to_a_module`.
 
 **Cost.** Each call reads the source of the user's loaded libraries. Not measured. A module that can be imported only once
-still fails at the second call, which is a known issue.
+[failed at the second call](module_that_registers_once_fails_again.md).
