@@ -119,7 +119,7 @@ class JitFunction:
     def _check_transformed(self, call: Call) -> None:
         """Refuses a split NumPy argument under `jax.grad` or the like. Under an outer `jit` it is only a constant."""
         definition = self._definition
-        if not any(map(boundary.is_host_array, call.leaves)) or jax.config.jax_disable_jit or jax_compat.is_staging():
+        if not any(map(boundary.is_host_array, call.leaves)) or not jax_compat.jit_runs_at_once():
             return
         given = call.shardings_of_arguments(definition.in_shardings)
         meshes = definition.mesh, *(getattr(each, "mesh", None) for each in jax.tree.leaves(given))
