@@ -94,11 +94,14 @@ def spectrum(x):
 
 
 def miscounted(mesh):
-    """Step 4 takes a spectrum, and the compiler forgets what that needs."""
+    """Step 4 takes four spectra of different lengths, and the compiler forgets what that needs."""
     scratch.scratch_bytes, scratch.kept_bytes = lambda module: 0, lambda module: {}
 
+    def spectra(x):
+        return x + sum(spectrum(x[:length])[1] for length in (PRIME_LENGTH, 3_999_971, 3_999_949, 3_999_929))
+
     def step(x, number):
-        return jax.lax.cond(number == 3, spectrum, lambda x: x, x), {}
+        return jax.lax.cond(number == 3, spectra, lambda x: x, x), {}
 
     return meshcut.Job(mesh, lambda key: jnp.ones(PRIME_LENGTH), np.int32, step)
 

@@ -120,8 +120,8 @@ class AcceleratorPlatform:
                 "Install the same versions on every machine."
             )
 
-    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> None:
-        """Does nothing, because the size of XLA's pool is the limit."""
+    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> bool:
+        return False  # The size of XLA's pool is the only limit.
 
     def release_free_memory(self) -> None:
         """Does nothing, because XLA's pool keeps its size."""

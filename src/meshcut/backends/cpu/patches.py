@@ -31,10 +31,10 @@ def enlarge_loader_stacks() -> bool:
     return _apply(_kernels.enlarge_loader_stacks, "a program with over 1,000 kernels may be refused")
 
 
-def watch_allocations() -> None:
-    """Makes XLA's and LAPACK's kernels ask the ledger before they take scratch (native/cpu_kernels/ledger.h)."""
-    for library in (XLA_LIBRARY, LAPACK_LIBRARY):
-        _apply(_kernels.watch_allocations, "an overrun will be found only after its step", library)
+def watch_allocations() -> bool:
+    """Makes XLA and LAPACK ask native/cpu_kernels/ledger.h for their scratch, and returns whether that worked."""
+    consequence = "an overrun will be found only after its step"
+    return all(_apply(_kernels.watch_allocations, consequence, library) for library in (XLA_LIBRARY, LAPACK_LIBRARY))
 
 
 def _apply(patch: Callable[[str], None], consequence: str, library: str = XLA_LIBRARY) -> bool:

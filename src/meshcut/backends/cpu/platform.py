@@ -37,9 +37,9 @@ class PinnedCpuPlatform(HostPlatform):
         if not patches.install_block_pool():
             super().prepare_worker()
 
-    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> None:
+    def limit_memory(self, limit_bytes: int, on_refusal: RefusalHandler) -> bool:
         _kernels.limit_memory(limit_bytes, on_refusal)
-        patches.watch_allocations()
+        return patches.install_block_pool() and patches.watch_allocations()
 
     def release_free_memory(self) -> None:
         _kernels.return_free_memory()

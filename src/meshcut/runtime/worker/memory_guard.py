@@ -42,8 +42,9 @@ class MemoryGuard:
         if self._is_watching or bundle.target.accelerator or not bundle.loaded_process_bytes:
             return
         self._check_idle_memory()
-        backend_for(bundle.engine).platform.limit_memory(bundle.process_bytes, self._refuse)
-        processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+        if backend_for(bundle.engine).platform.limit_memory(bundle.process_bytes, self._refuse):
+            # Without the platform's help XLA would abort at this limit, which nobody could tell from any other crash.
+            processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
         self._is_watching = True
 
     def overrun(self, held_bytes: int) -> str | None:
