@@ -8,7 +8,9 @@
 **Fix.** The figure includes scratch, as a worker's does. Under a cap, `malloc` is told to unmap large blocks when they are freed. The call
 takes 110 MB.
 
-**Test.** `test_a_cap_on_cpus_covers_the_scratch_of_xlas_kernels`.
+XLA has many threads there, so sorts, FFTs and factorizations that do not wait for each other all count.
+
+**Test.** `test_a_cap_on_cpus_covers_the_scratch_of_xlas_kernels`, and `test_kernels_that_can_run_at_once_each_count_their_scratch`.
 
 **Cost.** A cap on CPU devices changes `malloc` for the caller's whole process, whose large arrays then fault their pages in afresh; not
 measured. A tight cap may choose another plan.

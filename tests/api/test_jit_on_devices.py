@@ -259,6 +259,17 @@ def test_a_cap_on_cpus_covers_the_scratch_of_xlas_kernels():
     assert growth_bytes <= peak_bytes
 
 
+def test_kernels_that_can_run_at_once_each_count_their_scratch():
+    def scratch_bytes(function):
+        compiled = meshcut.jit(function, make_mesh(data=1)).lower(list(floats(4, 1 << 16))).compile()
+        memory = compiled.memory_analysis()
+        arrays = memory.temp_size_in_bytes + memory.argument_size_in_bytes + memory.output_size_in_bytes
+        return compiled.plan.peak_bytes - arrays
+
+    in_turn = scratch_bytes(lambda xs: functools.reduce(lambda total, x: jnp.sort(total + x), xs, 0.0))
+    assert scratch_bytes(lambda xs: [jnp.sort(x) for x in xs]) == 4 * in_turn > 0
+
+
 def test_under_a_transformation_it_is_part_of_the_outer_function():
     inner = meshcut.jit(lambda w, x: jnp.sin(x @ w).sum(), MESH, (None, P("data")))
     w, x = floats(4, 4), floats(8, 4)

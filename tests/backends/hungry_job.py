@@ -80,10 +80,10 @@ def sorting_evaluation(mesh):
         return w / (1 + jnp.abs(score(w, 13_000)))
 
     def evaluate(w, shift):
-        return {"rank": jnp.argsort(jnp.sin(jnp.arange(4e6, dtype=jnp.float32) * (1 + shift)) + w[0])[::1000].sum()}
+        return {"rank": jnp.argsort(jnp.sin(jnp.arange(9e6, dtype=jnp.float32) * (1 + shift)) + w[0])[::1000].sum()}
 
     def step(w, shift):
-        return w + 1e-9 * score(w + shift, 12_000), {}
+        return w + 1e-9 * score(w + shift, 9_600), {}
 
     return meshcut.Job(mesh, init, np.float32, step, evaluate=evaluate, eval_batch=np.float32)
 

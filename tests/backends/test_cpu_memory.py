@@ -12,6 +12,7 @@ from tests.support import one_device
 from tests.support.measured_worker import measure
 
 MIB = 1 << 20
+PRIMES = 200_003, 199_999, 199_967, 199_961, 199_933, 199_931, 199_921, 199_909, 199_889, 199_877
 
 
 def f32(*shape):
@@ -46,7 +47,7 @@ CASES = {
         "real prime": (jnp.fft.rfft, f32(9, 100_003)),
         "inverse": (jnp.fft.irfftn, f32(128, 128, 129)),
         "batch of primes": (jnp.fft.fft2, f32(40, 20_011)),
-        "many lengths": (lambda x: sum(jnp.fft.fft(x[: len(x) - cut])[1] for cut in range(10)), f32(400_009)),
+        "many lengths": (lambda x: sum(jnp.abs(jnp.fft.fft(x[:length])).sum() for length in PRIMES), f32(200_003)),
     },
     "linear algebra": {
         "qr": (jnp.linalg.qr, f32(3000, 700)),

@@ -4,7 +4,9 @@ The figures were measured (journal/worker-memory.md), and tests/backends/test_cp
 """
 
 import ctypes
+import functools
 import math
+import operator
 from collections.abc import Collection
 
 from jax.extend.mlir import ir
@@ -30,6 +32,40 @@ def unmap_when_freed() -> None:
 def scratch_bytes(module: ir.Module) -> int:
     """Returns the scratch of the module's most demanding kernel. One runs at a time, and frees its scratch."""
     return max((_SCRATCH[op.name](op) for op in mlir.operations(module, *_SCRATCH)), default=0)
+
+
+def concurrent_scratch_bytes(module: ir.Module) -> int:
+    """Returns the scratch of a module that runs on many threads, where independent operations run at once.
+
+    A block's operations are covered by chains, in each of which one waits for the other. A chain needs only its largest
+    scratch, and the chains add up. A matmul takes all the threads for itself, so only the largest counts.
+    """
+    functions = ir.SymbolTable(module.operation)
+
+    @functools.cache
+    def of_function(name: str) -> int:
+        return of_operation(functions[name].operation)
+
+    def of_operation(op: ir.Operation) -> int:
+        if op.name == "func.call":
+            return of_function(ir.FlatSymbolRefAttr(op.attributes["callee"]).value)
+        if op.name in _SCRATCH:
+            return 0 if op.name in _MATMULS else _SCRATCH[op.name](op)
+        return max((of_block(block) for region in op.regions for block in region.blocks), default=0)
+
+    def of_block(block: ir.Block) -> int:
+        chains: dict[int, int] = {}  # The largest scratch of each, by the bit of its last operation.
+        waits_for: dict[ir.Value, int] = {}
+        for index, op in enumerate(each.operation for each in block.operations):
+            earlier = functools.reduce(operator.or_, (waits_for.get(operand, 0) for operand in op.operands), 0)
+            if size := of_operation(op):
+                last = max((bit for bit in chains if bit & earlier), key=chains.__getitem__, default=0)
+                chains[1 << index] = max(chains.pop(last, 0), size)
+                earlier |= 1 << index
+            waits_for |= dict.fromkeys(op.results, earlier)
+        return sum(chains.values())
+
+    return of_function("main") + max(map(_eigen_scratch, mlir.operations(module, *_MATMULS)), default=0)
 
 
 def kept_bytes(module: ir.Module) -> dict[str, int]:
@@ -129,11 +165,12 @@ def _custom_call_scratch(op: ir.Operation) -> int:
 _IN_PLACE_ROUTINES = ("potrf", "getrf", "geqrf", "orgqr", "ungqr", "trsm")
 """These LAPACK routines need only a panel of columns. No other routine asks for more than eight matrices."""
 
+_MATMULS = ("stablehlo.dot_general", "stablehlo.convolution")
+
 _SCRATCH = {
     "stablehlo.sort": _sort_scratch,
     "chlo.top_k": _top_k_scratch,
-    "stablehlo.dot_general": _eigen_scratch,
-    "stablehlo.convolution": _eigen_scratch,
+    **dict.fromkeys(_MATMULS, _eigen_scratch),
     "stablehlo.fft": _fft_scratch,
     "stablehlo.custom_call": _custom_call_scratch,
 }

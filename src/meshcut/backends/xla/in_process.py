@@ -102,7 +102,7 @@ class InProcessBackend:
         built: Future[Executable] = Future()
         peak_bytes = _peak(self.loaded[code].compiled, platform_name)
         if platform_name == "cpu":  # The other compilers count their kernels' scratch.
-            peak_bytes += scratch.scratch_bytes(module) + sum(scratch.kept_bytes(module).values())
+            peak_bytes += scratch.concurrent_scratch_bytes(module) + sum(scratch.kept_bytes(module).values())
         built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes))
         return built
 
