@@ -4,12 +4,15 @@ import sys
 
 import jax
 import jax.numpy as jnp
+import numpy as np
 from jax import lax
 
+import meshcut
 from meshcut.backends import mlir
 from meshcut.backends.cpu import hlo
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from tests.passes.support import as_written, draw
+from tests.support.campaigns import run_in_processes
 
 LENGTH = sys.getrecursionlimit() + 100
 
@@ -38,3 +41,21 @@ def test_a_matmul_reads_a_sine_through_many_transposes():
     module = jax.jit(function).lower(draw(2, 3)).compiler_ir("stablehlo")
     hlo.rewrite(module)
     assert not mlir.operations(module, "stablehlo.dot_general")
+
+
+def plan_transposes_in_stages(count: int) -> list:
+    def layer(x, w):
+        h = x @ w
+        for _ in range(count):
+            h = h.T
+        return jax.nn.relu(h - h.max(-1, keepdims=True)) + jax.nn.softmax(h), None
+
+    step = jax.grad(lambda weights, x: (jax.lax.scan(layer, x, weights)[0] ** 2).mean())
+    meshcut.jit(step, {"d": 2}, stages=2).plan(np.ones((2, 8, 8), np.float32), np.ones((8, 8), np.float32))
+    return []
+
+
+def test_a_long_chain_of_operations_is_planned_soon(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    (result,) = run_in_processes(plan_transposes_in_stages, [1100], 1, 40, 1)
+    assert not result.failure

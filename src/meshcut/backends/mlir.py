@@ -194,9 +194,9 @@ def replace_chain(chain: Sequence[ir.Operation], result: ir.Value) -> None:
 
 
 def remove_unused(module: ir.Module, *names: str) -> None:
-    """Erases operations with these names until all that remain have a user."""
-    while unused := [op for op in operations(module, *names) if not users(op.result)]:
-        for op in unused:
+    """Erases operations with these names until all that remain have a user. Users go first, so one pass will do."""
+    for op in reversed(walk(module)):
+        if op.name in names and not users(op.result):
             op.erase()
 
 
