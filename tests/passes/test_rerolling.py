@@ -22,6 +22,7 @@ from meshcut.passes.rerolling import RerolledLoop, find_tables
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
+from meshcut.target import Target
 from tests.passes.support import MESH, SLOW_DEVICES, as_written, assert_unchanged, draw
 
 LAYERS, WIDTH = 12, 8
@@ -278,6 +279,15 @@ def test_the_less_memory_there_is_the_less_is_stacked():
     assert max(len(scan.body.ops) for scan in scans(only_layers)) < len(scans(everything)[-1].body.ops)
     assert [scan.num_carry for scan in scans(only_layers)[:2]] == [1, 1]
     assert not nothing.rewrites
+
+
+@pytest.mark.usefixtures("any_size")
+def test_a_large_function_is_rerolled_if_the_copies_are_slow_only_beside_its_arithmetic(monkeypatch):
+    """The step spends its time on reading and writing large activations, beside which the copies are small."""
+    monkeypatch.setattr(rerolling, "NEGLIGIBLE_S", 0)
+    rows = jax.ShapeDtypeStruct((1 << 14, *X.shape[1:]), X.dtype)
+    variant = dataclasses.replace(as_written(training(plain), weights(), rows), target=Target(flops_per_s=1e18))
+    assert any(isinstance(each, Reroll) for each in starting_point(variant, Options()).rewrites)
 
 
 @pytest.mark.usefixtures("any_size")
