@@ -27,10 +27,10 @@ def describe_bytes(count: float) -> str:
 
 def describe_at_least(count: int) -> str:
     """Writes a number of bytes rounded up, so that the text can be given back as a memory cap."""
-    number, unit = describe_bytes(count).split()
-    if parse_bytes(number.replace(",", "") + unit) >= count:
+    number, unit = describe_bytes(count).replace(",", "").split()
+    if parse_bytes(number + unit) >= count:
         return f"{number} {unit}"
-    return describe_bytes((float(number.replace(",", "")) + (0.1 if "." in number else 1)) * _UNITS[unit.lower()])
+    return describe_bytes((float(number) + (0.1 if "." in number else 1)) * _UNITS[unit.lower()]).replace(",", "")
 
 
 def parse_cap(memory: int | str | None) -> int | Literal["job"] | None:

@@ -94,7 +94,7 @@ def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
 
     def build(candidate):
         seconds = candidate.lower().timeline.seconds
-        return SimpleNamespace(bundle=SimpleNamespace(peak_bytes=next(peaks), predicted_step_s=seconds))
+        return Built({}, SimpleNamespace(peak_bytes=next(peaks), predicted_step_s=seconds, functions={}))
 
     builder = SimpleNamespace(build=build, cap_bytes=10**6, with_room=lambda _: builder)
     search = _Search(variant_of(residual_job({"data": 2}, 2, 8, 8)), builder, 10**6)
@@ -204,7 +204,9 @@ def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one(
 
     class Lucky(Builder):
         def build(self, candidate):
-            bundle = SimpleNamespace(peak_bytes=40e6 if self.room_bytes == 40e6 else 48e6, predicted_step_s=0)
+            bundle = SimpleNamespace(
+                peak_bytes=40e6 if self.room_bytes == 40e6 else 48e6, predicted_step_s=0, functions={}
+            )
             return Built({"call": candidate.lower()}, bundle)
 
     def fits(cap_bytes):
@@ -212,6 +214,65 @@ def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one(
         return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes <= cap_bytes
 
     assert [fits(megabytes * 10**6) for megabytes in (30, 40, 43, 45, 47, 48)] == [False] + [True] * 5
+
+
+def test_no_cap_is_refused_that_the_plan_for_the_suggested_cap_would_fit():
+    """Here every plan needs 48 MB once it is built, except those of the search for that very cap."""
+    function = trace_function(lambda x: jnp.sin(x), [jax.ShapeDtypeStruct((3_500_000,), "f4")], {"data": 1}, None, None)
+
+    class Lucky(Builder):
+        def build(self, candidate):
+            peak_bytes = 30_000_000 if self.room_bytes == 48e6 else 48_000_000
+            bundle = SimpleNamespace(peak_bytes=peak_bytes, predicted_step_s=0, functions={})
+            return Built({"call": candidate.lower()}, bundle)
+
+    def peak_bytes(cap_bytes):
+        request = Request(function, Mesh.of({"data": 1}), Options(cache=False), names_boundary=False)
+        return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes
+
+    assert [peak_bytes(megabytes * 10**6) for megabytes in (29, 30, 31, 48)] == [30_000_000] * 4
+
+
+def lookup_job():
+    table = np.random.default_rng(0).standard_normal((2_000_000, 4), np.float32)
+
+    def step(w, ids):
+        def loss(w):
+            return (jnp.tanh((jnp.tanh(ids.reshape(-1, 1) * w[0]) + jnp.asarray(table)[ids.ravel()]) @ w) ** 2).mean()
+
+        return w - 0.01 * jax.grad(loss)(w), {}
+
+    ids = np.ones((8192, 64), np.int32)
+    return meshcut.Job({"data": 2}, lambda key: jnp.eye(4), lambda _: ids, step, batch_rules={"": P("data")})
+
+
+def test_a_step_that_closes_over_a_table_fits_without_a_flag_and_its_refusal_counts_no_slices_of_the_table():
+    forced_bytes = compile_job(lookup_job(), Options(memory=None, microbatches=16)).peak_bytes
+    compiled = compile_job(lookup_job(), Options(memory=int(1.05 * forced_bytes)))
+    assert all(getattr(each, "count", 1) <= 16 for each in compiled.main.rewrites)
+    assert compile_job(lookup_job(), Options(replay=compiled.plan_file)).bundle.plan_hash == compiled.bundle.plan_hash
+    with pytest.raises(meshcut.DoesNotFit) as refusal:
+        compile_job(lookup_job(), Options(memory=30 * 10**6))
+    assert parse_bytes(re.search(r"raise the cap to (.*) with", str(refusal.value))[1]) <= forced_bytes
+
+
+def test_a_step_whose_buffers_outweigh_its_arrays_does_not_get_one_microbatch_for_each_row():
+    """The estimate then says little, and the only plan that it is sure of has 1,500 microbatches."""
+
+    def step(weights, x):
+        def loss(weights):
+            return (jax.lax.scan(lambda y, w: (y + 0.1 * jnp.tanh(y @ w), None), x, weights)[0] ** 2).mean()
+
+        return weights - jax.grad(loss)(weights), {}
+
+    init, rows = partial(jax.random.normal, shape=(4, 256, 256)), np.ones((1500, 256), np.float32)
+    job = meshcut.Job(
+        {"data": 2, "model": 2}, init, lambda _: rows, step, {"": P(None, "data", "model")}, {"": P("data")}
+    )
+    most = compile_job(job, Options(memory=None, microbatches=1500)).bundle
+    for room_bytes in (0, 2_000_000):
+        found = compile_job(job, Options(memory=most.peak_bytes + room_bytes)).bundle
+        assert found.predicted_step_s < most.predicted_step_s / 4
 
 
 def test_a_step_that_only_the_smallest_plans_fit_gets_no_more_microbatches_than_it_needs(monkeypatch):

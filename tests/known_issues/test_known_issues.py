@@ -13,18 +13,12 @@ import tempfile
 from pathlib import Path
 from unittest.mock import Mock
 
-import jax
-import numpy as np
 import pytest
 
-import meshcut
 from meshcut import rpc
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
-from tests.fuzz.models.campaign import record_of, run_seed
-from tests.fuzz.models.cases import Kind
 from tests.runtime.commands import Command, eventually, train
-from tests.support.campaigns import run_in_processes
 from tests.support.needs import needs_checker, needs_slurm
 from tests.support.without_compiler import PREFIX
 
@@ -57,32 +51,6 @@ def test_the_bug_is_gone(script, tmp_path):
                 os.killpg(process.pid, signal.SIGKILL)
         output.seek(0)
         assert process.returncode == 0, output.read()
-
-
-@pytest.mark.xfail(reason="a known issue", strict=False)
-@pytest.mark.parametrize(("seed", "kind"), [(309042, Kind.FALSELY_REFUSED), (315001, Kind.RUNAWAY)])
-def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, kind):
-    (result,) = run_in_processes(run_seed, [seed], 1, 200, 1)
-    assert kind not in [outcome["kind"] for outcome in record_of(result)["outcomes"]]
-
-
-def plan_transposes_in_stages(count: int) -> list:
-    def layer(x, w):
-        h = x @ w
-        for _ in range(count):
-            h = h.T
-        return jax.nn.relu(h - h.max(-1, keepdims=True)) + jax.nn.softmax(h), None
-
-    step = jax.grad(lambda weights, x: (jax.lax.scan(layer, x, weights)[0] ** 2).mean())
-    meshcut.jit(step, {"d": 2}, stages=2).plan(np.ones((2, 8, 8), np.float32), np.ones((8, 8), np.float32))
-    return []
-
-
-@pytest.mark.xfail(reason="a known issue", strict=False)
-def test_a_long_chain_of_operations_is_planned_soon(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    (result,) = run_in_processes(plan_transposes_in_stages, [1100], 1, 40, 1)
-    assert not result.failure
 
 
 def test_the_readme_lists_every_script():

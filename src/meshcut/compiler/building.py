@@ -25,6 +25,10 @@ BATCHES_AHEAD = 2
 """How many batches a worker may hold besides the one that it is using."""
 TRANSFER_EFFORT = 4
 """Packing, masking and unpacking one array of a collective is about as much code as this many other instructions."""
+MOST_EFFORT = 10_000
+"""The limit on each sequence of last resorts, in the units of `build_effort`. It is a minute or so."""
+SPARE_EFFORT = 2 / 3 * MOST_EFFORT
+"""The effort after which a search tries nothing that seldom helps."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
 
@@ -38,6 +42,12 @@ class Built(NamedTuple):
     @property
     def main(self) -> PlannedFunction:
         return self.functions[main_name(self.functions)]
+
+    @property
+    def constant_bytes(self) -> int:
+        """The size of the large arrays that the functions close over."""
+        constants = (each for code in self.bundle.functions.values() for each in code.constants)
+        return sum({each.identity: each.data.nbytes for each in constants}.values())
 
 
 @dataclass
@@ -53,6 +63,11 @@ class Builder:
     """The memory that the auxiliary functions are planned for, if that is limited."""
     _builds: dict[tuple[str, str], list[tuple[PlannedFunction, Future[Executable]]]] = field(default_factory=dict)
     """The builds so far, by the function's name and the numerics. Two candidates usually have the same `init`."""
+
+    @property
+    def has_effort_to_spare(self) -> bool:
+        """Whether the builds so far have been few or small. That depends on the cap, so no quoted size rests on it."""
+        return sum(build_effort(each) for builds in self._builds.values() for each, _ in builds) < SPARE_EFFORT
 
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
@@ -128,9 +143,9 @@ class Builder:
         return build
 
 
-def build_effort(candidate: Candidate) -> int:
-    """Returns a count that XLA's time for a candidate is roughly proportional to, at some 5 ms each."""
-    instructions = candidate.lower().program.main.walk()
+def build_effort(planned: PlannedFunction) -> int:
+    """Returns a count that XLA's time for a function is roughly proportional to, at some 5 ms each."""
+    instructions = planned.program.main.walk()
     return sum(1 + TRANSFER_EFFORT * len(getattr(each, "transfers", ())) for each in instructions)
 
 

@@ -27,7 +27,7 @@ from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.refusal import refusal
-from meshcut.compiler.request import Part, Request
+from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend import Job, JobSpec, as_target, load_job
@@ -105,11 +105,14 @@ def compile_function(
 
 @_without_garbage_collection()
 def compile_for_jax_arrays(
-    traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, part: Part = "all"
+    traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, host_state: tuple[int, ...]
 ) -> Compiled:
-    """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own."""
+    """Compiles a plain function whose arguments and results are `jax.Array`s, with a backend of the caller's own.
+
+    `host_state` lists the leaves of the state whose shardings are to be chosen, since no device holds them yet.
+    """
     builder = Builder({"call": traced}, "jax", backend, {}, options.cap_bytes())
-    return _search(builder, mesh, options, True, part)
+    return _search(builder, mesh, options, True, host_state)
 
 
 def accelerator_of(options: Options) -> Accelerator | None:
@@ -173,21 +176,17 @@ def _from_cache(key: str, functions: dict[str, TracedFunction], mesh: Mesh, cap_
 
 
 def _search(
-    builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, part: Part = "all"
+    builder: Builder, mesh: Mesh, options: Options, names_boundary: bool = False, host_state: tuple[int, ...] = ()
 ) -> Compiled:
     function, cap_bytes = builder.traced[main_name(builder.traced)], builder.cap_bytes
-    request = Request(function, mesh, options, names_boundary, part)
-
-    def peak_without(annotation: str) -> int:
-        return search(replace(request.without(annotation), part="all"), builder).bundle.peak_bytes
-
+    request = Request(function, mesh, options, names_boundary, host_state)
     with own_settings(function.settings), sharing_work():
         if options.replay is None:
             built = search(request, builder)
         else:
             built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
-            raise refusal(built, cap_bytes, peak_without)
+            raise refusal(built, cap_bytes, request, builder)
         return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
 

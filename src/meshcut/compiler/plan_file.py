@@ -44,7 +44,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     strategies: list[list[list[int]]]
     """Each distinct strategy: for each of its slots, positions in `mesh.sub_axes`."""
     nodes: list[int]
-    """For each node of the planning problem, a position in `strategies`."""
+    """For each node of the planning problem that has a choice, a position in `strategies`."""
     overlaps: bool
     predicted_s: float
     may_rewrite: bool = True
@@ -54,12 +54,13 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
         """Records a candidate's choices."""
-        numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(candidate.strategies))}
+        chosen = candidate.strategies[: candidate.problem.num_choices]
+        numbers = {strategy: number for number, strategy in enumerate(dict.fromkeys(chosen))}
         return FunctionPlan(
             candidate.function.fingerprint.digest,
             candidate.rewrites,
             [[numbered(slot, candidate.problem.mesh) for slot in strategy] for strategy in numbers],
-            [numbers[strategy] for strategy in candidate.strategies],
+            [numbers[strategy] for strategy in chosen],
             candidate.overlaps,
             candidate.predicted_s,
             candidate.may_rewrite,
@@ -91,7 +92,8 @@ class FunctionPlan(msgspec.Struct, frozen=True):
         sub_axes = problem.mesh.sub_axes
         try:
             distinct = [tuple(tuple(sub_axes[number] for number in slot) for slot in each) for each in self.strategies]
-            chosen = list(zip(problem.nodes, (distinct[number] for number in self.nodes), strict=True))
+            given = [((),) * len(node.required) for node in problem.nodes[problem.num_choices :]]
+            chosen = list(zip(problem.nodes, [distinct[number] for number in self.nodes] + given, strict=True))
         except (IndexError, ValueError):
             raise PlanDoesNotApply("The stored plan does not cover this program's operations.") from None
         for node, strategy in chosen:

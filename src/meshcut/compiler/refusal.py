@@ -1,12 +1,14 @@
 """Writes the message for a program that does not fit: what takes the room, and what would make it fit."""
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from meshcut.backends.executable import Bundle
-from meshcut.compiler.building import Built
+from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
+from meshcut.compiler.request import Request
+from meshcut.compiler.search import quick_search
 from meshcut.errors import DoesNotFit, MeshcutError
 from meshcut.planner.buffers import liveness_of
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
@@ -18,13 +20,10 @@ logger = logging.getLogger(__name__)
 
 ARRAYS_LISTED = 5
 MOST_ANNOTATIONS_CHECKED = 2
-"""Advice to drop an annotation is checked by planning without it, which takes a whole search."""
-
-PeakWithout = Callable[[str], int]
-"""Plans the function without an annotation, and returns the true peak of a plan that fits, or else of the smallest."""
+"""Advice to drop an annotation is checked by planning without it. All but the first need effort to spare."""
 
 
-def refusal(built: Built, cap_bytes: int, peak_without: PeakWithout) -> DoesNotFit:
+def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) -> DoesNotFit:
     """Returns the error for the smallest build that was found."""
     functions, bundle = built
     name = max(functions, key=lambda name: bundle.functions[name].peak_bytes)
@@ -44,13 +43,13 @@ def refusal(built: Built, cap_bytes: int, peak_without: PeakWithout) -> DoesNotF
     elif rewrites := functions[name].describe_rewrites():
         lines += ["That is after Meshcut chose to:", *(f"  {each}" for each in rewrites)]
     lines += captured_warnings(functions)
-    lines += _annotations_to_drop(explanation, bundle, cap_bytes, peak_without)
+    lines += _annotations_to_drop(explanation, bundle, cap_bytes, request, builder)
     lines += _suggestions(explanation, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
 
 
 def _annotations_to_drop(
-    explanation: Explanation, bundle: Bundle, cap_bytes: int, peak_without: PeakWithout
+    explanation: Explanation, bundle: Bundle, cap_bytes: int, request: Request, builder: Builder
 ) -> Iterator[str]:
     # The planner's estimates are scaled by how far it was out for the plan that was built. That errs towards hope.
     budget_bytes = cap_bytes * max(explanation.estimated_peak_bytes, 1) / bundle.peak_bytes
@@ -59,7 +58,7 @@ def _annotations_to_drop(
     others = alternatives(explanation, suspect_annotations(explanation), budget_bytes)
     for other in [each for each in others if each.estimated_peak_bytes <= budget_bytes][:MOST_ANNOTATIONS_CHECKED]:
         try:
-            peak_bytes = peak_without(other.annotation)
+            peak_bytes = quick_search(request.without(other.annotation), builder).bundle.peak_bytes
         except MeshcutError as error:  # This is only advice, and must not take the refusal's place.
             logger.debug("There is no plan without %s: %s", other.annotation, error)
             continue
@@ -67,6 +66,8 @@ def _annotations_to_drop(
             yield f"Without {other.annotation} it should fit, in about {describe_bytes(peak_bytes)}."
         elif peak_bytes < bundle.peak_bytes:
             yield f"Without {other.annotation} it would need {describe_at_least(peak_bytes)}."
+        if not builder.has_effort_to_spare:
+            return
 
 
 def _suggestions(explanation: Explanation, bundle: Bundle, cap_bytes: int) -> Iterator[str]:

@@ -1,7 +1,6 @@
 """Defines what a search is asked to plan, and the variant from which it starts under each cap."""
 
 from dataclasses import dataclass, replace
-from typing import Literal
 
 from meshcut.compiler import cache
 from meshcut.compiler.mesh_search import with_inner_axis
@@ -14,8 +13,6 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.ir import Constrain, Spec
 from meshcut.sharding import Mesh
 
-Part = Literal["first attempts", "last resorts", "all"]
-
 
 @dataclass(frozen=True)
 class Request:
@@ -26,8 +23,33 @@ class Request:
     options: Options
     names_boundary: bool
     """Whether the arguments and results must have shardings that a `jax.Array` can have (named_boundary.py)."""
-    part: Part = "all"
-    """Which part of the search to run. The first attempts alone refuse quickly, but that proves nothing."""
+    host_state: tuple[int, ...] = ()
+    """The leaves of the state that no device holds yet. They get shardings first, and are then planned as if held so.
+
+    The results come back in those shardings. So the plan also serves the next call, and it is the very one that a
+    process would make if that call were its first, as after a restart.
+    """
+
+    def with_state_of(self, named: TracedFunction) -> "Request":
+        """Returns the request of a caller whose devices hold the state as a function with a named boundary takes it."""
+        inputs, outputs = list(self.function.inputs), list(self.function.outputs)
+        for index in self.host_state:
+            spec = named.inputs[index].spec
+            inputs[index], outputs[index] = inputs[index]._replace(spec=spec), outputs[index]._replace(spec=spec)
+        return replace(self, function=replace(self.function, inputs=inputs, outputs=outputs), host_state=())
+
+    def with_state_for(self, cap_bytes: int | None) -> "Request":
+        """Returns the request with the state's shardings that suit a cap. Raises DoesNotFit as `root` does."""
+        if not self.host_state:
+            return self
+        return self.with_state_of(
+            with_named_boundary(self.function, self.mesh, replace(self.options, memory=cap_bytes))
+        )
+
+    def has_state_of(self, other: "Request") -> bool:
+        """Returns whether two requests for one function give its state the same shardings."""
+        ours, theirs = (each.function.inputs[: self.function.carried] for each in (self, other))
+        return [leaf.spec for leaf in ours] == [leaf.spec for leaf in theirs]
 
     def without(self, annotation: str) -> "Request":
         """Returns the request that the user would make after deleting an annotation, which is named as in reports."""

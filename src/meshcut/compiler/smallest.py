@@ -11,15 +11,15 @@ least memory. XLA's own buffers can reverse the order of two estimates, so sever
 import contextlib
 import math
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, cached_property
 from itertools import chain, islice, zip_longest
 from typing import cast
 
 import msgspec
 
-from meshcut.compiler.building import Builder, Built, build_effort
+from meshcut.compiler.building import MOST_EFFORT, SPARE_EFFORT, Builder, Built, build_effort
 from meshcut.compiler.frontier import FIRST_BUDGET, Frontier
 from meshcut.compiler.named_boundary import with_boundary_of
 from meshcut.compiler.options import round_down
@@ -33,16 +33,15 @@ from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.request import Request
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput, DoesNotFit
+from meshcut.frontend.function import TracedFunction
 from meshcut.passes import Microbatch
 from meshcut.sharding.mesh import divisors
 
 DOUBTS = (1.5, 4)
 """The estimate of memory counts arrays that XLA fuses away. It is taken to be at most the first multiple of the truth,
 and if there is effort to spare, the second."""
-MOST_EFFORT = 10_000
-"""The limit on one sequence, in the units of `build_effort`. It is a minute or so."""
 MOST_PLANS = 8
-"""The same limit for small functions, in plans."""
+"""The limit on one sequence for a small function, in plans. A large one reaches `MOST_EFFORT` first."""
 MOST_REPEATS = 3
 """How often a descent may recompute, and then tile. Each time makes the program larger."""
 SLACK_BYTES = 16
@@ -64,33 +63,35 @@ class SmallestPlans:
     _solved: list[Variant] = field(default_factory=list)
     _effort: float = 0
 
-    def builds(self, cap_bytes: int) -> Iterator[Built]:
+    def builds(self) -> Iterator[Built]:
         """Yields the plans, starting with the one that should need least."""
-        yield from self._builds_from(root := self._root(may_roll=True))
+        yield from self._builds_from(root := self.root)
         if root.least_bytes <= (DOUBTS[1] if self._has_effort_to_spare else DOUBTS[0]) * self._least_bytes:
             # Saving memory takes message buffers and code, so the plan that ignores it may be the smallest.
             with contextlib.suppress(DoesNotFit):  # An accelerator always has a cap.
                 self._built.append(self.builder.with_room(None).build(Frontier(self.request.root(None)).best(None)))
                 yield self._built[-1]
+
+    def unrolled_builds(self, cap_bytes: int) -> Iterator[Built]:
+        """Yields the same for layers that stay unrolled, if `builds` has missed a cap by what rerolling them takes."""
         # Unrolled layers take minutes to plan, so where they can save little they are tried only for a cap that near.
-        if may_fit_unrolled(root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
+        if may_fit_unrolled(self.root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
             self._effort = 0
             yield from self._builds_from(self._root(may_roll=False))
 
     def rival_caps(self, cap_bytes: int) -> list[int]:
-        """Returns the round caps under which a search might find a plan that fits a cap, although none of these do.
+        """Returns the round caps under which a search might beat these plans, or none if a cap is far too small.
 
-        If there is effort to spare, they include larger ones, whose plans may need less than their estimates.
+        If there is effort to spare, some larger ones come last, whose plans may need less than their estimates.
         """
         estimated_bytes = min(each.main.estimated_bytes for each in self._built)
         floor_bytes = self._least_bytes - LUCK * estimated_bytes
         if cap_bytes <= floor_bytes:
             return []
-        most_bytes = self._least_bytes + LUCK / 4 * estimated_bytes
-        caps, above_bytes = [], int(most_bytes if self._has_effort_to_spare else cap_bytes) + 1
+        caps, above_bytes = [], int(self._least_bytes + LUCK / 4 * estimated_bytes * self._has_effort_to_spare) + 1
         while above_bytes > floor_bytes and FIRST_BUDGET * round_down(above_bytes - 1) > estimated_bytes:
             caps.append(above_bytes := round_down(above_bytes - 1))
-        return caps
+        return sorted(caps, key=lambda each: each > self._least_bytes)
 
     def close_counts(self) -> list[int]:
         """Returns the two values of --microbatches whose plans came closest, if there is effort to spare for them."""
@@ -106,30 +107,40 @@ class SmallestPlans:
         counts = (_microbatches_of(each.main) for each in sorted(close, key=lambda each: each.bundle.peak_bytes))
         return list(dict.fromkeys(counts))[:2]
 
-    def with_fewer_microbatches(self, fitting: Built, cap_bytes: int) -> Candidate | None:
-        """Returns a plan like one of these that fits, but with the fewest microbatches that the cap seems to allow."""
+    def try_fewer_microbatches(self, fitting: Built, cap_bytes: int, suffices: Callable[[Candidate], bool]) -> None:
+        """Bisects for the fewest microbatches with which a plan like one of these still fits, by calling `suffices`.
+
+        The estimate gives only the first guess, since a worker's buffers can outweigh all that microbatches save.
+        """
         own = variant = next((each for each in self._solved if each.problem is fitting.main.problem), None)
         while variant and variant.parent and not isinstance(variant.rewrites[-1], Microbatch):
             variant = variant.parent
         if self.request.options.microbatches or not (own and variant and (whole := variant.parent)):
-            return None
-        # Whatever the estimate missed may grow with the arrays, or be fixed, as a worker's buffers are.
-        peak_bytes, estimated_bytes = fitting.bundle.peak_bytes, fitting.main.estimated_bytes
-        room = max(cap_bytes / peak_bytes, 1 + (cap_bytes - peak_bytes) / 2 / estimated_bytes)
-        cut = cast(Microbatch, variant.rewrites[-1])
+            return
+        cut, estimated_bytes = cast(Microbatch, variant.rewrites[-1]), fitting.main.estimated_bytes
+
+        def room(share: float) -> float:
+            """Whatever the estimate missed may grow with the arrays, or be fixed. `share` is the trust in that."""
+            peak_bytes = fitting.bundle.peak_bytes
+            return max(cap_bytes / peak_bytes, 1 + share * (cap_bytes - peak_bytes) / estimated_bytes)
 
         @cache
-        def small_enough(count: int) -> Variant | None:
+        def within(count: int, growth: float) -> Variant | None:
             with contextlib.suppress(BadInput):
                 descent = _descent(whole.then(msgspec.structs.replace(cut, count=count)))
                 alike = islice(descent, 1 + len(own.rewrites) - len(variant.rewrites))  # Further rewrites cost time.
-                return next((each for each in alike if each.least_bytes <= room * own.least_bytes), None)
+                return next((each for each in alike if each.least_bytes <= growth * own.least_bytes), None)
             return None
 
+        def is_enough(count: int) -> bool:
+            return bool((found := within(count, room(1) + LUCK / 4)) and suffices(_smallest_of(found)))
+
         counts = divisors(cut.count)[:-1]
-        position = bisect_left(counts, True, key=lambda count: small_enough(count) is not None)
-        found = small_enough(counts[position]) if position < len(counts) else None
-        return found.candidate(room * estimated_bytes) if found else None
+        position = bisect_left(counts, True, key=lambda count: within(count, room(1 / 2)) is not None)
+        guess = within(counts[position], room(1 / 2)) if position < len(counts) else None
+        if guess and suffices(guess.candidate(room(1 / 2) * estimated_bytes)):
+            counts = counts[:position]
+        bisect_left(counts, True, key=is_enough)
 
     @property
     def _least_bytes(self) -> float:
@@ -137,20 +148,22 @@ class SmallestPlans:
 
     @property
     def _has_effort_to_spare(self) -> bool:
-        return self._effort < 2 / 3 * MOST_EFFORT
+        return self._effort < SPARE_EFFORT
+
+    @cached_property
+    def root(self) -> Variant:
+        return self._root(may_roll=True)
 
     def _root(self, may_roll: bool) -> Variant:
-        """Where the arguments' shardings must be named first, they are those of the smallest solution as written."""
-        request = replace(self.request, names_boundary=False)
-        root = request.root(None, may_roll)
-        if self.request.names_boundary and root.function.has_open_boundary:
-            return replace(request, function=with_boundary_of(_smallest_of(root))).root(None, may_roll)
-        return root
+        request = self.request
+        if request.names_boundary and request.function.has_open_boundary:
+            request = replace(request, function=with_smallest_boundary(request, may_roll))
+        return request.root(None, may_roll)
 
     def _builds_from(self, root: Variant) -> Iterator[Built]:
         built_before = len(self._built)
         for candidate in islice(self._candidates(root), MOST_PLANS):
-            effort = build_effort(candidate)
+            effort = build_effort(candidate.lower())
             if len(self._built) > built_before and self._effort + effort > MOST_EFFORT:
                 continue  # A later plan may be less code.
             self._built.append(self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate))
@@ -190,6 +203,11 @@ class SmallestPlans:
         for variant in doubtful:
             if self._has_effort_to_spare and variant.least_bytes <= DOUBTS[1] * self._least_bytes:
                 yield variant
+
+
+def with_smallest_boundary(request: Request, may_roll: bool = True) -> TracedFunction:
+    """Returns the function with its boundary named after the smallest solution that has no optional rewrites."""
+    return with_boundary_of(_smallest_of(replace(request, names_boundary=False).root(None, may_roll)))
 
 
 def _microbatches_of(plan: Candidate) -> int:

@@ -26,6 +26,9 @@ from meshcut.rules.factors import StageFactor
 from meshcut.sharding import Mesh, Sharding, SubAxes
 from meshcut.target import Target
 
+LARGE_CONSTANT_BYTES = 1 << 18
+"""The slices of a smaller constant are taken to be free."""
+
 
 class Constraint(NamedTuple):
     """A requirement on an array's sharding."""
@@ -106,6 +109,9 @@ class Problem:
         self._result_nodes: list[int] = []
         self._add_region(graph, 1)
         self._add_boundary()
+        self.num_choices = len(self.nodes)
+        """The number of nodes before those of the large constants, whose strategies are given."""
+        self._add_large_constants()
         self.producers = {
             value: (index, port)
             for index, node in enumerate(self.nodes)
@@ -117,7 +123,7 @@ class Problem:
             Edge(*self.producers[value], index, port, self._trips[value])
             for index, node in enumerate(self.nodes)
             for port, value in enumerate(node.values[: node.num_operands])
-            if value.constant is None
+            if value.constant is None or value in self.producers
         ]
 
     def sharded(self, strategies: Sequence[Strategy], target: Target) -> ShardedGraph:
@@ -143,6 +149,14 @@ class Problem:
         for result, constraint in list(zip(graph.results, self.boundary.outputs, strict=True))[carried:]:
             self._result_nodes.append(len(self.nodes))
             self._same_sharding([result], [], Source(), constraint)
+
+    def _add_large_constants(self) -> None:
+        """Defines each as replicated, so that taking a slice of it is a reshard, whose copy counts as memory."""
+        used = dict.fromkeys(value for node in self.nodes for value in node.values[: node.num_operands])
+        for value in used:
+            if value.constant is not None and value.type.bytes >= LARGE_CONSTANT_BYTES:
+                self._trips[value] = 1
+                self._same_sharding([], [value], Source(), Constraint(((),) * value.rank))
 
     def _add_region(self, region: Region, trips: int) -> None:
         self._trips.update(dict.fromkeys(region.params, trips))

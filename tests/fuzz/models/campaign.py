@@ -12,6 +12,7 @@ import typing
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict, replace
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,8 @@ from tests.fuzz.models.model import Model
 from tests.support.campaigns import Log, Result, run_in_processes
 
 FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR, Kind.FALSELY_REFUSED, Kind.RUNAWAY}
+RUNAWAY_S = 200
+"""The core-seconds after which a compilation is a runaway."""
 SEEDS_PER_PROCESS = 25
 MOST_ILL_CONDITIONED = 0.01
 """A larger share of such models, beyond the first two, would mean that the judge excuses faults."""
@@ -32,6 +35,13 @@ Record = dict[str, Any]
 
 def run_seed(seed: int) -> Iterator[Outcome]:
     return run_cases(*draw(seed), seed)
+
+
+def run_part_of_seed(positions: Iterable[int], probes_refusals: bool, seed: int) -> Iterator[Outcome]:
+    """Runs only some of a seed's cases, and optionally those that follow from a refusal among them."""
+    model, setup, cases = draw(seed)
+    outcomes = run_cases(model, setup, [cases[each] for each in positions], seed)
+    return takewhile(lambda each: probes_refusals or not each.case.suggested_share, outcomes)
 
 
 def record_of(result: Result) -> Record:
@@ -113,14 +123,16 @@ def main() -> int:
     )
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--log", type=Path, help="record each seed in this file, and skip those that it has already")
-    parser.add_argument("--limit", type=float, default=200, help="the core-seconds after which a compile is a runaway")
+    parser.add_argument("--limit", type=float, default=RUNAWAY_S, help="the core-seconds that a compile may take")
+    parser.add_argument("--totals", action="store_true", help="run nothing, and count the seeds in the log so far")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--shrink", action="store_true", help="with --replay, simplify the first failure")
     flags = parser.parse_args()
     if flags.replay is not None:
         return replay(flags.replay, flags.shrink)
 
-    log, seeds, started = Log(flags.log), range(*flags.seeds), time.monotonic()
+    log, started = Log(flags.log), time.monotonic()
+    seeds = [seed for seed in range(*flags.seeds) if seed in log.records or not flags.totals]
     left = [seed for seed in seeds if seed not in log.records]
     for done, result in enumerate(run_in_processes(run_seed, left, flags.jobs, flags.limit, SEEDS_PER_PROCESS), 1):
         log.add(result.item, record := record_of(result))

@@ -2,12 +2,13 @@
 
 import typing
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from meshcut.passes import Rewrite
 from meshcut.target import Link, Target
-from tests.fuzz.models.campaign import FAILURES, record_of, run_seed, totals
+from tests.fuzz.models.campaign import FAILURES, RUNAWAY_S, record_of, run_part_of_seed, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
 from tests.fuzz.models.reference import draw_samples, rounding_spreads
@@ -77,6 +78,18 @@ def test_drawn_models(seed):
     outcomes = list(run_seed(seed))
     assert [each for each in outcomes if each.kind in FAILURES | {Kind.ILL_CONDITIONED}] == []
     assert any(each.kind == Kind.CLEAN for each in outcomes)
+
+
+ONCE_FALSELY_REFUSED = {309042: (0, 2), 311014: (0, 2), 312029: (6, 7)}
+ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,)}
+"""For each seed, the case that failed, after the one that its cap is a share of."""
+
+
+@pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
+def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed):
+    task = partial(run_part_of_seed, (ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)[seed], seed in ONCE_FALSELY_REFUSED)
+    (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
+    assert [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES] == []
 
 
 @pytest.mark.parametrize(

@@ -93,7 +93,7 @@ def _replicated_arrays(plan: Explanation) -> list[str]:
     """Reports large arrays that are replicated by force: by an annotation, or by an operation that cannot be split."""
     found = {}
     least_bytes = max(LARGE_BYTES, NOTABLE_FRACTION * plan.solution.peak_bytes)
-    for index, node in enumerate(plan.problem.nodes):
+    for index, node in enumerate(plan.problem.nodes[: plan.problem.num_choices]):
         if node.constraint and None not in node.constraint.dims:
             cause = node.constraint.origin or "being a metric"
         elif node.op and node.values and all(not dim for dim in node.rule.ports[-1].dims):

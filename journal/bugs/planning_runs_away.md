@@ -1,0 +1,17 @@
+# Planning small models took many minutes
+
+**How it showed.** Seeds 310023, 315001 and 315019 of the model fuzzer passed its 200 core-seconds. So did a layer of 1,100 transposes with `--stages`.
+
+**Cause.** There were three.
+
+- Only the smallest plans had a limit. A refusal also ran a search for each nearby cap and count of microbatches, and then all of that again for each of two annotations that it might advise dropping.
+- Seed 315019 has 14,010 operations, and one call of XLA takes minutes for them. Rerolling leaves 774, but was declined because its copies were held against the arithmetic alone. They are 2.5% of the step.
+- Erasing a dead chain of operations walked the whole module once for each link.
+
+**Fix.** The nearby searches stop at `MOST_EFFORT`, a count of instructions and of operations solved. Advice is checked with at most four builds, or with one if much has been built, and only
+then is a second annotation left out. A function that would keep over 8,000 operations is rerolled if that costs up to 5% of its time. Dead operations are erased in one backward pass.
+
+**Test.** The three seeds in `tests/fuzz/models/test_models.py`, `test_a_large_function_is_rerolled_…` in `tests/passes/test_rerolling.py`, and `test_a_long_chain_of_operations_is_planned_soon` in `tests/compiler/test_long_chains.py`.
+
+**Cost.** A large unrolled step with little arithmetic may be up to 5% slower. A large step's refusal advises dropping at most one annotation, and tries fewer nearby caps.
+The count bounds the number of builds, but not the time that XLA takes for one: a huge program that cannot be rerolled, or is run `--as-written`, still compiles slowly.
