@@ -174,7 +174,7 @@ can thus push one healthy peer out for a spare, but then has two failed links to
 
 ## What is not known
 
-- **At 10 Mbit/s, only a queue of 100 ms is safe.** With it, all 5 runs passed, 2 of them on the jax engine. The native engine passed 3 of 5 runs behind an endless queue, and 1 of 2 behind one of
+- **At 10 Mbit/s, only a queue of 100 ms was safe** until [leases and retransmissions were changed](bugs/slow_link_deep_queue_false_abort.md). With it, all 5 runs passed, 2 of them on the jax engine. The native engine passed 3 of 5 runs behind an endless queue, and 1 of 2 behind one of
   twelve packets. The jax engine passed neither, since Gloo's packets of 60 kB cannot be made smaller. In the endless queue the abort comes in the first seconds.
   Every connection then resends its first packet about eight times before any answer comes, and leases tolerate a round trip of only 3 s. A least timeout of
   200 ms would halve that, but 10 ms made steps on 64 machines a quarter faster ([cluster.md](cluster.md)).

@@ -11,5 +11,5 @@ machines, it waits twice as long each time that it is replaced.
 **Test.** `test_a_standby_whose_spare_could_run_most_…` and `test_coordinators_that_see_nothing_…` in
 `tests/simulation/test_phases.py`.
 
-**Cost.** A takeover waits for the last agent's lease, and not for the majority's, which is up to a heartbeat later. After several
+**Cost.** A takeover waits for the last agent's lease, and not for the majority's, which is up to a heartbeat later. After nine
 defeats in a row a coordinator may wait up to 21 minutes, even if its rival has died meanwhile.

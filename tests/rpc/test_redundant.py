@@ -1,6 +1,7 @@
 """A message gets through while one of several connections loses everything, and is sent only once while none does."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -48,5 +49,27 @@ def test_a_connection_that_loses_packets_holds_up_no_later_message(monkeypatch):
         group.close()
         for server in servers:
             server.close()
+
+    asyncio.run(asyncio.wait_for(scenario(), 60))
+
+
+def test_a_pause_of_the_listener_does_not_count_as_the_peers_silence():
+    async def scenario() -> None:
+        secret, group = rpc.Secret.generate(), rpc.RedundantChannel()
+
+        async def answer(channel: rpc.Channel) -> None:
+            async for message in channel:
+                channel.send(message)
+
+        server = await rpc.listen(rpc.Address(rpc.LOOPBACK, 0), secret, int, answer)
+        group.heard(channel := await rpc.connect(server.address, secret, int))
+        receiving = asyncio.create_task(group.receive(channel, silence_s=2.0))
+        await asyncio.sleep(0)
+        time.sleep(2.1)
+        await asyncio.sleep(0.05)
+        group.send(1)
+        assert await receiving == 1
+        group.close()
+        server.close()
 
     asyncio.run(asyncio.wait_for(scenario(), 60))

@@ -108,3 +108,11 @@ def test_the_kernels_counters_are_read_from_the_right_places():
     assert (info.unacked_segments, info.unsent_bytes, info.timeouts, info.blocked_us) == (0, 0, 0, 0)
     assert 0 < info.least_round_trip_us <= info.round_trip_us < info.timeout_us
     assert 2 <= info.received_segments <= 4 and not info.is_overloaded(MAX_QUEUE_S)
+
+
+def test_retransmissions_wait_for_a_queue_only_if_every_sending_connection_shows_it():
+    quick = NEW._replace(unacked_segments=1)
+    queued = quick._replace(round_trip_us=1_000_000, round_trip_deviation_us=500_000)
+    assert tcp.timeout_limit_ms([queued] * 3 + [NEW], longest_ms=4000) == 3000
+    assert tcp.timeout_limit_ms([queued] * 3, longest_ms=2000) == 2000
+    assert tcp.timeout_limit_ms([queued] * 3 + [quick], 4000) == tcp.timeout_limit_ms([queued] * 2, 4000) == 1000

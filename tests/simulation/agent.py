@@ -28,7 +28,8 @@ class Connection:
     agent: "AgentProcess"
     coordinator: CoordinatorProcess
     index: int
-    heard_at: float
+    silent_s: float = 0.0
+    """How long the agent has listened in vain, without the time in which it was paused."""
 
 
 class AgentProcess(Process):
@@ -54,9 +55,11 @@ class AgentProcess(Process):
         for index, machine in enumerate(self.world.coordinator_hosts):
             if (connection := self._connections.get(index)) is None:
                 self._dial(index, machine.coordinator)
-            elif self.clock.read() - connection.heard_at > timing.silence_s + timing.heartbeat_s:
+            elif connection.silent_s >= timing.silence_s + timing.heartbeat_s:
                 self._send(connection, None)
                 self.hear(connection, None)
+            else:
+                connection.silent_s += self.world.setup.tick_s
         self.feed(s.MachineProbed(self.disk_call_s, self.machine.stolen * self.world.setup.tick_s))
         self.feed(s.Tick())
         self.later(self.world.setup.tick_s, self.tick)
@@ -69,7 +72,7 @@ class AgentProcess(Process):
             del self._connections[connection.index]
             self.feed(s.CoordinatorLost(connection.index))
         else:
-            connection.heard_at = self.clock.read()
+            connection.silent_s = 0.0
             self.feed(s.CoordinatorSaid(connection.index, message))
 
     def feed(self, event: s.Event) -> None:
@@ -119,7 +122,7 @@ class AgentProcess(Process):
     def _dial(self, index: int, coordinator: CoordinatorProcess | None) -> None:
         answers = coordinator and coordinator.alive and not coordinator.pauses
         if answers and self.world.network.connects(self.machine.name, coordinator.machine.name):
-            self._connections[index] = connection = Connection(self, coordinator, index, self.clock.read())
+            self._connections[index] = connection = Connection(self, coordinator, index)
             coordinator.accepted.append(connection)
             self.feed(s.CoordinatorReached(index))
 

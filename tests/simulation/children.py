@@ -131,11 +131,11 @@ class WorkerProcess(ChildProcess):
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent, number)
-        self.lease = WorkerLease()
+        self.lease = WorkerLease(self.world.timing)
         self.rank: int | None = None
         self.diverges = False
         """Whether it will leave out its message in its next step."""
-        self._joined_at = 0.0
+        self._joined_at = self._alarm_at = 0.0
         self._waits_since: float | None = None
         self._requests: list[m.Load | m.Join] = []
         self._shards = self.machine.open_shards()
@@ -163,12 +163,9 @@ class WorkerProcess(ChildProcess):
     # The AgentLink's thread.
 
     def tick(self) -> None:
-        if lease := self.lease.current:
-            left_s = (lease.lease_until - self.clock.read()) / self.clock.rate
-            if left_s < self.world.timing.heartbeat_s:
-                self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
-            if self.link_silence_s >= self.world.timing.link_silence_s:
-                self.apply(m.Failed(lease.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
+        self.apply(s.Tick())
+        if (lease := self.lease.current) and self.link_silence_s >= self.world.timing.link_silence_s:
+            self.apply(m.Failed(lease.generation, m.Fault(m.Cause.LINK, "a data link is cut", self.rank)))
         super().tick()
 
     def receive(self, message: m.ToWorker) -> None:
@@ -194,6 +191,11 @@ class WorkerProcess(ChildProcess):
                 case s.Record(name, fields):
                     self.world.record(name, fields)
                     self.thread.unpark()
+        if (lease := self.lease.current) and lease.lease_until != self._alarm_at:
+            left_s = (lease.lease_until - self.clock.read()) / self.clock.rate
+            if left_s < self.world.timing.heartbeat_s:
+                self._alarm_at = lease.lease_until
+                self.later(max(left_s, 0) + LOOPBACK_S, self.apply, s.Tick())
 
     # The compute thread.
 

@@ -86,6 +86,8 @@ LASTING_MENU = [
 GET_ROUND_WITHIN_S = 60.0
 """The run has this much longer for each machine or coordinator that a lasting fault has spoiled."""
 ALL_END_WITHIN_S = 35.0
+EXPLAIN_WITHIN_S = 30.0
+EXPLANATIONS = ("waiting", "slow")
 STALL_LIMIT_S = 7.0
 """Short enough for the longest faults to reach it."""
 
@@ -231,6 +233,8 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
             allowed_s = usual_s + GET_ROUND_WITHIN_S * (len(world.spoiled_hosts) + len(world.spoiled_coordinators))
             if nemesis.is_done and world.kernel.now > nemesis.all_alive_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
+            if nemesis.is_done:
+                _require_explanation(world, nemesis.all_alive_at)
         if world.spoiled_coordinators:
             _see_all_end(world, nemesis)
     if (took_s := world.oracle.slowest_abort_s) > world.timing.abort_by_s * (1 + 2 * setup.drift) + SLACK_S:
@@ -238,6 +242,15 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     if _is_harmless(schedule) and world.events("abort"):
         raise Violation("no false alarm", "a short pause, or nothing at all, caused an abort")
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
+
+
+def _require_explanation(world: World, faults_ended_at: float) -> None:
+    """Requires that a run which has stood still for long has said why."""
+    kinds = ("step", "commit", "resume", *EXPLANATIONS)
+    last = next((event for event in reversed(world.history) if event["event"] in kinds), {"event": "", "time": 0.0})
+    silent_s = world.kernel.now - max(last["time"], faults_ended_at) - world.setup.step_s * world.setup.slowness
+    if last["event"] not in EXPLANATIONS and silent_s > EXPLAIN_WITHIN_S:
+        raise Violation("explanation", f"the run has waited for {silent_s:.0f} s, and has not said what for")
 
 
 def _see_all_end(world: World, nemesis: Nemesis) -> None:

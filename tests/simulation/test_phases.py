@@ -161,12 +161,12 @@ def test_a_standby_whose_spare_could_run_most_of_the_mesh_leaves_a_running_leade
     assert not world.events("abort")
 
 
-def test_coordinators_that_see_nothing_of_each_others_mesh_let_a_long_step_finish():
-    world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=30.0, last_step=2)
+def test_coordinators_that_see_nothing_of_each_others_mesh_let_each_other_commit():
+    world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=30.0, commit_every=2)
     cut(world, "coordinator0", "host1")
     cut(world, "coordinator1", "host0")
-    world.run(400)
-    assert world.commits[-1:] == [2]
+    world.run(1000)
+    assert len(world.commits) >= 3
 
 
 def test_a_standby_that_reaches_a_spare_takes_over_from_a_leader_that_has_none_for_a_stuck_machine():
@@ -175,3 +175,11 @@ def test_a_standby_that_reaches_a_spare_takes_over_from_a_leader_that_has_none_f
     world.machines["host1"].disk_stalls = 1
     world.run(LIMIT_S + 15)
     assert hosts_at_work(world) == {"host0", "host2"}
+
+
+@pytest.mark.parametrize("last_step", [10**6, 70], ids=["in the middle", "at the last step"])
+def test_a_spare_stands_in_when_two_machines_cannot_copy_to_each_other(last_step):
+    world = running(hosts=3, copies=2, stall_limit_s=LIMIT_S, last_step=last_step)
+    cut(world, "host0", "host1")
+    world.run(2 * LIMIT_S)
+    assert world.commits[-1] >= 70

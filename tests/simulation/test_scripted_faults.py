@@ -8,6 +8,7 @@ from meshcut.checkpoint import Damaged, SaveFailed, Shards
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, OverBound
+from tests.simulation import faults
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
 from tests.simulation.kernel import current_process, sleep
@@ -109,6 +110,53 @@ def test_a_pause_of_four_seconds_only_delays_whenever_it_begins(victim, step_s):
             process.wake()
             world.run(6)
             assert not world.events("abort"), tenths
+
+
+@pytest.mark.parametrize("step_s", [0.05, 6.0])
+@pytest.mark.parametrize("order", [("host1", "coordinator0"), ("coordinator0", "host1")], ids=" then ".join)
+def test_overlapping_brief_pauses_of_a_machine_and_the_leader_only_delay(order, step_s):
+    for tenths in range(10):
+        with Scripted(step_s=step_s, num_coordinators=2) as world:
+            world.run(3 + tenths / 10)
+            for name in order:
+                faults.pause_machine(faults.Strike(world, world.machines[name].processes[0], lasts_s=3.2))
+                world.run(3)
+            world.run(8)
+            assert not world.events("abort"), tenths
+
+
+def test_a_long_pause_of_every_machine_is_a_fault_although_all_wake_together():
+    for hundredths in range(10):
+        with running() as world:
+            world.run(hundredths / 100)
+            for machine in world.machines.values():
+                faults.pause_machine(faults.Strike(world, machine.processes[0], lasts_s=5.5))
+            world.run(7)
+            assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
+
+
+BEYOND_THE_LEASES = pytest.mark.xfail(reason="a known issue", strict=True)
+
+
+@BEYOND_THE_LEASES
+def test_a_chain_of_brief_pauses_only_delays():
+    world = running()
+    for name in ("host1", "coordinator0", "host1"):
+        faults.pause_machine(faults.Strike(world, world.machines[name].processes[0], lasts_s=3.5))
+        world.run(3.4)
+    world.run(8)
+    assert not world.events("abort")
+
+
+@pytest.mark.parametrize("step_s", [0.05, 6.0])
+@pytest.mark.parametrize("full_s", [3.0, pytest.param(5.0, marks=BEYOND_THE_LEASES)])
+def test_a_queue_that_holds_a_machines_packets_for_seconds_each_way_only_delays(full_s, step_s):
+    world = Scripted(step_s=step_s, commit_every=2)
+    world.run(3)
+    for delay_s in (1.0, 2.0, 3.0, *[full_s] * 9):  # The queue takes a while to fill.
+        world.network.conditions = [Condition(*ends, delay_s=delay_s) for ends in (("host1", None), (None, "host1"))]
+        world.run(4)
+    assert world.commits and not world.events("abort")
 
 
 @pytest.mark.parametrize("symptom", ["pauses", "hangs"])

@@ -16,6 +16,7 @@ COPY_FOR_S = 30.0
 """Messages are sent on every connection for this long after a loss, since more losses are then likely."""
 INTRODUCE_FOR_S = 2.0
 """The same after a connection has been added. It spans several heartbeats."""
+LONGEST_WAIT_S = 0.5
 
 
 class RedundantChannel:
@@ -47,13 +48,17 @@ class RedundantChannel:
             channel.send(message)
 
     async def receive(self, channel: Channel, silence_s: float) -> Any:
-        """Returns the next message on one connection. It raises TimeoutError once all have been silent for so long."""
+        """Returns the next message on one connection. It raises TimeoutError once all have been silent for so long.
+
+        It counts in short waits, so that a pause of this process adds at most one of them to the peer's silence.
+        """
+        silent_s = 0.0
         while True:
             try:
-                async with asyncio.timeout(self._heard_at + silence_s - time.monotonic()):
+                async with asyncio.timeout(wait_s := min(LONGEST_WAIT_S, silence_s - silent_s)):
                     message = await channel.receive()
             except TimeoutError:
-                if time.monotonic() >= self._heard_at + silence_s:
+                if (silent_s := min(silent_s + wait_s, time.monotonic() - self._heard_at)) >= silence_s:
                     raise
             else:
                 self.heard(channel)

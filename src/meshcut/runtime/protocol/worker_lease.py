@@ -1,14 +1,18 @@
 """A worker's lease, which is its time-limited permission to take part in a generation.
 
-A worker aborts when its lease expires, so silence is enough to stop it and no abort message has to arrive. The lease is
-counted from when the agent *sent* the Status that earned it. It therefore needs no common clock, and a delayed answer
-cannot lengthen it. In this example, times are on the agent's clock:
+A worker aborts when its lease expires, so silence is enough to stop it and no abort message has to arrive. A lease ends
+once the leader has been silent for 5 s, or at its limit if that comes first.
+
+The limit keeps the promise to abort within 10 s. It is 9 s after the oldest sign of life in the mesh, counted from when
+the agent *sent* the Status that earned it. It therefore needs no common clock, and neither a delayed answer nor a pause
+can lengthen it. The 5 s only make the usual recovery quick, so they leave out a brief pause of the listener's own. In
+this example, times are on the agent's clock:
 
     100.0  the agent sends a Status
-    100.2  the leader answers with lease_until = 100.0 + 5, and the agent passes that on to its workers
+    100.2  the leader answers with a limit of 108.5, and the agent gives its workers leases until 105.2
     100.3  the machine is cut off, so no later Status is answered
-    105.0  its workers abort by themselves
     105.1  the leader, which has heard nothing for 5 s, ends the generation for the other machines
+    105.2  the machine's workers abort by themselves; had they been paused for 4 s meanwhile, they would at 108.5
 
 A worker that has aborted never regains a lease in the same generation.
 """
@@ -16,7 +20,7 @@ A worker that has aborted never regains a lease in the same generation.
 from msgspec.structs import replace
 
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
-from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, StepDone
+from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, StepDone, Timing
 
 LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
 
@@ -24,9 +28,11 @@ LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
 class WorkerLease:
     """The worker's state machine. It holds the current lease, and aborts the generation when it must."""
 
-    def __init__(self) -> None:
+    def __init__(self, timing: Timing) -> None:
         self.current: Lease | None = None
         """The latest lease, or None between generations."""
+        self._timing = timing
+        self._awake_at = float("inf")
         self._rank = 0
         self._finished = 0
         self._last_save: tuple[int, int, int] | None = None
@@ -59,11 +65,12 @@ class WorkerLease:
 
     def handle(self, now: float, event: LeaseEvent) -> list[Effect]:
         """Applies one event or message, and returns the effects that the caller must carry out in order."""
+        self._discount_own_pause(now)
         match event:
             case Join(rank, start, lease):
                 self._rank, self._finished, self.current = rank, start.step, lease
-            case Lease() if self.holds(event.generation):
-                self.current = event
+            case Lease() if self.current and self.holds(event.generation):
+                self.current = replace(event, lease_until=max(event.lease_until, self.current.lease_until))
             case StepDone(generation, step) if self.holds(generation):
                 self._finished = step
                 return [Tell(event)]
@@ -80,6 +87,12 @@ class WorkerLease:
                 fault = Fault(Cause.LINK, "the lease ran out: no word from the agent or the coordinator")
                 return self.handle(now, Failed(self.current.generation, fault))
         return []
+
+    def _discount_own_pause(self, now: float) -> None:
+        """Puts the lease's end off by a brief pause of the worker's, in which it could hear no renewal."""
+        paused_s, self._awake_at = self._timing.brief_pause_s(now - self._awake_at), now
+        if paused_s and (lease := self.current) and lease.limit > lease.lease_until:
+            self.current = replace(lease, lease_until=min(lease.lease_until + paused_s, lease.limit))
 
     def _abort(self, generation: int, fault: Fault) -> list[Effect]:
         self.current = None

@@ -62,7 +62,7 @@ class AgentLink:
     """
 
     def __init__(self, sock: socket.socket, setup: ChildSetup) -> None:
-        self.lease = WorkerLease()
+        self.lease = WorkerLease(setup.timing)
         self.device: Device | None = None
         self.disk_timer: DiskTimer | None = None
         self.saver: WriterWatchdog | None = None
@@ -159,7 +159,7 @@ class AgentLink:
                         append_lines(self._setup.run_dir, encode_event(name, fields), self._run_id)
             if (lease := self.lease.current) is not before:
                 if lease and self.device:
-                    self.device.extend_lease(lease.lease_until)
+                    self.device.extend_lease(max(lease.lease_until, lease.limit))
                 self._changed.notify_all()
 
     # The thread itself.

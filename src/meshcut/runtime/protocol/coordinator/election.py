@@ -15,7 +15,7 @@ A leader that is cut off from only a few machines keeps most of the mesh, and ca
 the lead once it has seen a whole mesh stand idle for 10 s, of which some machine has no leader.
 
 Two coordinators may each reach a whole mesh, and see nothing of the other's. They would take turns for ever, so one
-that is replaced again and again, and never sees its rival run, waits twice as long each time.
+that is replaced again and again, with no commit of its own in between, waits twice as long each time.
 """
 
 from meshcut.runtime.protocol.messages import Status, Timing
@@ -37,7 +37,7 @@ class LeaderElection:
         self._timing = timing
         self._awake_at = self._leaderless_since = self._idle_since = now
         self._defeats = 0
-        """How often it has been replaced since it last saw another's generation run."""
+        """How often it has been replaced since it last committed."""
 
     def awake(self, now: float) -> None:
         """Notes that the process is running.
@@ -54,8 +54,8 @@ class LeaderElection:
             self._wait_until(now + self._timing.heartbeat_s)
         self.known_generation = max(self.known_generation, status.generation)
 
-    def rival_runs(self) -> None:
-        """Notes that an agent runs another coordinator's generation."""
+    def committed(self) -> None:
+        """Notes that this coordinator has led for long enough to commit."""
         self._defeats = 0
 
     def give_way(self, now: float, rival_generation: int, is_replaced: bool) -> None:

@@ -1,0 +1,25 @@
+# A link of 10 Mbit/s behind a deep queue aborted a step
+
+**How it showed.** In `slow_link_deep_queue_false_abort` a lease ran out about 11 s after the link slowed, although no packet was
+lost.
+
+**Cause.** There were two. A machine's own signs of life went to the leader and came back in its lease, so the round trip was
+taken off the 9 s twice, and one of 4 s was too long. And Meshcut limits TCP's retransmission timeout to 1 s. Behind a longer
+queue each of 32 connections sent its 60 kB again every second, which is more than the link carries, so the queue grew without
+end.
+
+**Fix.** The leader limits a lease by the other machines' signs of life, and the agent applies its own. The 5 s count from the
+last answer's arrival. Leases now bear a round trip of 6 s. And once all of a worker's sending connections to a host, and at least
+three, expect over a second, their timeout may rise to the least of those estimates, up to 4 s. The queue then settles at about 3
+MB.
+
+**Test.** `test_a_queue_that_holds_…` in `tests/simulation/test_scripted_faults.py`, and `test_retransmissions_wait_for_a_queue_…`
+in `tests/rpc/test_tcp.py`.
+
+**Cost.** Behind such a queue a packet that is really lost is resent later. With 50 Mbit/s and a queue of twelve packets the
+timeout never rose, in one run on each engine. Speed was not measured.
+
+**What failed.** The change to leases alone passed on the native engine, and only put the abort off on the jax engine. There the
+margin is still thin: in three runs the least time left of a lease was 0.8 to 2 s. A deeper queue cannot be cured: while nothing
+that a machine has sent in the last 10 s has arrived, it looks exactly like one that was cut off. The test's case of 5 s each way
+shows that, and is expected to fail.
