@@ -80,6 +80,9 @@ KINDS = {
     "cut-data-link": _CUT,
     "cut-with-brief-pauses": _CUT,
     "cut-control-link": _CUT,
+    "lost-address": Kind(Abort.MUST, Victims.DEAD),
+    "lost-large-packets": _CUT,
+    "rejecting-firewall": _CUT,
     "flip-bit": _CUT,
     "flip-bit-in-gloo-header": Kind(Abort.MAY),
     "flip-bit-in-control": Kind(Abort.MAY),
@@ -117,5 +120,6 @@ KINDS = {
     "partition-etcd": _ETCD_TROUBLE,
     "replace-etcd-disk": _ETCD_TROUBLE,
     "lose-etcd-majority": _ETCD_TROUBLE,
+    "long-etcd-outage": HARMLESS,
     "outvote-etcd": _ETCD_TROUBLE,
 }

@@ -115,7 +115,7 @@ def _settle(cluster: Cluster) -> None:
     calm_at = time.monotonic() + cluster.random.uniform(1.2, 1.7)
     cluster.await_commits(2)
     for machine in cluster.machines:
-        roles = ["agent", "coordinator"] if machine in cluster.machines[:2] else ["agent"]
+        roles = ["agent", "coordinator"] if machine in cluster.coordinators else ["agent"]
         if not cluster.wait(lambda m=machine, r=roles: all(cluster.has(role, m) for role in r), PATIENCE_S):
             raise Stuck(f"{machine.name} to come back")
     time.sleep(max(0, calm_at - time.monotonic()))

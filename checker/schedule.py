@@ -41,6 +41,7 @@ LAYOUTS = {
     "shuffling-local": Layout(machines=3, local_disks=True, disk_bytes=2**30, job="shuffling", mtu=60_000),
     "rewritten-local": Layout(machines=3, spares=1, local_disks=True, disk_bytes=2**30, job="rewritten"),
     "staged-spare": Layout(machines=3, spares=1, job="staged"),
+    "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -69,6 +70,8 @@ OTHER_FLAGS = ["standby-with-other-flags"]
 """And this, which has a run to itself because the run remembers the flags."""
 MEMORY_FAULTS = ["diverge-in-memory"]
 """And this."""
+PASSING_FAULTS = ["lost-address", "lost-large-packets", "rejecting-firewall", "long-etcd-outage"]
+"""And these."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
     "jax": {"diverge-worker", "diverge-at-step-end", "hang-spare-thread", "hang-transfer-thread"},
@@ -103,10 +106,11 @@ def draw_scenarios(
     draws = random.Random(seed)
     ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
-    ordinary = [name for name in ordinary if name not in stalling]
+    lone = [name for name in ordinary if LAYOUTS[name].coordinators == 1]
+    ordinary = [name for name in ordinary if name not in stalling + lone]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
-    kinds = [kind for kind in kinds if kind not in OTHER_FLAGS]
+    kinds = [kind for kind in kinds if kind not in OTHER_FLAGS + PASSING_FAULTS]
     kinds = [kind for kind in kinds if _places([kind], ["single", "local-spare"])]
     moves = _draw_singles(kinds, rounds, only, ordinary, draws)
     for turn in range(rounds * COMBINED_IN_A_ROUND if not only or "combined" in only else 0):
@@ -146,6 +150,9 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-flags", _draw_singles(OTHER_FLAGS, rounds, only, ordinary, flags), flags)
     memory = random.Random(f"{seed}-memory")
     scenarios += _in_runs(f"{seed}-memory", _draw_singles(MEMORY_FAULTS, rounds, only, layered, memory), memory)
+    passing = random.Random(f"{seed}-passing")
+    outages = _draw_singles(PASSING_FAULTS, rounds, only, ordinary + lone, passing)
+    scenarios += _in_runs(f"{seed}-passing", outages, passing)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

@@ -252,7 +252,7 @@ def damage_every_copy(cluster: Cluster):
     _spoil(cluster, intact, spoil)
     cluster.start_what_is_down()
     since = cluster.mark()
-    trains = cluster.machines[:2]
+    trains = cluster.coordinators
     cluster.wait(lambda: cluster.events("step", since) or not all(each.is_up for each in trains), PATIENCE_S)
     if not cluster.etcd:
         cluster.export()

@@ -11,6 +11,7 @@ from checker.lab.cluster import ETCD_PORTS, PATIENCE_S, Cluster, Stuck
 from checker.lab.machines import Machine
 from checker.lab.network import cut_off
 
+LONG_OUTAGE_S = 90.0
 _ROLES = ["keeper", "forgetful", "laggard"]
 
 
@@ -59,6 +60,17 @@ def lose_etcd_majority(cluster: Cluster):
     cycle_power(cluster, strike.hosts)
     yield strike
     cluster.start_what_is_down()
+
+
+@fault("long-etcd-outage", lambda layout: layout.local_disks and layout.coordinators == 1)
+def long_etcd_outage(cluster: Cluster):
+    """All members are paused for well over a minute. The coordinator has no standby to give way to, and must wait."""
+    strike = Strike(cluster.etcd, lasts=False)
+    with contextlib.ExitStack() as paused:
+        for member in cluster.etcd:
+            paused.enter_context(_paused(cluster, member))
+        time.sleep(LONG_OUTAGE_S)
+        yield strike
 
 
 @fault("outvote-etcd", local_disks)

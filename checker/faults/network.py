@@ -3,7 +3,7 @@
 import contextlib
 import socket
 import time
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine, several_machines
 from checker.faults.stalls import blocked_loader
@@ -14,6 +14,9 @@ from checker.lab.network import behind_a_queue, cut_off, dropping, on_ports, sen
 from checker.processes import send_signal
 
 LOADED_LINK_S = 60.0
+SMALL_BYTES = 1000
+IN_FLIGHT_S = 3.0
+"""The saves that were under way when a fault began have been committed by then."""
 PAUSING_S, AWAKE_S = 8.6, 0.8
 """The brief pauses after a cut end early enough for a worker to report in time, and it runs this long before each."""
 
@@ -77,6 +80,46 @@ def cut_control_link(cluster: Cluster):
     machine = any_worker(cluster, beside_leader=False).machine
     strike = Strike([machine])
     with dropping(*on_ports(CONTROL_PORTS, sent_by(machine), sent_to(machine))):
+        yield strike
+
+
+def _has_spare_on_shared_disk(layout: Layout) -> bool:
+    return layout.spares > 0 and not layout.local_disks
+
+
+@fault("lost-address", several_machines)
+def lost_address(cluster: Cluster):
+    """The machine's workers are killed too, so that new ones have to start without the address."""
+    machine = any_machine(cluster)
+    pids, strike = (
+        [worker.pid for worker in cluster.workers() if worker.machine is machine],
+        on_machine(cluster, machine),
+    )
+    with machine.without_address():
+        send_signal(pids, SIGKILL)
+        yield strike
+
+
+@fault("lost-large-packets", _has_spare_on_shared_disk)
+def lost_large_packets(cluster: Cluster):
+    """One machine receives only small packets, keepalives among them, as behind a port with too small an MTU."""
+    machine = any_worker(cluster, beside_leader=False).machine
+    yield from _until_a_spare_commits(cluster, machine, dropping(f"{sent_to(machine)} meta length gt {SMALL_BYTES}"))
+
+
+@fault("rejecting-firewall", _has_spare_on_shared_disk)
+def rejecting_firewall(cluster: Cluster):
+    """All of one machine's connections are reset, but for those to the coordinators."""
+    machine, others = any_machine(cluster), f"{CONTROL_PORTS.stop}-65535"
+    flows = [f"{flow(machine)} tcp sport {others} tcp dport {others}" for flow in (sent_by, sent_to)]
+    yield from _until_a_spare_commits(cluster, machine, dropping(*flows, verdict="reject with tcp reset"))
+
+
+def _until_a_spare_commits(cluster: Cluster, machine: Machine, cause: contextlib.AbstractContextManager[None]):
+    strike = Strike([machine], lasts=False, details={"spare": True})
+    with cause:
+        time.sleep(IN_FLIGHT_S)
+        cluster.await_commits(2)
         yield strike
 
 

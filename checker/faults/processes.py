@@ -200,7 +200,7 @@ def second_train(cluster: Cluster):
 @fault("standby-with-other-flags", several_machines)
 def standby_with_other_flags(cluster: Cluster):
     """One coordinator comes back with --keep 0. The other, which started without it, must then lead by it."""
-    stale, fresh = cluster.machines[:2]
+    stale, fresh = cluster.coordinators
     strike = Strike([fresh], lasts=False)
     since = cluster.mark()
     fresh.kill()

@@ -38,6 +38,7 @@ class Layout:
     stall_limit_s: float | None = None
     """None leaves Meshcut's default."""
     mtu: int = 1500
+    coordinators: int = 2
 
 
 @dataclass(frozen=True)
@@ -64,6 +65,7 @@ class Cluster:
         network.become_router()
         shared = None if layout.local_disks else Disk(scratch / "shared", layout.disk_bytes)
         self.machines = [self._machine(f"m{n}", 1 + n, shared) for n in range(layout.machines + layout.spares)]
+        self.coordinators = self.machines[: layout.coordinators]
         self.etcd = [self._machine(f"e{n}", 101 + n, None) for n in range(3 * layout.local_disks)]
         self.recorder = Recorder(self.log, list({machine.run_dir for machine in self.machines}))
 
@@ -134,7 +136,7 @@ class Cluster:
         return list(dict.fromkeys(machine.disk for machine in self.machines))
 
     def _trains(self) -> bool:
-        return any(machine.is_up for machine in self.machines[:2])
+        return any(machine.is_up for machine in self.coordinators)
 
     def _named(self, name: str) -> Machine:
         return next(machine for machine in self.machines if machine.name == name)
@@ -155,9 +157,9 @@ class Cluster:
             train.append(f"--stall-limit={self.layout.stall_limit_s}")
         if len(self.machines) == 1:
             return [*train, *common]
-        common += [f"--coordinators={_addresses(self.machines[:2], CONTROL_PORTS)}", f"--secret-file={self._secret}"]
+        common += [f"--coordinators={_addresses(self.coordinators, CONTROL_PORTS)}", f"--secret-file={self._secret}"]
         common.append(f"--ports={DATA_PORTS[0]}-{DATA_PORTS[-1]}")
-        if machine in self.machines[:2]:
+        if machine in self.coordinators:
             return [*train, *common, f"--listen={_addresses([machine], CONTROL_PORTS)}", *self._etcd_flags()]
         return ["agent", *common, f"--workers={self.workload.workers_per_machine}"]
 

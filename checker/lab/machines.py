@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from checker import processes
@@ -17,7 +18,7 @@ from checker.recorder import Command
 class Machine:
     def __init__(self, name: str, number: int, directory: Path, disk: Disk, mtu: int = 1500):
         self.name, self.disk = name, disk
-        self.address, self.link = f"10.213.{number}.2", f"link{number}"
+        self.address, self._router, self.link = f"10.213.{number}.2", f"10.213.{number}.1", f"link{number}"
         self.run_dir = disk.path / "run"
         self.command: Command | None = None
         self._number, self.directory, self._starts = number, directory, 0
@@ -66,16 +67,25 @@ class Machine:
         if self.command:
             self.command.wait()
 
+    @contextlib.contextmanager
+    def without_address(self) -> Iterator[None]:
+        """As when a cable is out, and the network manager withdraws the address and its routes."""
+        run(*self.enter, "ip", "addr", "flush", "dev", "eth0")
+        try:
+            yield
+        finally:
+            self._take_address()
+
     def _connect(self, mtu: int) -> None:
-        router = f"10.213.{self._number}.1"
         self._namespace.touch()
         run("unshare", f"--net={self._namespace}", "true")
         outside = f"""link add {self.link} type veth peer name eth0 netns {self._namespace}
-            addr add {router}/24 dev {self.link}
+            addr add {self._router}/24 dev {self.link}
             link set {self.link} mtu {mtu} up"""
-        inside = f"""link set lo up
-            addr add {self.address}/24 dev eth0
-            link set eth0 mtu {mtu} up
-            route add 10.213.0.0/16 via {router}"""
         run("ip", "-batch", "-", stdin=outside)
-        run(*self.enter, "ip", "-batch", "-", stdin=inside)
+        run(*self.enter, "ip", "-batch", "-", stdin=f"link set lo up\nlink set eth0 mtu {mtu} up")
+        self._take_address()
+
+    def _take_address(self) -> None:
+        commands = f"addr add {self.address}/24 dev eth0\nroute add 10.213.0.0/16 via {self._router}"
+        run(*self.enter, "ip", "-batch", "-", stdin=commands)

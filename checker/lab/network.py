@@ -29,8 +29,8 @@ def on_ports(ports: range, *flows: str) -> list[str]:
 
 
 @contextlib.contextmanager
-def dropping(*flows: str) -> Iterator[None]:
-    table, rules = f"fault{next(_table_numbers)}", "".join(f"{flow} drop; " for flow in flows)
+def dropping(*flows: str, verdict: str = "drop") -> Iterator[None]:
+    table, rules = f"fault{next(_table_numbers)}", "".join(f"{flow} {verdict}; " for flow in flows)
     run("nft", "-f", "-", stdin=f"table ip {table} {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}\n")
     try:
         yield

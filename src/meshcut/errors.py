@@ -5,6 +5,7 @@ so these errors are for what the user can fix. A bug in Meshcut raises an ordina
 """
 
 import contextlib
+import errno
 from collections.abc import Callable, Iterator
 
 
@@ -18,6 +19,14 @@ class BadInput(MeshcutError):
     """The job, a flag or the run directory is not acceptable. Nothing on disk was changed."""
 
     exit_code = 2
+
+
+class NoPort(MeshcutError):
+    """A worker finds no port to listen on. That may pass, as when a cable is out or paused workers hold the ports."""
+
+    def __init__(self, host: str, error: OSError) -> None:
+        advice = "Give --ports a wider range" if error.errno == errno.EADDRINUSE else "Check the network, and --host"
+        super().__init__(f"A worker finds no port on {host}: {error.strerror}. {advice}.")
 
 
 class DoesNotFit(MeshcutError):

@@ -8,7 +8,7 @@ import pytest
 from checker import report
 from checker.campaign import default_lanes, run_campaign
 from checker.kinds import KINDS
-from checker.schedule import FLIPS, NOT_ON_ENGINE, REWRITTEN, STAGED, draw_scenarios
+from checker.schedule import FLIPS, NOT_ON_ENGINE, PASSING_FAULTS, REWRITTEN, STAGED, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
@@ -45,3 +45,12 @@ def test_the_jax_engine_under_flipped_bits(tmp_path):
     verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, default_lanes())
     assert not verdict.violations, report.violations(verdict)
     assert verdict.faults.keys() >= set(FLIPS)
+
+
+@pytest.mark.processes
+@needs_checker
+def test_the_jax_engine_under_a_lost_address_lost_packets_and_a_rejecting_firewall(tmp_path):
+    scenarios = draw_scenarios(rounds=1, seed=0, only=PASSING_FAULTS, layouts=["shared-spare"], engine="jax")
+    verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, default_lanes())
+    assert not verdict.violations, report.violations(verdict)
+    assert verdict.faults.keys() >= {"lost-address", "lost-large-packets", "rejecting-firewall"}

@@ -29,7 +29,7 @@ PATIENCE_S = 420
 
 def marks_of(script: Path) -> list:
     text = script.read_text()
-    needs = [needs_checker] * any(f"from _{name} import" in text for name in ("aborts", "security", "slurm"))
+    needs = [needs_checker] * any(f"from _{name} import" in text for name in ("aborts", "slurm"))
     needs += [needs_slurm] * ("from _slurm import" in text)
     return [*needs, pytest.mark.xfail(reason="a known issue", strict=script.stem in WITHOUT_TIMING)]
 

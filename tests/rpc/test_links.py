@@ -1,9 +1,11 @@
 """Tests that every link between two machines is watched, and that only a cut makes one silent."""
 
 import contextlib
+import ctypes
 import itertools
 import queue
 import socket
+import struct
 import time
 
 import pytest
@@ -11,7 +13,7 @@ import pytest
 from meshcut.backends.interface import DeviceSetup
 from meshcut.backends.xla.device import watch_links
 from meshcut.rpc import Address
-from meshcut.rpc.links import LibraryLinks, Link, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
+from meshcut.rpc.links import LibraryLinks, Link, LinkAges, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
 from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, keep_alive, limits_backoff, tcp_info, tune_for_collectives
 from meshcut.target import Target
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
@@ -52,7 +54,7 @@ def ends():
         yield Link(1, near), Link(0, far)
 
 
-def test_a_peer_that_does_nothing_or_is_gone_is_no_cut_but_one_that_loses_packets_is():
+def test_a_peer_that_does_nothing_is_no_cut_but_one_that_refuses_or_loses_packets_is():
     with socket.socket() as idle, socket.socket() as deaf:
         for listener in (idle, deaf):
             listener.bind(("127.0.0.2", 0))
@@ -61,8 +63,8 @@ def test_a_peer_that_does_nothing_or_is_gone_is_no_cut_but_one_that_loses_packet
         listen_for_probes(deaf)
         link = ProbeLink(1, Address(*idle.getsockname()))
         assert max(silences_s(link, 3)) < 2.5
-        idle.close()
-        assert max(silences_s(link, 3)) < 2.5
+        idle.close()  # A firewall that rejects looks the same.
+        assert silences_s(link, 3)[-1] >= 2.9
         link.socket.close()
 
         make_deaf(deaf)
@@ -143,6 +145,41 @@ def test_a_cut_of_one_connection_that_a_library_opened_is_found():
         make_deaf(hidden)
         assert cuts.get(timeout=10).peer == 1
         monitor.stop()
+
+
+@pytest.mark.parametrize("host", ["127.0.0.3", "::ffff:127.0.0.3"])
+def test_a_dial_of_a_library_that_is_never_answered_is_a_cut(host):
+    """A firewall may let the announced ports through, and drop those that Gloo chooses."""
+    with (
+        socket.create_server(("127.0.0.3", 0)) as announced,
+        socket.create_server(("127.0.0.3", 0)) as blocked,
+        socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as hidden,
+    ):
+        make_deaf(blocked)
+        hidden.setblocking(False)
+        hidden.connect_ex((host, blocked.getsockname()[1]))
+        cuts = queue.SimpleQueue()
+        links = LibraryLinks(0, [Address("127.0.0.4", 1), Address(*announced.getsockname())])
+        monitor = LinkMonitor(links, SendWindows(list, Share()), 2.5, cuts.put)
+        assert cuts.get(timeout=10).peer == 1
+        monitor.stop()
+
+
+@pytest.mark.parametrize("loses_large_packets", [True, False])
+def test_data_that_is_lost_goes_unanswered_but_data_that_is_not_read_does_not(ends, loses_large_packets):
+    near, far = ends
+    if loses_large_packets:  # In classic BPF: load the length, and keep the packet unless that is over 1,000.
+        code = [(0x80, 0, 0, 0), (0x25, 0, 1, 1000), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFF)]
+        program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in code))
+        far.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
+    ages, silences = LinkAges([near]), []
+    for _ in range(16):
+        with contextlib.suppress(BlockingIOError):
+            near.socket.send(bytes(1 << 22), socket.MSG_DONTWAIT)
+        time.sleep(SAMPLE_S)
+        silences.append(ages.sample().seconds)
+    assert max(silences) < 2.5
+    assert (ages.traffic.unanswered_s > 3 and ages.traffic.idle_s > 3) == loses_large_packets
 
 
 def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_the_whole_mesh():

@@ -30,12 +30,17 @@ RETRY_S = 0.02
 Admit = Callable[[socket.socket], Coroutine[None, None, None]]
 
 
-def start_gate(bound: socket.socket, key: bytes, admit: Admit) -> None:
-    """Listens on a bound socket for as long as the process lives, and awaits `admit` with each proven connection."""
+def queue_callers(bound: socket.socket) -> None:
+    """Listens on a bound socket. Callers wait in the kernel's queue until a gate is started on it."""
     keep_alive(bound)  # Connections inherit these. With probes from both ends, a lossy link is seldom silent.
     bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, UNPROVEN_LOW_WATER)
     bound.setblocking(False)
     bound.listen(socket.SOMAXCONN)
+
+
+def start_gate(bound: socket.socket, key: bytes, admit: Admit) -> None:
+    """Listens on a bound socket for as long as the process lives, and awaits `admit` with each proven connection."""
+    queue_callers(bound)
     gate = _Gate(bound, key, admit)
     start_helper("gate", gate.loop.run_forever)
 

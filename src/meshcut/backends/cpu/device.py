@@ -21,7 +21,7 @@ from meshcut.backends.interface import (
     Waits,
     Writer,
 )
-from meshcut.errors import BadInput
+from meshcut.errors import NoPort
 
 CONNECT_TIMEOUT_S = 8.0
 """How long a peer may take to connect. That doubles after each failure. A cut link is found by its silence instead."""
@@ -48,9 +48,7 @@ class CpuDevice:
                 silence_s=setup.link_silence_s,
             )
         except OSError as error:
-            raise BadInput(
-                f"A worker cannot listen on {setup.bind_host}: {error}. Give --ports a wider range."
-            ) from None
+            raise NoPort(setup.bind_host, error) from None
         self.endpoint = msgspec.msgpack.encode(self.transport.address)
         self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
         self._link_silence_s = setup.link_silence_s
@@ -125,7 +123,8 @@ class CpuDevice:
         silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
         if silence is None:
             return Waits(stuck_s=waited_s)
-        return Waits(silence.seconds, waited_s, silence.peer, sending_s=self.transport.sending_s())
+        sending_s, traffic = self.transport.sending_s(), self.transport.traffic()
+        return Waits(silence.seconds, waited_s, silence.peer, sending_s=sending_s, traffic=traffic)
 
     def progress_counter(self) -> int:
         progress = self.transport.progress()

@@ -55,7 +55,10 @@ def _guarded_collectives(group: Group) -> Any:
         _gloo.guard(XLA_LIBRARY, admitted.detach(), partial(_dial, group.key))
         _gloo.frame_connections(XLA_LIBRARY)
         _gloo.watch_waits(XLA_LIBRARY, WAKEUP_NS)
-    gloo = jaxlib_core.make_gloo_tcp_collectives(group.client, hostname=group.own_host)
+    try:
+        gloo = jaxlib_core.make_gloo_tcp_collectives(group.client, hostname=group.own_host)
+    except RuntimeError as error:  # The machine has lost its address, or cannot look up its name.
+        raise ConnectionError(f"Gloo cannot use the address {group.own_host}: {error}") from None
 
     async def hand_over(connection: socket.socket) -> None:
         with connection:

@@ -3,6 +3,8 @@
 All are on loopback unless the user names others.
 """
 
+import asyncio
+import contextlib
 import ipaddress
 import socket
 from collections.abc import Awaitable, Callable, Sequence
@@ -10,10 +12,12 @@ from typing import TypeVar
 
 from meshcut.errors import BadInput
 from meshcut.rpc import LOOPBACK, Address
+from meshcut.rpc.tcp import listen_on_first
 from meshcut.runtime.config import Network
 
 T = TypeVar("T")
 EVERY_INTERFACE = "0.0.0.0"
+RETRY_S = 0.5
 
 
 def open_listener(address: Address) -> socket.socket:
@@ -43,17 +47,27 @@ def network_towards(coordinators: Sequence[Address], host: str | None, ports: tu
     return Network(EVERY_INTERFACE, socket.gethostname(), ports)
 
 
+def check_ports(network: Network, count: int) -> None:
+    """Raises BadInput unless this many processes could listen now. Whatever stops them later is taken for an outage."""
+    ports = iter(network.port_range) if network.port_range else None
+    try:
+        for _ in range(count):
+            listen_on_first(network.bind, ports, listen=lambda _: None).close()
+    except OSError as error:
+        raise BadInput(
+            f"The workers cannot listen on {network.bind}: {error.strerror}. Check --host, or widen --ports."
+        ) from None
+
+
 async def listen_somewhere(network: Network, listen: Callable[[Address], Awaitable[T]]) -> T:
-    """Calls `listen` on the first allowed port that is free. It starts at the top of the range, since workers start at
-    the bottom.
+    """Calls `listen` on the first allowed port that is free, and waits for one if it must. It starts at the top of the
+    range, since workers start at the bottom.
     """
-    *others, last = reversed(network.port_range or [0])
-    for port in others:
-        try:
-            return await listen(Address(network.bind, port))
-        except BadInput:
-            continue
-    return await listen(Address(network.bind, last))
+    while True:
+        for port in reversed(network.port_range or [0]):
+            with contextlib.suppress(BadInput):
+                return await listen(Address(network.bind, port))
+        await asyncio.sleep(RETRY_S)
 
 
 def parse_ports(text: str | None) -> tuple[int, int] | None:

@@ -107,6 +107,12 @@ class ForkServer:
         self._process.wait()
         self._socket.close()
 
+    def was_killed(self) -> bool:
+        """Returns whether a server that has died was killed, and did not crash."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(1)
+        return self._process.returncode == -signal.SIGKILL
+
     def _kill_if_paused(self) -> None:
         """While it is paused, nobody can be replaced."""
         self._paused_s = self._paused_s + WATCH_EVERY_S if processes.is_paused(self._process.pid) else 0.0

@@ -221,4 +221,4 @@ class AgentLink:
         thread_silence_s = max(saver_silence_s, waits.thread_silence_s)
         ages_s = waits.link_silence_s, waits.stuck_s, saver_hung_s, thread_silence_s, disk_call_s
         links = waits.silent_peer, waits.sending_s
-        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, *links, waits.may_overrun))
+        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, *links, waits.may_overrun, waits.traffic))

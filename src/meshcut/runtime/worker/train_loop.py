@@ -22,7 +22,7 @@ import numpy as np
 from meshcut import checkpoint
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import Block, Device
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput, MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
 from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
@@ -242,13 +242,24 @@ class Worker:
         return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
 
 
+def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:
+    """Opens the device, and waits for a port if it must. The command has checked that there were enough at first."""
+    while True:
+        try:
+            return open_device(setup)
+        except NoPort as error:
+            agent_link.tell(m.NeedsPort(str(error)))
+            time.sleep(setup.timing.wakeup_s)
+            agent_link.wait(lambda: True)  # This shows that the thread is not hung.
+
+
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs a training worker in a process that the fork server has just made."""
     agent_link = AgentLink(sock, setup)
     if setup.workers_per_core > 1:
         os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
-        agent_link.device = device = open_device(setup)
+        agent_link.device = device = _open_when_possible(agent_link, setup)
         agent_link.next_request()  # The first is a Load, which says that the program file is ready.
         program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
         worker = Worker(agent_link, setup, device, program)

@@ -24,7 +24,7 @@ from meshcut.backends.cpu.transport.connect import ChannelId, Connection, Dialer
 from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
 from meshcut.backends.executable import Bucket, Bundle
 from meshcut.errors import MeshcutError
-from meshcut.rpc.links import SAMPLE_S, Link, LinkAges, LinkMonitor, Silence
+from meshcut.rpc.links import SAMPLE_S, Link, LinkAges, LinkMonitor, Silence, Traffic
 from meshcut.rpc.tcp import SendWindows, Share
 from meshcut.sharding import Mesh, SubAxes
 from meshcut.sharding.collective_plan import without
@@ -239,6 +239,11 @@ class Transport:
         """Returns for how long no packet has come on the quietest link to another machine, if there is such a link."""
         ages = self._connecting or self._monitor
         return ages.longest_silence() if ages else None
+
+    def traffic(self) -> Traffic:
+        """Returns for how long the links to other machines have delivered no data."""
+        ages = self._connecting or self._monitor
+        return ages.traffic if ages else Traffic()
 
     @property
     def generation(self) -> int:

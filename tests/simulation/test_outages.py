@@ -1,0 +1,95 @@
+"""A fault that names no machine gets the spare tried for each, and a log that is away or full is waited for."""
+
+import pytest
+from msgspec.structs import replace
+
+from meshcut.rpc.links import Traffic
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from tests.simulation.children import ChildProcess, WorkerProcess
+from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
+
+
+def fail_while(world: Scripted, is_faulty, fault: m.Fault) -> None:
+    """Has every generation end with this fault before its first step, if `is_faulty` holds for one of its workers."""
+    for _ in range(1500):
+        if worker := next(filter(is_faulty, world.running_workers()), None):
+            worker.apply(m.Failed(worker.generation, fault))
+        world.run(0.01)
+
+
+@pytest.mark.parametrize("cause", [m.Cause.LINK, m.Cause.HANG, m.Cause.DIVERGENCE])
+@pytest.mark.parametrize("faulty", ["host0", "host3"])
+def test_the_spare_is_tried_for_each_machine_before_the_run_gives_up(cause, faulty):
+    world = running(hosts=5, slots=1)
+    fail_while(world, lambda worker: worker.machine.name == faulty, m.Fault(cause, "somewhere"))
+    assert faulty not in {worker.machine.name for worker in world.running_workers()}
+    assert_goes_on(world)
+
+
+def test_a_fault_that_no_spare_cures_still_ends_the_run():
+    world = running(hosts=5, slots=1)
+    fail_while(world, lambda _: True, m.Fault(m.Cause.DIVERGENCE, "everywhere"))
+    assert "failed 7 times" in world.outcome(0).error  # Twice as it was, and once without each machine.
+
+
+def test_two_machines_that_are_wrongly_blamed_for_a_link_do_not_take_turns_for_ever():
+    world = running(hosts=5, slots=1)
+
+    def needs_host3(worker: WorkerProcess) -> bool:
+        return worker.rank == 0 and any(other.machine.name == "host3" for other in world.running_workers())
+
+    fail_while(world, needs_host3, m.Fault(m.Cause.LINK, "worker 0 cannot look up a name", suspect=0))
+    assert_goes_on(world)
+
+
+@pytest.mark.parametrize("others_are_idle", [True, False])
+def test_lost_data_aborts_in_time_during_a_long_kernel_unless_other_links_are_busy(monkeypatch, others_are_idle):
+    world, tell = Scripted(step_s=40.0), ChildProcess.tell
+    world.run(3)
+    began = world.kernel.now
+
+    def tell_of_traffic(child: ChildProcess, message: m.FromChild) -> None:
+        if isinstance(message, m.Heartbeat):
+            age_s = world.kernel.now - began
+            others = Traffic(age_s if others_are_idle else 0.0)
+            message = replace(
+                message, traffic=Traffic(age_s, age_s, 3) if getattr(child, "rank", None) == 0 else others
+            )
+        tell(child, message)
+
+    monkeypatch.setattr(ChildProcess, "tell", tell_of_traffic)
+    world.run(6)
+    assert not world.events("abort")
+    world.run(4)
+    assert aborted_ranks(world, began + 9) == [0, 1, 2, 3] * others_are_idle
+    assert all("has reached rank 3" in event["reason"] and event["suspect"] == 3 for event in world.events("abort"))
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_run_waits_for_etcd_and_says_so(coordinators):
+    world = running(copies=2, num_coordinators=coordinators)
+    world.etcd.down += 1
+    world.run(900)
+    assert "commit log" in world.events("waiting")[-1]["reason"] and not world.events("concluded")
+    world.etcd.down -= 1
+    world.run(30)
+    assert_goes_on(world)
+
+
+def test_a_crash_while_the_shared_disk_is_full_waits_for_room():
+    world = running()
+    world.shared_disk.full += 1
+    world.worker(3).kill()
+    world.run(300)
+    assert "commit log" in world.events("waiting")[-1]["reason"] and not world.events("concluded")
+    world.shared_disk.full -= 1
+    assert_goes_on(world)
+
+
+def test_a_log_that_is_another_runs_is_not_waited_for_for_ever():
+    core = (coordinator := running().coordinator_hosts[0].coordinator).core
+    core._log_queue.ask(s.CheckLog())
+    failure, now = s.LogFailed("another run's", is_wrong_directory=True), coordinator.clock.read()
+    effects = core.handle(now, failure) + core.handle(now + 61, failure)
+    assert any(isinstance(effect, s.Conclude) and "another run's" in effect.outcome.error for effect in effects)
