@@ -18,7 +18,7 @@ The test of two lost disks now first waits until the third's log shows that both
 **What failed.** If the member with the log is down or unreachable throughout, the other two see just what two members see at a first
 start, so no rule of theirs can tell the two apart.
 
-**Second fix.** So nothing is committed in that state. The first entry of a cluster's first run waits until every member has run (`EtcdLog._await_founding`).
+**Second fix.** So nothing is committed in that state. The first entry of a cluster's first run waits until every member has run (`EtcdLog.await_founding`).
 From then on a founding needs a majority of lost disks. Two members still found a cluster, and a lab's own etcd is not held to this.
 
 **Second test.** `test_new_founds_nothing_while_the_only_member_with_data_is_down` was expected to fail, and asked for what cannot be had: that two empty members

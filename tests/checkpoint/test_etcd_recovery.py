@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 from unittest import mock
 
@@ -26,7 +27,7 @@ from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import small_schema, start_run
 from tests.checkpoint.test_commands import background
 from tests.checkpoint.test_etcd import CHECKSUMS, commit_what_only_member_1_keeps, steps
-from tests.runtime.commands import eventually
+from tests.runtime.commands import JOB, eventually
 from tests.support.needs import needs_etcd
 
 pytestmark = needs_etcd
@@ -298,7 +299,7 @@ def found_without_member_2(cluster):
 def lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path):
     """The commit is that of an earlier version, which did not wait for every member."""
     found_without_member_2(cluster)
-    with mock.patch.object(client.EtcdLog, "_await_founding"):
+    with mock.patch.object(client.EtcdLog, "await_founding"):
         commit_one(cluster, tmp_path)
     cluster.kill(1)
     shutil.rmtree(cluster.data_dir(1))
@@ -352,6 +353,21 @@ def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_
     monkeypatch.setattr(client, "FOUNDING_PATIENCE_S", 0)
     with pytest.raises(LogUnavailable, match="Start the rest"):
         client.EtcdLog(cluster.settings()).create(0, b"")
+
+
+def test_train_waits_for_an_etcd_that_starts_after_it(cluster, tmp_path):
+    """All machines start together after a power cut."""
+    cluster.kill(0, 1, 2)
+    flags = "--etcd", ",".join(cluster.members.endpoints), "--etcd-tls", cluster.secret_file, "--copies", 1
+    command = [sys.executable, "-m", "meshcut.cli", "train", JOB, "--mesh", "data=1,model=1", "--steps", 1, *flags]
+    with subprocess.Popen([*map(str, command), "--run-dir", tmp_path / "run"], stderr=subprocess.PIPE) as train:
+        try:
+            assert any(b"This command waits" in line for line in train.stderr)
+            cluster.start_unchecked(0, 1, 2)
+            said = train.stderr.read()
+            assert train.wait() == 0, said
+        finally:
+            train.kill()
 
 
 def test_a_member_that_has_never_run_is_no_lost_disk(cluster, tmp_path):

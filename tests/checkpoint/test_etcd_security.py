@@ -4,10 +4,12 @@ import contextlib
 import socket
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
 from meshcut import checkpoint, rpc
+from meshcut.checkpoint.etcd import proxy
 from meshcut.checkpoint.etcd.certificates import make_certificates
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.members import Members
@@ -99,6 +101,22 @@ def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path, offset, gr
         for _ in range(450):
             stack.enter_context(socket.create_connection(("127.0.0.1", port + offset), 10)).sendall(greeting)
         EtcdCluster(settings, retry_for_s=3).call("/kv/range", {"key": "AA=="})
+
+
+def test_the_directory_of_etcds_sockets_is_private_and_outlasts_neither_its_member_nor_a_killed_one(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    (left := tmp_path / f"{proxy._DIRECTORY_PREFIX}killed").mkdir()
+    (left / "peers:0").touch()
+    with proxy._private_directory() as (first, _):
+        (first / "peers:0").touch()
+        with proxy._private_directory() as (second, _):
+            assert set(tmp_path.iterdir()) == {first, second} and not first.stat().st_mode & 0o077
+    assert not list(tmp_path.iterdir())
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "unusable"))
+    with proxy._private_directory() as (elsewhere, _):
+        assert elsewhere.is_dir()
 
 
 def test_a_run_in_an_etcd_without_tls_is_refused_until_the_network_is_trusted(tmp_path, monkeypatch):

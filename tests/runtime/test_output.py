@@ -49,12 +49,13 @@ def test_output_that_cannot_be_written_does_not_change_the_exit_code(tmp_path):
         assert train.wait(PATIENCE_S) == 0
 
 
-def test_a_log_file_on_a_hung_mount_holds_up_nothing_and_gets_its_lines_later(tmp_path, monkeypatch):
+@pytest.mark.parametrize("kind", [streams._Lossy, streams._Impatient], ids=["output", "error"])
+def test_a_log_file_on_a_hung_mount_holds_up_nothing_and_gets_its_lines_later(tmp_path, monkeypatch, kind):
     """The thread that prints is the one that restarts a command's processes."""
     answers, write = threading.Event(), os.write
     with open(tmp_path / "log", "wb") as log:
         monkeypatch.setattr(os, "write", lambda *arguments: write(*arguments) if answers.wait(20) else 99)
-        stream = streams._Impatient(log.fileno())
+        stream = kind(log.fileno())
         for line in (b"one\n", b"two\n"):
             stream.write(line)
         answers.set()

@@ -64,6 +64,7 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
 
     class Answer(http.server.BaseHTTPRequestHandler):
         timeout = REQUEST_TIMEOUT_S
+        error_message_format = "%(message)s"
 
         def handle(self) -> None:
             with contextlib.suppress(OSError):

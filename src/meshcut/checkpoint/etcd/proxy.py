@@ -100,13 +100,21 @@ def _private_directory() -> Iterator[tuple[Path, int]]:
 
     Its lock keeps away both systemd's cleaner and the next member, which deletes those that killed ones have left.
     """
-    for left in Path(tempfile.gettempdir()).glob(f"{_DIRECTORY_PREFIX}*"):
-        with contextlib.suppress(OSError), _locked(left) as directory:
-            if os.fstat(directory).st_uid == os.geteuid() and os.listdir(directory):  # An empty one may be brand new.
-                shutil.rmtree(left)
-    with tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX) as name, _locked(Path(name), wait=True) as directory:
+    with _make_directory() as name, _locked(Path(name), wait=True) as directory:
         refuse_if_exposed(name)
+        for left in Path(name).parent.glob(f"{_DIRECTORY_PREFIX}*"):
+            with contextlib.suppress(OSError), _locked(left) as theirs:
+                if os.fstat(theirs).st_uid == os.geteuid() and os.listdir(theirs):  # An empty one may be brand new.
+                    shutil.rmtree(left)
         yield Path(name), directory
+
+
+def _make_directory() -> tempfile.TemporaryDirectory[str]:
+    """Falls back to memory, since any user can fill /tmp."""
+    try:
+        return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX)
+    except OSError:
+        return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX, dir="/dev/shm")
 
 
 @contextlib.contextmanager

@@ -33,6 +33,7 @@ from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
+    await_etcd,
     claim_directory,
     confirm_outcome,
     is_overtaken,
@@ -115,6 +116,8 @@ def _launch(
     secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
     _check_etcd_name(training, cluster, claims=False)
+    if cluster.etcd:
+        await_etcd(cluster.etcd, reporter.note)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))

@@ -1,5 +1,6 @@
 """Standard streams for processes that run for days. A full disk or a closed pipe costs output, and never the run."""
 
+import contextlib
 import io
 import os
 import select
@@ -18,7 +19,7 @@ MAX_BACKLOG = 10_000
 def drop_unwritable_output() -> None:
     """Replaces standard output and error by streams that never raise. Standard error also never blocks for long.
 
-    Standard output does wait for its reader, because it carries the result, and is written only when nothing runs.
+    Standard output does wait for the reader of a pipe, because it carries the result.
     """
     for name, raw in (("stdout", _Lossy(1)), ("stderr", _Impatient(2))):
         encoding = getattr(sys, name).encoding
@@ -26,14 +27,44 @@ def drop_unwritable_output() -> None:
 
 
 class _Lossy(io.FileIO):
+    """Drops what cannot be written. It writes a file on a thread, since the file's mount may hang."""
+
     def __init__(self, descriptor: int) -> None:
         super().__init__(descriptor, "w", closefd=False)
+        self._is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
+        self._backlog: deque[bytes] = deque()
+        self._writer: threading.Thread | None = None
 
     def write(self, data: Any) -> int:
+        if not self._is_file or sys.is_finalizing():
+            return self._write_now(data)
+        if len(self._backlog) < MAX_BACKLOG:
+            self._backlog.append(bytes(data))
+        if not ((writer := self._writer) and writer.is_alive()):  # Otherwise an earlier line is stuck.
+            writer = self._writer = threading.Thread(target=self._drain, daemon=False)  # An orderly exit loses no line.
+            try:
+                writer.start()
+                writer.join(STALL_S)
+            except RuntimeError:  # There are no more threads, or Python is exiting.
+                self._drain()
+        return len(data)
+
+    def _write_now(self, data: Any) -> int:
         try:
             return os.write(self.fileno(), data)
         except OSError:
             return len(data)
+
+    def _drain(self) -> None:
+        self._write_backlog()
+        self._writer = None
+        self._write_backlog()  # A line may have been left to this thread just now.
+
+    def _write_backlog(self) -> None:
+        with contextlib.suppress(IndexError):
+            while data := self._backlog.popleft():
+                while data:
+                    data = data[self._write_now(data) :]
 
 
 class _Impatient(_Lossy):
@@ -41,38 +72,8 @@ class _Impatient(_Lossy):
 
     _is_stalled = False
 
-    def __init__(self, descriptor: int) -> None:
-        super().__init__(descriptor)
-        self._is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
-        self._backlog: deque[bytes] = deque()
-        self._writer: threading.Thread | None = None
-
-    def write(self, data: Any) -> int:
-        if self._is_file and not sys.is_finalizing():
-            return self._write_behind(bytes(data))
+    def _write_now(self, data: Any) -> int:
         room = select.poll()
         room.register(self, select.POLLOUT)
         self._is_stalled = not room.poll(0 if self._is_stalled else 1000 * STALL_S)
-        return len(data) if self._is_stalled else super().write(data[: select.PIPE_BUF])
-
-    def _write_behind(self, data: bytes) -> int:
-        """Writes on a thread, since a file always seems to have room, even on a mount that hangs.
-
-        Lines wait their turn while an earlier one is stuck. The thread is no daemon, so an orderly exit loses none.
-        """
-        if len(self._backlog) < MAX_BACKLOG:
-            self._backlog.append(data)
-        if not (self._writer and self._writer.is_alive()):
-            self._writer = threading.Thread(target=self._drain, name="log", daemon=False)
-            try:
-                self._writer.start()
-                self._writer.join(STALL_S)
-            except RuntimeError:  # There are no more threads, or Python is exiting.
-                self._drain()
-        return len(data)
-
-    def _drain(self) -> None:
-        while self._backlog:
-            data = self._backlog.popleft()
-            while data:
-                data = data[super().write(data) :]
+        return len(data) if self._is_stalled else super()._write_now(data[: select.PIPE_BUF])
