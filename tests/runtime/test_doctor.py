@@ -63,6 +63,21 @@ def test_it_finds_a_worker_that_computes_on_damaged_data(tmp_path):
     assert failed(report) == set(job.COLLECTIVES)
 
 
+def test_it_finds_a_worker_whose_own_results_are_wrong(tmp_path):
+    """One worker, which reports no metrics, reads every integer back from its device one too high."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "def damage():\n"
+        "    from meshcut.backends.xla.device import XlaDevice\n"
+        "    view = XlaDevice.view\n"
+        "    XlaDevice.view = lambda self, x: (y := view(self, x)) + (self._rank == 1 and y.dtype == 'uint32')\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.device' in sys.modules and damage())\n"
+    )
+    prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}", *PREFIX
+    with Command("doctor", "--target", "h100", "--stand-in", "--json", run_dir=tmp_path / "run", prefix=prefix) as run:
+        assert failed(run.result(exit_code=1)) == {"recovery"}
+
+
 def test_it_stops_at_missing_gpus(tmp_path):
     prefix = "env", "CUDA_VISIBLE_DEVICES=", *PREFIX
     with Command("doctor", "--target", "h100", "--json", run_dir=tmp_path, prefix=prefix) as run:

@@ -34,9 +34,10 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
     devices = math.prod(mesh.values())
     counts = dict(zip((INSIDE, BETWEEN), map(int, repeats.split(",")), strict=True))
 
-    def init(key: jax.Array) -> dict[str, jax.Array]:
+    def init(key: jax.Array) -> dict[str, Any]:
         up, down = jax.random.split(key)
-        return {"up": jax.random.normal(up, (WIDTH, 96)) / 6, "down": jax.random.normal(down, (96, WIDTH)) / 10}
+        weights = {"up": jax.random.normal(up, (WIDTH, 96)) / 6, "down": jax.random.normal(down, (96, WIDTH)) / 10}
+        return {"weights": weights, "totals": jnp.zeros(devices, np.uint32)}
 
     def batch(number: int) -> dict[str, Any]:
         while number + 1 == LAST_STEP and os.path.exists(gate):
@@ -52,33 +53,44 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
         with jax.default_matmul_precision("highest"):  # By default a GPU would round to 10 bits.
             return jnp.mean((jnp.tanh(x @ weights["up"]) @ weights["down"] - jnp.sin(x)) ** 2)
 
-    def step(weights: dict[str, jax.Array], batch: dict[str, Any]) -> tuple[Any, dict[str, jax.Array]]:
-        value, gradients = jax.value_and_grad(loss)(weights, batch["x"])
+    def step(state: dict[str, Any], batch: dict[str, Any]) -> tuple[Any, dict[str, jax.Array]]:
+        value, gradients = jax.value_and_grad(loss)(state["weights"], batch["x"])
         timed = {axis: _gather_often(mesh, axis, int(gathered_bytes), each) for axis, each in batch["repeats"].items()}
-        metrics = {"loss": value, **_collectives(batch["words"]), **timed}
-        return jax.tree.map(lambda weight, gradient: weight - 0.5 * gradient, weights, gradients), metrics
+        checksums = _collectives(batch["words"])
+        weights = jax.tree.map(lambda weight, gradient: weight - 0.5 * gradient, state["weights"], gradients)
+        # Each worker saves its own total, so a replayed step shows what that worker reads back from its device.
+        totals = state["totals"] + sum(checksums.values())
+        return {"weights": weights, "totals": totals}, {"loss": value, "totals": totals, **checksums, **timed}
 
-    state_rules = {"up": P(BETWEEN, INSIDE), "down": P(INSIDE, BETWEEN)}
+    state_rules = {"up": P(BETWEEN, INSIDE), "down": P(INSIDE, BETWEEN), "totals": P(AXES)}
     return Job(mesh, init, batch, step, state_rules, {"x|words": P(AXES), "repeats": P()})
 
 
 def _collectives(words: jax.Array) -> dict[str, jax.Array]:
-    """Forces one collective of each kind, and returns a checksum of each result. Integers make the answers exact."""
+    """Forces one collective of each kind, and returns every device's checksum of its own block or copy of each result.
+
+    Only rank 0 reports metrics, so one checksum would say nothing of the others' copies. Integers make answers exact.
+    """
+
+    def copies(whole: jax.Array) -> jax.Array:
+        return jnp.broadcast_to(constrain(whole, P()), (len(words), *whole.shape))
+
     # The planner would gather short rows, and not pass their ends to the neighbours.
     long_rows = (words[:, 0, :1] + jnp.arange(1 << 14, dtype=np.uint32)).ravel()
     results = (
-        (constrain(words + 1, P(AXES)), P()),
-        (constrain(words + 2, P(AXES)).sum(0), P(AXES)),
-        (constrain(words + 3, P(AXES)).sum((0, 1)), P()),
-        (constrain(words + 4, P(AXES)), P(None, AXES)),
-        (jnp.roll(constrain(long_rows, P(AXES)), 1), P(AXES)),
+        copies(constrain(words + 1, P(AXES))),
+        constrain(words + 2, P(AXES)).sum(0),
+        copies(constrain(words + 3, P(AXES)).sum((0, 1))),
+        constrain(constrain(words + 4, P(AXES)), P(None, AXES)).swapaxes(0, 1),
+        constrain(jnp.roll(constrain(long_rows, P(AXES)), 1), P(AXES)).reshape(len(words), -1),
     )
-    return {name: _checksum(constrain(*result)) for name, result in zip(COLLECTIVES, results, strict=True)}
+    return {name: _checksums(constrain(rows, P(AXES))) for name, rows in zip(COLLECTIVES, results, strict=True)}
 
 
-def _checksum(words: jax.Array) -> jax.Array:
-    """Weighs each word by its position, so that a misplaced block shows too."""
-    return (words * (2 * jnp.arange(words.size, dtype=np.uint32).reshape(words.shape) + 1)).sum()
+def _checksums(rows: jax.Array) -> jax.Array:
+    """Sums each device's row. It weighs each word by its position, so that a misplaced block shows too."""
+    weights = 2 * jnp.arange(rows[0].size, dtype=np.uint32).reshape(rows.shape[1:]) + 1
+    return constrain((rows * weights).sum(range(1, rows.ndim)), P(AXES))
 
 
 def _gather_often(mesh: Mapping[str, int], axis: str, gathered_bytes: int, repeats: jax.Array) -> jax.Array:

@@ -151,4 +151,4 @@ def _on_one_device(mesh: Mapping[str, int]) -> dict[int, dict[str, Any]]:
     state, step, metrics = jax.jit(reference.init)(jax.random.key(0)), jax.jit(reference.step), {}
     for number in range(job.LAST_STEP):
         state, metrics[number + 1] = step(state, reference.batch(number))
-    return jax.tree.map(lambda metric: metric.item(), metrics)
+    return jax.tree.map(lambda metric: metric.tolist(), metrics)
