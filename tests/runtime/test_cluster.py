@@ -126,6 +126,17 @@ def test_a_standby_that_is_stopped_leaves_and_one_that_missed_the_end_finds_it(t
             assert command["state_digest"] == undisturbed["state_digest"]
 
 
+def test_a_standby_that_is_stopped_names_the_latest_commit(tmp_path, slowly):
+    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
+        commands = [lab.start(0), lab.start(1)]
+        eventually(lambda: len(commands[0].events("coordinator_started")) == 2)
+        before = commands[0].await_event("commit", time.time())
+        standby = commands[1 - int(commands[0].events("leading")[-1]["host"][-1])]
+        standby.process.terminate()
+        result = standby.result(exit_code=143)
+        assert (result["committed_step"] or 0) >= before["step"] and result["state_digest"]
+
+
 def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path, slowly):
     with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
         commands = [lab.start(0), lab.start(1)]

@@ -192,7 +192,22 @@ def _launch(
         confirm_outcome(training, log, outcome.committed_step)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
-    return reporter.result(bundle, outcome, signals.received or (signal.SIGTERM.value if is_unfinished else None))
+    stopped_by = signals.received or (signal.SIGTERM.value if is_unfinished else None)
+    return reporter.result(bundle, _as_logged(outcome, log, stopped_by) if stopped_by else outcome, stopped_by)
+
+
+def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> Outcome:
+    """Returns a stopped command's outcome with the log's latest commit, which only a leader has kept up with."""
+    try:
+        log.refresh()
+        latest = log.latest
+    except (checkpoint.LogUnavailable, checkpoint.Damaged):
+        if outcome.committed_step is None:
+            raise Stopped(stopped_by) from None
+        return outcome
+    if latest and (outcome.committed_step is None or outcome.committed_step < latest.step):
+        return msgspec.structs.replace(outcome, committed_step=latest.step, state_digest=latest.digest)
+    return outcome
 
 
 def _is_done(training: Training, log: checkpoint.CommitLog) -> bool:
