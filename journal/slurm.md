@@ -31,3 +31,30 @@ so at once.
 sometimes failed with no output. Plain shell jobs did too, 6 times in 12, with "Job credential revoked": that is what the
 hold is for. The test now waits for it. Two other set-up commands were sent in states where Slurm refuses them, and were
 moved. A later review found that one assertion had been loosened, and restored it ([simulation.md](simulation.md)).
+
+## A job that goes on until it is done
+
+An independent review ended jobs for good in seven ordinary ways, because going on depended on one script asking Slurm once. The
+rule is now the other way round: a job ends only for a reason on a short list (`slurm_job.py`), and anything else sends it back.
+
+**The successor that lost.** We tried queueing a second job at the start, with `--dependency=afternotok`, on Slurm 22.05.
+
+| event | what the successor did |
+|---|---|
+| `scancel` of the first job | **it started**, since a cancelled job is "not ok". Somebody must be alive to cancel it, which is what it was meant to avoid |
+| the first node is lost | **it stayed pending**, because with `--no-kill` the first job holds its other nodes until its time limit |
+
+It would also change the job's number, and show `TIMEOUT` for a healthy run. So it deleted no special case, and added two.
+
+**What we do instead.** A small program on every node outlives that node's command, and any of them can requeue the job. Three
+facts about Slurm make that simple:
+
+- `scontrol requeue Incomplete` does nothing to a cancelled job, so it cannot race with `scancel`.
+- A job that has timed out shows `Reason=TimeLimit`, and can be requeued during `KillWait`. Nobody needs to watch the clock.
+- A job whose last node is lost is requeued by Slurm itself.
+
+**Telling allocations apart.** The review suggested putting the job's number in each generation. A list beside the commit log needs no
+change to the coordinator or to the log's format, reaches agents too, and also counts the allocations that commit nothing.
+
+**Local disks.** `ReqNodeList` can be changed while a job is pending. On a running job the same command shrinks it. We ask for every
+holder that is up, and not for the fewest that suffice, so that one emptied disk is still survived.

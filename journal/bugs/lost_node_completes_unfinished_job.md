@@ -6,8 +6,8 @@
 **Cause.** `srun` exits with 0 for a lost node, and the batch script took the last line of that step's output for the run's
 result.
 
-**Fix.** Only `meshcut train`'s own JSON counts, and only if it names a commit and no signal stopped it. That commit is the one
-that the log has.
+**Fix.** Only `meshcut train`'s own JSON counts, and only if it names a commit and no signal stopped it. The script then reads the
+log itself, since a job can print that JSON too.
 
 **Test.** `tests/runtime/test_slurm.py`: `test_what_a_job_prints_is_not_taken_for_its_result_when_a_coordinators_node_is_lost`.
 

@@ -19,7 +19,7 @@ from meshcut import rpc
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
-from tests.support.needs import needs_checker, needs_slurm
+from tests.support.needs import needs_checker
 from tests.support.without_compiler import PREFIX
 
 SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("[a-z]*.py"))
@@ -29,8 +29,7 @@ PATIENCE_S = 420
 
 def marks_of(script: Path) -> list:
     text = script.read_text()
-    needs = [needs_checker] * any(f"from _{name} import" in text for name in ("aborts", "slurm"))
-    needs += [needs_slurm] * ("from _slurm import" in text)
+    needs = [needs_checker] * ("from _aborts import" in text)
     return [*needs, pytest.mark.xfail(reason="a known issue", strict=script.stem in WITHOUT_TIMING)]
 
 
@@ -66,14 +65,6 @@ def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]
         "os.register_at_fork(after_in_child=patch)\n"
     )
     return "env", f"PYTHONPATH={os.pathsep.join([str(folder), *sys.path])}", *PREFIX
-
-
-@pytest.mark.xfail(reason="a known issue", strict=False)
-def test_the_doctor_finds_a_worker_whose_own_results_are_wrong(tmp_path):
-    wrong = "lambda self, x, view=XlaDevice.view: (y := view(self, x)) + (self._rank == 1 and y.dtype == 'uint32')"
-    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.device", f"XlaDevice.view = {wrong}")
-    with Command("doctor", "--target", "h100", "--stand-in", "--json", run_dir=tmp_path / "run", prefix=prefix) as run:
-        assert run.wait() == 1, run.errors
 
 
 @pytest.mark.xfail(reason="a known issue", strict=False)

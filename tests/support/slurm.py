@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 
 from tests.checkpoint.etcd_cluster import free_ports
-from tests.runtime.commands import eventually
+from tests.runtime.commands import eventually, is_gone
 
 CONFIG = """\
 ClusterName=trial
@@ -91,14 +91,26 @@ class TrialSlurm(contextlib.AbstractContextManager):
         files = [f"--{kind}-file={self.root}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
         self._daemon("munged", "--foreground", "--force", f"--socket={self.root}/munge.socket", *files)
         eventually((self.root / "munge.socket").exists)
-        self._daemon("slurmctld", "-D")
+        self.start_controller()
         for node in self.nodes:
-            self._daemon("slurmd", "-D", "-N", node)
+            self.boot(node)
         eventually(lambda: set(self.run("sinfo", "--noheader", "--Node", "--format=%T").split()) == {"idle"})
+
+    def start_controller(self):
+        self._controller = self._daemon("slurmctld", "-D")
+        eventually(lambda: subprocess.run("squeue", env=self.environment, capture_output=True).returncode == 0)
+
+    def stop_controller(self):
+        self._controller.terminate()
+        self._controller.wait()
+
+    def boot(self, node):
+        self._daemon("slurmd", "-D", "-N", node)
 
     def _daemon(self, *command):
         quiet = subprocess.DEVNULL
         self._daemons.append(subprocess.Popen(command, env=self.environment, stdout=quiet, stderr=quiet))
+        return self._daemons[-1]
 
     def _kill_the_rest(self):
         """Returns those that it found. One of them may have started another meanwhile."""
@@ -116,3 +128,54 @@ class TrialSlurm(contextlib.AbstractContextManager):
         for log in sorted(self.root.glob("slurm*.log")):
             print(log.name, *[line for line in log.read_text().splitlines() if "mpi" not in line][-25:], sep="\n")
         shutil.rmtree(self.root, ignore_errors=True)
+
+
+class SeparateSlurm(TrialSlurm):
+    """Each node has its own processes, and its own disk at the path `local`. Preemption gives a grace time."""
+
+    def __init__(self, nodes):
+        self._machines = {}
+        super().__init__(nodes, cpus=2)
+        self.run("scontrol", "update", "PartitionName=normal", "GraceTime=300")
+
+    @property
+    def local(self):
+        return self.root / "local"
+
+    def disk(self, node):
+        return self.root / f"disk-{node}"
+
+    def boot(self, node):
+        for directory in (self.local, self.disk(node)):
+            directory.mkdir(exist_ok=True)
+        script = f"mount --bind {self.disk(node)} {self.local}; slurmd -D -N {node} & wait; sleep 3600"
+        unshare = "unshare", "--pid", "--fork", "--mount-proc", "--kill-child"
+        self._machines[node] = self._daemon(*unshare, "sh", "-c", script)
+
+    def run_on(self, node, *command):
+        return self.run("nsenter", "--mount", "--target", str(self._machines[node].pid), *command)
+
+    def processes_on(self, node, having=""):
+        """Returns the node's processes whose command lines have this text."""
+        found = []
+        for process in psutil.Process(self._machines[node].pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                found += [process] * (having in " ".join(process.cmdline()) and not is_gone(process))
+        return found
+
+    def slurmd(self, node):
+        return next(process for process in self.processes_on(node, "slurmd -D") if process.name() == "slurmd")
+
+    def power_off(self, node):
+        processes = self.processes_on(node)
+        self._machines[node].kill()
+        eventually(lambda: all(map(is_gone, processes)))
+
+    def mark_down(self, *nodes):
+        """Does at once what Slurm's own timeout would after five minutes."""
+        self.run("scontrol", "update", f"NodeName={','.join(nodes)}", "State=DOWN", "Reason=silent")
+
+    def preempt(self, nodes, command="true"):
+        """Queues a more urgent job that needs the whole of these nodes, and returns its number."""
+        place = f"--nodelist={','.join(nodes)}", f"--nodes={len(nodes)}", "--cpus-per-task=2"
+        return self.run("sbatch", "--parsable", "--partition=urgent", *place, "-o/dev/null", f"--wrap={command}")

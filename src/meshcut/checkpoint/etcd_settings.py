@@ -12,6 +12,7 @@ from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
+from meshcut.rpc.trust import trusts_network
 
 TLS_FILE_NAMES = ("ca.pem", "cert.pem", "key.pem")
 
@@ -43,6 +44,15 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
         if not os.path.exists(files[0]):
             raise BadInput(f"There is no {files[0]}. Put there the certificate of etcd's authority.")
         return Etcd(tuple(endpoints), name, *(str(file) if file.exists() else None for file in files))
+
+    @staticmethod
+    def of_flags(endpoints: str, name: str, credentials: Path | None, secret_file: Path | None) -> "Etcd":
+        """Returns the settings that --etcd, --etcd-name, --etcd-tls and --secret-file give.
+
+        Without --etcd-tls the job's secret serves for etcd too, unless the endpoints ask for no TLS.
+        """
+        is_plain = "http://" in endpoints or ("https://" not in endpoints and trusts_network())
+        return Etcd.of(endpoints.split(","), name, credentials or (None if is_plain else secret_file))
 
     @property
     def flags(self) -> str:

@@ -1,8 +1,10 @@
 """The `meshcut submit` command, which checks that a job can run and then queues it with Slurm."""
 
+import dataclasses
 import json
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -16,6 +18,8 @@ from meshcut.errors import BadInput, DoesNotFit, no_refusals
 from meshcut.hardware import find_target
 from meshcut.permissions import is_open_to_strangers, make_own_directory, no_follow
 from meshcut.runtime.launch import slurm
+from meshcut.runtime.launch.allocation import SubmittedRun
+from meshcut.runtime.launch.holders import Holders, describe_wait
 from meshcut.sharding import Mesh
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
@@ -59,8 +63,8 @@ def submit(
             "yours. Submit from a directory of your own, or name a file in one with --sbatch=--output=FILE."
         )
     run_dir = run_dir.absolute()
-    if queued := slurm.queued_jobs(run_dir):
-        raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
+    if not dry_run:
+        _refuse_if_queued(run_dir)
     arguments = [*arguments, "--workers-per-machine", str(workers_per_machine)]
     if target != "cpu":
         arguments += ["--target", target]
@@ -71,6 +75,8 @@ def submit(
     access = ["--secret-file", str(secret_file)] if "--etcd" in given else []  # The dry run reads the log.
     plan = _plan([*arguments, *access, "--run-dir", str(run_dir), "--engine", engine])
     workers = Mesh.of(plan["mesh"]).size
+    secret_file = (secret_file or run_dir / "secret").absolute()
+    run = SubmittedRun.of(arguments, run_dir, secret_file)
     request = slurm.Request(
         run_dir=run_dir,
         train_arguments=arguments,
@@ -78,19 +84,23 @@ def submit(
         workers=workers,
         workers_per_machine=min(workers_per_machine, workers),
         process_bytes=plan["process_bytes"],
-        secret_file=(secret_file or run_dir / "secret").absolute(),
+        secret_file=secret_file,
         spares=spares,
         cpus_per_worker=cpus_per_worker or (CPUS_PER_GPU if uses_gpus else 1),
         uses_gpus=uses_gpus,
         warning_s=warning,
         has_shared_directory="--etcd" not in given,
+        copies=run.copies(),
         sbatch_options=sbatch or (),
     )
+    _check_size(request)
+    if run.etcd and shutil.which("sinfo"):
+        request = _with_holders(request, run)
+    script = slurm.batch_script(request)
     if dry_run:
-        print(slurm.batch_script(request), end="")
+        print(script, end="")
         return
-    if not shutil.which("sbatch"):
-        raise BadInput("There is no sbatch here. Submit from a login node, or use `meshcut train`.")
+    _refuse_if_queued(run_dir)  # Planning may have taken minutes.
     if request.secret_file.exists():
         rpc.Secret.read(request.secret_file)
     try:
@@ -98,9 +108,41 @@ def submit(
     except OSError as error:
         raise BadInput(f"Cannot create {run_dir}: {error.strerror}. Choose another --run-dir.") from None
     with no_refusals():
-        job = slurm.submit(_write_files(request))
+        job = slurm.submit(_write_files(request, script))
     text = f"Submitted Slurm job {job}. Follow it with: meshcut status {run_dir}"
     print(json.dumps(plan | {"job": job}) if as_json else text)
+
+
+def _refuse_if_queued(run_dir: Path) -> None:
+    if queued := slurm.queued_jobs(run_dir):
+        raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
+
+
+def _check_size(request: slurm.Request) -> None:
+    """Refuses a job that would hold its nodes and never run a step."""
+    if request.copies > request.workers:
+        raise BadInput(
+            f"Only machines with workers keep shards, and the mesh has {request.workers}, too few for "
+            f"{request.copies} copies. Give --copies {request.workers}."
+        )
+    if request.nodes < request.machines:
+        raise BadInput(f"The job needs {request.machines} nodes, and --nodes is {request.nodes}. Leave that out.")
+
+
+def _with_holders(request: slurm.Request, run: SubmittedRun) -> slurm.Request:
+    """Adds the nodes whose disks hold the latest commit, or refuses a job that could never have its copies."""
+    cluster = slurm.cluster_nodes()
+    if len(cluster) < request.machines:
+        raise BadInput(
+            f"The job needs {request.machines} nodes, to run its mesh with {request.copies} copies of each shard, and "
+            f"the cluster has {len(cluster)}. Lower --copies, or raise --workers-per-machine."
+        )
+    if request.named_nodes:
+        return request
+    holders = Holders(run.open_log(), cluster).choose(request.nodes)
+    if holders:
+        print(describe_wait(holders, cluster), file=sys.stderr)
+    return dataclasses.replace(request, holders=holders)
 
 
 def _plan(train_arguments: list[str]) -> dict[str, Any]:
@@ -114,13 +156,13 @@ def _plan(train_arguments: list[str]) -> dict[str, Any]:
     return json.loads(answer.stdout.splitlines()[-1])
 
 
-def _write_files(request: slurm.Request) -> Path:
+def _write_files(request: slurm.Request, text: str) -> Path:
     """Writes the secret and the batch script, and returns the script's path."""
-    script = request.run_dir / "job.sbatch"
+    script = request.run_dir / slurm.SCRIPT_NAME
     try:
         rpc.Secret.read_or_create(request.secret_file)
         with open(script, "w", opener=no_follow) as file:
-            file.write(slurm.batch_script(request))
+            file.write(text)
     except OSError as error:
         raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None
     return script

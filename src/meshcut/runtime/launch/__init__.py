@@ -8,6 +8,9 @@ resume_check       refuses a resume that would not continue the run bit for bit
 run_record         writes the run's description to the commit log
 coordinator        starts the coordinator, and waits for the run's outcome
 reporter, result   pass events to observers, and sum them up
-slurm, slurm_job   queue a run with Slurm, and start it inside the allocation
+slurm              writes a run's batch script, and talks to Slurm's commands
+slurm_job          is what that script runs, and slurm_node is what it runs on each node
+allocation         counts a job's allocations, tells an older one to leave, and sends the job back to the queue
+holders            chooses the nodes that an allocation needs for the shards on their disks
 local_pool         runs compiled functions on worker processes, for `meshcut.jit` and `meshcut check`
 """

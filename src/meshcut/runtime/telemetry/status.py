@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.launch import slurm
 from meshcut.runtime.telemetry.events import Event, read_events
@@ -95,8 +95,8 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     refuse_if_exposed(run_dir, may_be_missing=True)
     events = read_events(run_dir)
     run, commits, started_at, problem = _read_log(run_dir, etcd)
-    live, jobs = checkpoint.is_live(run_dir), slurm.queued_jobs(run_dir) if (run_dir / "job.sbatch").exists() else []
-    if not (events or run or problem or live or (run_dir / "job.sbatch").exists()):
+    live, was_submitted = checkpoint.is_live(run_dir), (run_dir / slurm.SCRIPT_NAME).exists()
+    if not (events or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     steps, failures = _of_kind(events, "step", _Step), _failures(events)
     committed = commits[-1].step if commits else None
@@ -106,7 +106,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     last = next((event for event in reversed(events) if event["event"] in ("step", "resume", "waiting")), {})
     return RunStatus(
         live=live,
-        slurm_jobs=jobs,
+        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
@@ -126,6 +126,13 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
         slow_machines=_slow_machines(events)[-RECENT_FAILURES:],
         waiting=str(last.get("reason")) if live is not False and last.get("event") == "waiting" else None,
     )
+
+
+def _slurm_jobs(run_dir: Path) -> list[str]:
+    try:
+        return slurm.queued_jobs(run_dir, timeout_s=5)
+    except MeshcutError:
+        return []
 
 
 def _committed_steps_per_s(events: Sequence[Event], recorded: set[int], started_at: float | None) -> float | None:

@@ -1,0 +1,250 @@
+"""One allocation of a submitted job: its record beside the commit log, and its way back to Slurm's queue.
+
+Slurm may start a job again while the processes of its last allocation are alive, on nodes that it cannot reach. So
+every allocation first appends a record to a list that is kept where the commit log is, in `DIR/allocations` or in etcd.
+Each node reads on from its own allocation's record, and leaves once it finds a later allocation's. The records also
+count the allocations that have committed nothing:
+
+    record 0   job 17, restart 0, no commit, 0 wasted
+    record 1   job 17, restart 1, step 400, 0 wasted      whatever is left of restart 0 now leaves
+    record 2   job 17, restart 2, step 400, 1 wasted
+    record 3   job 17, restart 2, step 400, excused       it was preempted, which is not the job's fault
+    record 4   job 17, restart 3, step 400, 1 wasted
+
+No commit depends on this list. The commit log fences an old coordinator in any case.
+"""
+
+import argparse
+import contextlib
+import itertools
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from meshcut import checkpoint
+from meshcut.checkpoint.log.entries import EntryStore
+from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.run_dir import etcd_log
+from meshcut.errors import MeshcutError
+from meshcut.runtime.launch import slurm
+from meshcut.runtime.launch.holders import Holders, describe_wait
+from meshcut.runtime.protocol.policy import Policy
+
+MOST_WASTED = 5
+"""A job ends once this many allocations in a row have committed nothing."""
+RETRY_S = 2.0
+
+T = TypeVar("T")
+
+
+class SubmittedRun(msgspec.Struct, frozen=True):
+    """What the arguments of `meshcut train` say of where a run is kept and when it is done."""
+
+    run_dir: str
+    steps: int
+    etcd: checkpoint.Etcd | None
+    given_copies: int | None
+
+    @staticmethod
+    def of(train_arguments: Sequence[str], run_dir: Path, secret_file: Path) -> "SubmittedRun":
+        """Reads the arguments. Each allocation does so afresh, since the user may have edited the batch script."""
+        parser = argparse.ArgumentParser(prog="meshcut train", add_help=False, allow_abbrev=False)
+        parser.add_argument("--steps", type=int, required=True)
+        for flag, kind in {"--copies": int, "--etcd": str, "--etcd-name": str, "--etcd-tls": Path}.items():
+            parser.add_argument(flag, type=kind)
+        given, _ = parser.parse_known_args(train_arguments)
+        if given.etcd:
+            name = given.etcd_name or checkpoint.default_etcd_name(run_dir)
+            etcd: checkpoint.Etcd | None = checkpoint.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
+        else:
+            etcd = checkpoint.remembered_etcd(run_dir)
+        return SubmittedRun(str(run_dir), given.steps, etcd, given.copies)
+
+    def open_log(self) -> checkpoint.CommitLog:
+        """Opens the commit log. One in etcd is read without this node's disk, which the run can do without."""
+        if self.etcd:
+            return checkpoint.CommitLog(etcd_log(self.etcd), etcd_name=self.etcd.name)
+        return checkpoint.open_log(self.run_dir)
+
+    def open_records(self) -> EntryStore:
+        """Opens the list of allocations."""
+        if self.etcd:
+            return etcd_log(msgspec.structs.replace(self.etcd, name=f"{self.etcd.name} under Slurm"))
+        return FileLog(Path(self.run_dir, "allocations"), checkpoint.Disk())
+
+    def committed_step(self) -> int | None:
+        """Returns the step of the log's latest commit."""
+        latest = self.open_log().latest
+        return latest.step if latest else None
+
+    def copies(self) -> int:
+        """Returns how many machines must keep each shard."""
+        return (self.given_copies or (Policy.of(self.open_log().run) or Policy()).copies) if self.etcd else 1
+
+
+class _Record(msgspec.Struct, frozen=True):
+    job: str
+    restarts: int
+    step: int | None
+    """The latest commit when the allocation began."""
+    wasted: int
+    """How many of the job's allocations before this one have ended at that same commit."""
+    is_excused: bool = False
+
+
+class Superseded(MeshcutError):
+    """A later allocation has the run."""
+
+    def __init__(self, by: _Record) -> None:
+        super().__init__(
+            f"Slurm job {by.job}, restart {by.restarts}, has taken over the run, so this allocation leaves."
+        )
+
+
+class Allocation(msgspec.Struct):
+    """The nodes that Slurm has given a job until it next requeues it. The batch script and each node have a copy."""
+
+    run: SubmittedRun
+    job: str
+    restarts: int
+    nodes: tuple[str, ...]
+    follows_shards: bool
+    """Whether the job's list of required nodes is Meshcut's to set."""
+    record_at: int | None = None
+
+    def begin(self) -> None:
+        """Appends this allocation's record. It raises MeshcutError if the job must end instead."""
+        records, step = self.run.open_records(), self.run.committed_step()
+        while self.record_at is None:
+            index = records.last()
+            last, wasted = _read(records, index) if index >= 0 else None, 0
+            if last and last.job == self.job and last.restarts == self.restarts and last.step == step:
+                self.record_at = index  # An attempt whose answer was lost has landed.
+                return
+            if last and last.job == self.job and last.step == step:
+                wasted = last.wasted + (not last.is_excused)
+            if wasted >= MOST_WASTED:
+                raise MeshcutError(
+                    f"{wasted} allocations in a row have committed nothing, so the job ends "
+                    f"{'with no commit' if step is None else f'at step {step}'}. Their output above says how each "
+                    "ended. Mend that, or raise --sbatch=--time or --sbatch=--mem, and submit it again."
+                )
+            if (state := _ask(self.job)) is None or state.restarts != self.restarts:
+                raise MeshcutError("Slurm has requeued the job meanwhile, so this allocation leaves.")
+            if records.create(index + 1, msgspec.json.encode(_Record(self.job, self.restarts, step, wasted))):
+                self.record_at = index + 1
+
+    def check_is_latest(self, records: EntryStore) -> None:
+        """Raises Superseded if a later allocation has begun. A list that cannot be read says nothing."""
+        if self.record_at is None:
+            return
+        with contextlib.suppress(checkpoint.LogUnavailable):
+            for index in itertools.count(self.record_at + 1):
+                if (record := _read(records, index)) is None:
+                    return
+                if (record.job, record.restarts) != (self.job, self.restarts):
+                    raise Superseded(record)
+
+    def is_intact(self) -> bool:
+        """Asks Slurm whether this allocation is still running, with its batch script."""
+        state = self._state()
+        return state is not None and state.is_running and not state.has_lost_its_script
+
+    def lacks_shards(self) -> bool:
+        """Returns whether the job must wait for other nodes, because these cannot restore the latest commit."""
+        if not self.follows_shards:
+            return False
+        return not Holders(self.run.open_log(), _insist(slurm.cluster_nodes)).are_among(self.nodes)
+
+    def excuse_if_preempted(self) -> None:
+        """Keeps this allocation out of the count of wasted ones, if a more urgent job has ended it."""
+        if self.record_at is not None and (state := _ask(self.job)) and state.was_preempted:
+            with contextlib.suppress(checkpoint.LogUnavailable):
+                if own := _read(records := self.run.open_records(), self.record_at):
+                    excused = msgspec.structs.replace(own, is_excused=True)
+                    records.create(self.record_at + 1, msgspec.json.encode(excused))
+
+    def requeue(self, why: str) -> bool:
+        """Sends the job back to the queue unless it was cancelled, and returns whether it was this call that did.
+
+        It keeps trying for as long as Slurm lets the process live. Slurm never requeues a job that has timed out, but
+        accepts the request while it gives that job's processes time to exit.
+        """
+        has_asked = False
+        while (state := self._state()) and (state.is_running or state.has_timed_out):
+            if not state.may_be_requeued:
+                raise MeshcutError(f"The run is not finished: {why}. The job has --no-requeue, so submit it again.")
+            if has_asked:
+                time.sleep(RETRY_S)
+            else:
+                say(f"the run is not finished, and goes back to the queue: {why}.")
+            has_asked = True
+            with contextlib.suppress(MeshcutError):  # `Incomplete` leaves a job alone that has just been cancelled.
+                slurm.ask_slurm("scontrol", "requeue", *["Incomplete"] * state.is_running, self.job)
+        return has_asked
+
+    def require_holders(self) -> None:
+        """Has the requeued job wait for the nodes that hold its shards, and no longer for any that has been lost.
+
+        If the log cannot be read it asks for none, and the next allocation finds out whether it has them.
+        """
+        if not self.follows_shards:
+            return
+        cluster, holders = _insist(slurm.cluster_nodes), []
+        with contextlib.suppress(MeshcutError):
+            holders = Holders(self.run.open_log(), cluster).choose(len(self.nodes))
+        # A job that is running would shrink to the list. Slurm holds back a requeued one until these nodes are clear.
+        while (state := _ask(self.job)) and state.restarts == self.restarts + 1 and not state.is_running:
+            try:
+                slurm.ask_slurm("scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(holders)}")
+            except MeshcutError as error:
+                say(str(error))
+                time.sleep(RETRY_S)  # Slurm ends this process after KillWait.
+                continue
+            if holders:
+                say(describe_wait(holders, cluster))
+            return
+
+    def _state(self) -> slurm.JobState | None:
+        """Returns the job's state, or None if it has left this allocation behind."""
+        state = _ask(self.job)
+        return state if state and state.restarts == self.restarts else None
+
+
+def restarts_of(job: str) -> int:
+    """Returns how often a job has been requeued. Slurm's variable for that may be one that sbatch merely inherited."""
+    state = _ask(job)
+    return state.restarts if state else 0
+
+
+def say(text: str) -> None:
+    """Writes a line to the job's output. A full disk or a lost first node must not end the process."""
+    with contextlib.suppress(OSError):
+        print(f"meshcut: {text}", file=sys.stderr, flush=True)
+
+
+def _read(records: EntryStore, index: int) -> _Record | None:
+    """Returns a record, or None if it is absent or damaged."""
+    with contextlib.suppress(ValueError):
+        return msgspec.json.decode(records.read(index) or b"", type=_Record)
+    return None
+
+
+def _ask(job: str) -> slurm.JobState | None:
+    return _insist(lambda: slurm.job_state(job))
+
+
+def _insist(question: Callable[[], T]) -> T:
+    """Asks Slurm's controller until it answers. While it is away no job ends, and none can take these nodes."""
+    for attempt in itertools.count():
+        try:
+            return question()
+        except MeshcutError as error:
+            if not attempt:
+                say(f"waiting for Slurm's controller, since {error}")
+        time.sleep(RETRY_S)
+    raise AssertionError("it asks for ever")

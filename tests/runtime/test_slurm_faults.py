@@ -1,0 +1,381 @@
+"""A submitted job goes on until it is done, whatever happens to its nodes or to Slurm.
+
+Each scenario has a real Slurm of its own, whose nodes have their own processes and disks. Scenarios mostly wait for
+Slurm, so those of a group run side by side.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import fields
+
+import psutil
+import pytest
+
+from meshcut.runtime import TrainResult, read_events
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.runtime.commands import JOB, STEPS, eventually
+from tests.support.needs import needs_etcd, needs_slurm
+from tests.support.slurm import SeparateSlurm
+
+pytestmark = [
+    pytest.mark.processes,
+    needs_slurm,
+    needs_etcd,
+    pytest.mark.needs("unshare", "nsenter", "mount", "mounts", "process and time namespaces"),
+]
+THREE_NODES = "--mesh", "data=2,model=1", "--workers-per-machine", 1
+ONE_NODE = "--mesh", "data=2,model=1"
+ENDED = "COMPLETED", "FAILED", "TIMEOUT", "CANCELLED", "NODE_FAIL", "PREEMPTED"
+COMMAND = "-m meshcut.cli"
+
+
+class Site(contextlib.ExitStack):
+    """A scenario's directory, its Slurm and, if the nodes are to keep the shards, its etcd."""
+
+    def __init__(self, directory, digest):
+        super().__init__()
+        self.directory, self.digest, self.etcd = directory, digest, None
+
+    def start(self, nodes, local_disks=False):
+        self.slurm = self.enter_context(SeparateSlurm(nodes))
+        if local_disks:
+            self.etcd = self.enter_context(TrialCluster(self.directory / "etcd"))
+        return self.slurm
+
+    def arguments(self, *more, name="run", job=JOB):
+        place = ["--run-dir", self.directory / name]
+        if self.etcd:
+            place = ["--run-dir", self.slurm.local / name, f"--sbatch=--output={self.directory / name}.log"]
+            place += ["--etcd", ",".join(self.etcd.members.endpoints), "--secret-file", self.etcd.secret_file]
+        pace = "--set", f"hurry={self.directory / 'hurry'}", "--set", "pace_s=0.5", "--commit-every", 4
+        return "submit", job, "--steps", STEPS, *place, *pace, *more
+
+    def refusal(self, *more, **options):
+        return meshcut(*self.arguments(*more, **options), exit_code=2, environment=self.slurm.environment)
+
+    def edited_job(self, name, under_slurm):
+        (path := self.directory / f"{name}.py").write_text(
+            f"{JOB.read_text()}\nif 'SLURM_JOB_ID' in os.environ: {under_slurm}"
+        )
+        return path
+
+
+class Job:
+    def __init__(self, site, *more, name="run", job=JOB, **variables):
+        self.site, self.slurm, self.name = site, site.slurm, name
+        arguments = site.arguments(*more, name=name, job=job)
+        self.id = meshcut_json(*arguments, environment=self.slurm.environment | variables)["job"]
+
+    def field(self, name):
+        return self.slurm.field(self.id, name)
+
+    @property
+    def nodes(self):
+        return self.slurm.run("scontrol", "show", "hostnames", self.field("NodeList")).split()
+
+    @property
+    def output(self):
+        path = self.site.directory / (f"{self.name}.log" if self.site.etcd else f"{self.name}/slurm.log")
+        return path.read_text() if path.exists() else ""
+
+    def events(self, name, since=0.0):
+        places = map(self.slurm.disk, self.slurm.nodes) if self.site.etcd else [self.site.directory]
+        events = (event for place in places for event in read_events(place / self.name))
+        return [event for event in events if event["event"] == name and event["time"] >= since]
+
+    def until(self, condition):
+        """Waits for something that must happen while the job is still going."""
+
+        def has_happened():
+            state, found = self.field("State"), condition()
+            assert found or state not in ENDED, f"the job is {state}"
+            return found or time.sleep(0.3)
+
+        return eventually(has_happened)
+
+    def await_commit(self):
+        since = time.time()
+        self.until(lambda: self.events("step", since) and self.events("commit", since))
+
+    def limit_time(self, limit):
+        self.slurm.run("scontrol", "update", f"JobId={self.id}", limit)
+
+    @contextlib.contextmanager
+    def requeued(self):
+        """What happens in the block must send the job back to the queue."""
+        restarts = self.field("RestartCnt")
+        yield
+        self.until(lambda: self.field("RestartCnt") != restarts)
+
+    def await_end(self, state):
+        self.until(lambda: self.field("State") in ENDED)
+        assert self.field("State") == state, self.output
+
+    def finish(self):
+        (self.site.directory / "hurry").touch()
+        self.await_end("COMPLETED")
+        result = json.loads(self.output.splitlines()[-1])
+        assert (result["committed_step"], result["state_digest"]) == (STEPS, self.site.digest.result())
+        assert self.slurm.run("squeue", "--noheader", f"--jobs={self.id}") == ""
+
+    def cancel(self, alive):
+        self.slurm.run("scancel", self.id)
+        self.await_end("CANCELLED")
+        eventually(lambda: not any(self.slurm.processes_on(node, "meshcut") for node in alive))
+        assert self.field("State") == "CANCELLED" and self.slurm.run("squeue", "--noheader") == ""
+
+    def stop_while_the_controller_is_away(self):
+        nodes, said = self.nodes, len(self.output)
+        self.slurm.stop_controller()
+        for node in nodes:
+            for process in self.slurm.processes_on(node, COMMAND):
+                with contextlib.suppress(psutil.Error):
+                    if process.cmdline()[1:4] == ["-P", *COMMAND.split()]:
+                        process.terminate()
+        eventually(lambda: "Unable to contact slurm controller" in self.output[said:])
+        self.slurm.start_controller()
+
+
+def the_first_node_is_lost(site):
+    slurm, job = site.start(4), Job(site, *THREE_NODES)
+    job.await_commit()
+    with job.requeued():
+        slurm.power_off("cpu0")
+        job.await_commit()  # The standby trains on until Slurm notices.
+        slurm.mark_down("cpu0")
+    job.await_commit()
+    slurm.power_off(first := job.field("BatchHost"))
+    job.slurm.run("scancel", job.id)
+    slurm.mark_down(first)
+    job.cancel(alive=set(slurm.nodes) - {"cpu0", first})
+
+
+def a_slurmd_is_slow_to_take_the_warning(site):
+    slurm, job = site.start(3), Job(site, *THREE_NODES, "--commit-every", 10**6)
+    job.until(lambda: job.events("step"))
+    with job.requeued():
+        slurm.slurmd("cpu2").suspend()
+        job.limit_time("TimeLimit=2")  # The warning is due at once.
+        job.until(lambda: job.events("commit"))
+    slurm.slurmd("cpu2").resume()
+    job.cancel(alive=slurm.nodes)
+
+
+def the_controller_is_away_as_the_job_stops(site):
+    site.start(1)
+    job = Job(site, *ONE_NODE)
+    job.await_commit()
+    with job.requeued():
+        job.stop_while_the_controller_is_away()
+
+
+def the_time_limit_comes_during_a_step(site):
+    site.start(1)
+    job = Job(site, "--mesh", "data=1,model=1", "--set", "busy_at=5", "--sbatch=--time=60")
+    job.await_commit()
+    with job.requeued():
+        job.limit_time("EndTime=now+10")
+
+
+def a_node_is_lost_after_a_spare_has_failed(site):
+    slurm = site.start(3)
+    (site.directory / "run").mkdir()
+    slurm.run_on("cpu2", "mount", "-n", "-t", "tmpfs", "none", str(site.directory / "run"))
+    job = Job(site, *THREE_NODES)
+    job.await_commit()
+    job.until(lambda: "Cannot read the secret file" in job.output)
+    with job.requeued():
+        slurm.power_off("cpu1")
+        slurm.mark_down("cpu1")
+
+
+def it_is_preempted_again_and_again_while_it_starts(site):
+    slurm, starting = site.start(1), site.directory / "starting"
+    (site.directory / "sitecustomize.py").write_text(
+        "import os, time\n"
+        f"if 'SLURM_STEP_ID' in os.environ and not os.path.exists({str(site.directory / 'hurry')!r}):\n"
+        f"    open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
+    )
+    job = Job(site, *ONE_NODE, PYTHONPATH=os.pathsep.join([str(site.directory), os.getenv("PYTHONPATH", "")]))
+    for _ in range(5):  # As many allocations that had ended by themselves would end the job.
+        job.until(starting.exists)
+        starting.unlink()
+        with job.requeued():
+            slurm.preempt(["cpu0"])
+    job.until(starting.exists)
+
+
+def the_last_allocation_is_still_alive(site):
+    slurm, job = site.start(6), Job(site, *THREE_NODES)
+    job.await_commit()
+    old = job.nodes
+    with job.requeued():
+        for node in old:
+            slurm.slurmd(node).kill()
+            for process in slurm.processes_on(node, "slurm_job"):  # It must not depend on the script.
+                process.suspend()
+        slurm.mark_down(*old)
+    job.until(lambda: [event for event in job.events("coordinator_started") if event["host"] not in old])
+    assert not [process for node in old for process in slurm.processes_on(node, "services.coordinator")]
+    job.finish()
+
+
+def the_last_allocation_is_frozen_with_the_lock(site):
+    slurm, job = site.start(2), Job(site, *ONE_NODE)
+    job.await_commit()
+    frozen = slurm.processes_on("cpu0")
+    for process in frozen:
+        with contextlib.suppress(psutil.Error):
+            process.send_signal(signal.SIGSTOP)
+    slurm.mark_down("cpu0")
+    job.until(lambda: "waiting for the command that is still using" in job.output)
+    for process in frozen:
+        with contextlib.suppress(psutil.Error):
+            process.send_signal(signal.SIGCONT)
+    job.until(lambda: [event for event in job.events("worker_started") if event["host"] == "cpu1"])
+    assert job.field("RestartCnt") == "1"
+
+
+def a_second_job_is_refused_or_else_replaces_the_first(site):
+    slurm = site.start(2)
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+    job = Job(site, *ONE_NODE, "--sbatch=--job-name=one")
+    assert "in use by Slurm job" in site.refusal(*ONE_NODE, "--sbatch=--job-name=two")
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
+    job.await_commit()
+    second = slurm.run("sbatch", "--parsable", "--job-name=two", str(site.directory / "run" / "job.sbatch"))
+    job.await_end("FAILED")
+    assert f"Slurm job {second}, restart 0, has taken over" in job.output
+    job.id = second
+    job.await_commit()
+
+
+def no_allocation_gets_anywhere(site):
+    """One job is killed, and the other prints what looks like a result and exits with 0."""
+    site.start(2)
+    result = json.dumps(dict.fromkeys(field.name for field in fields(TrainResult)) | {"committed_step": STEPS})
+    endings = {"killed": "os.kill(os.getpid(), 9)", "boastful": f"print({result!r}, flush=True), os._exit(0)"}
+    jobs = [Job(site, *ONE_NODE, name=name, job=site.edited_job(name, how)) for name, how in endings.items()]
+    for job in jobs[::-1]:
+        job.until(lambda job=job: job.field("State") in ENDED or int(job.field("RestartCnt")) > 5)
+        assert (job.field("State"), job.field("RestartCnt")) == ("FAILED", "5"), job.output
+        assert "5 allocations in a row have committed nothing" in job.output
+    assert "was killed by signal 9" in jobs[0].output
+
+
+def the_path_has_one_of_slurms_patterns(site):
+    site.start(1)
+    job = Job(site, *ONE_NODE, name="50%sample")
+    job.await_commit()
+    assert (site.directory / job.name / "slurm.log").exists()
+    assert "backslash" in site.refusal(*ONE_NODE, name="a\\b")
+
+
+def other_nodes_are_free_but_have_no_shards(site):
+    slurm, job = site.start(6, local_disks=True), Job(site, *THREE_NODES)
+    job.await_commit()
+    with job.requeued():
+        urgent = slurm.preempt(first := job.nodes, "sleep 600")
+    job.until(lambda: "The job waits for" in job.output and job.field("State") == "PENDING")
+    assert job.field("ReqNodes")
+
+    # This is the job that Slurm has requeued with nobody there to ask for those nodes.
+    with job.requeued():
+        slurm.run("scontrol", "update", f"JobId={job.id}", "ReqNodeList=")
+    job.until(lambda: job.output.count("The job waits for") == 2 and job.field("State") == "PENDING")
+    assert "these nodes do not hold the latest commit" in job.output
+
+    # A holder dies while the job waits, and a new submission does without it.
+    lost = slurm.run("scontrol", "show", "hostnames", job.field("ReqNodes")).split()[0]
+    assert lost in first
+    slurm.power_off(lost)
+    slurm.mark_down(lost)
+    slurm.run("scancel", job.id)
+    job.await_end("CANCELLED")
+    job = Job(site, *THREE_NODES)
+    slurm.run("scancel", urgent)
+    job.finish()
+
+
+def the_mesh_fits_on_fewer_nodes_than_its_copies(site):
+    site.start(2, local_disks=True)
+    job = Job(site, *ONE_NODE)
+    assert job.field("NumNodes") == "2"
+    assert "Give --copies 1" in site.refusal("--mesh", "data=1,model=1", name="other")
+    assert "the cluster has 2" in site.refusal("--mesh", "data=2,model=2", "--copies", 3, name="other")
+    job.await_commit()
+
+
+def everything_happens_to_a_shared_directory(site, local_disks=False):
+    slurm, job = site.start(5, local_disks), Job(site, *THREE_NODES)
+    job.await_commit()
+    with job.requeued():
+        slurm.preempt(job.nodes)
+    job.await_commit()
+    with job.requeued():
+        job.limit_time("TimeLimit=2")
+    job.limit_time("TimeLimit=60")
+    job.await_commit()
+    with job.requeued():
+        slurm.power_off(first := job.field("BatchHost"))
+        slurm.mark_down(first)
+    job.until(lambda: job.field("State") == "RUNNING")
+    job.await_commit()
+    with job.requeued():
+        job.stop_while_the_controller_is_away()
+    job.finish()
+
+
+def everything_happens_to_local_disks(site):
+    everything_happens_to_a_shared_directory(site, local_disks=True)
+
+
+GROUPS = {
+    "everything": [everything_happens_to_a_shared_directory, everything_happens_to_local_disks],
+    "requeueing": [
+        the_first_node_is_lost,
+        a_slurmd_is_slow_to_take_the_warning,
+        the_controller_is_away_as_the_job_stops,
+        the_time_limit_comes_during_a_step,
+        it_is_preempted_again_and_again_while_it_starts,
+    ],
+    "two allocations": [
+        the_last_allocation_is_still_alive,
+        the_last_allocation_is_frozen_with_the_lock,
+        a_second_job_is_refused_or_else_replaces_the_first,
+        no_allocation_gets_anywhere,
+    ],
+    "disks": [
+        other_nodes_are_free_but_have_no_shards,
+        the_mesh_fits_on_fewer_nodes_than_its_copies,
+        a_node_is_lost_after_a_spare_has_failed,
+        the_path_has_one_of_slurms_patterns,
+    ],
+}
+
+
+@pytest.mark.parametrize("group", GROUPS)
+def test_a_submitted_job_goes_on_until_it_is_done(group, tmp_path):
+    def undisturbed():
+        return meshcut_json("train", JOB, *THREE_NODES, "--steps", STEPS, "--run-dir", tmp_path / "run")["state_digest"]
+
+    def play(scenario):
+        (directory := tmp_path / scenario.__name__).mkdir()
+        try:
+            with Site(directory, digest) as site:
+                scenario(site)
+        except Exception:
+            outputs = "".join(path.read_text()[-3000:] for path in directory.rglob("*.log"))
+            return f"{scenario.__name__} failed:\n{traceback.format_exc()}{outputs}"
+
+    with ThreadPoolExecutor(1 + len(GROUPS[group])) as threads:
+        digest = threads.submit(undisturbed)
+        failures = list(filter(None, threads.map(play, GROUPS[group])))
+    if failures:
+        pytest.fail("\n\n".join(failures), pytrace=False)
