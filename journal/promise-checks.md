@@ -779,7 +779,7 @@ A range read, a cache of entries, and skipping shards whose size and time are un
 A like run, of seven machines as processes with `--keep 0` and about 300 commits, had all its copies again after each of six faults: a pause, a disk cut short, and four emptied.
 
 It also saw a coordinator that regained the lead report a stale `failure`, and a false `links` event during healing. And its job under a cap of 11 MB now gets 1,500 microbatches,
-predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB the plan is ordinary. We have not traced which change to the compiler did that.
+predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB the plan is ordinary. That has since been [reproduced with a like job, and cured](bugs/one_microbatch_for_each_row.md).
 
 **Not checked:** exports after the run for those two jobs; 13 digests and 2 aborts in the campaigns; five members of etcd; any accelerator.
 
