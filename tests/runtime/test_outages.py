@@ -3,12 +3,16 @@
 import functools
 import os
 import signal
+import socket
 import time
 from pathlib import Path
 
 import psutil
 import pytest
 
+from meshcut.backends.interface import DeviceSetup
+from meshcut.backends.xla.device import _reserve_port
+from meshcut.errors import MeshcutError
 from tests.runtime.commands import eventually, train
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.support.needs import needs_namespaces
@@ -26,8 +30,9 @@ def test_a_machine_that_loses_its_address_and_gets_another_works_again(tmp_path,
     with Lab(tmp_path, hosts=2, coordinators=1, job_flags=slowly, engine=engine) as lab:
         run, _ = lab.start(0), lab.start(1)
         run.await_event("commit")
+        workers = workers_on(run, 1)
         lab.hosts[1].run("ip addr flush dev eth0")
-        for worker in workers_on(run, 1):
+        for worker in workers:
             worker.kill()
         run.await_event("waiting", time.time())
         lab.hosts[1].run("ip addr add 192.0.2.77/24 dev eth0")
@@ -36,18 +41,32 @@ def test_a_machine_that_loses_its_address_and_gets_another_works_again(tmp_path,
 
 
 @needs_namespaces
-@pytest.mark.parametrize(("engine", "number"), [("native", signal.SIGSTOP), ("jax", signal.SIGKILL)])
-def test_the_smallest_range_outlasts_paused_workers_and_closed_connections(tmp_path, slowly, engine, number):
-    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=slowly, engine=engine) as lab:
+def test_the_smallest_range_outlasts_paused_workers(tmp_path, slowly):
+    with Lab(tmp_path, hosts=2, coordinators=1, job_flags=slowly) as lab:
         lab.ports = "--ports", "9000-9005"
         run, _ = lab.start(0), lab.start(1)
         run.await_event("commit")
         for _ in range(3):
             struck_at = time.time()
             for worker in workers_on(run, 1):
-                worker.send_signal(number)
+                worker.suspend()
             resume = eventually(functools.partial(run.events, "resume", struck_at), 40)  # A grace lasts a minute.
             run.await_event("commit", resume[0]["time"])
+
+
+def test_the_jax_engine_takes_a_port_whose_connections_have_closed_but_not_one_that_is_held():
+    times_s = {"heartbeat_s": 0.5, "silence_s": 5.0, "link_silence_s": 7.5, "wakeup_s": 0.25}
+    setup = functools.partial(DeviceSetup, "here", b"", "127.0.0.9", "127.0.0.9", **times_s)
+    with _reserve_port(setup(ports=None)) as first:
+        address = first.getsockname()
+        only_that = setup(ports=range(address[1], address[1] + 1))
+        with pytest.raises(MeshcutError, match="--ports"):
+            _reserve_port(only_that)
+        first.setblocking(True)
+        first.listen()
+        with socket.create_connection(address):
+            first.accept()[0].close()  # The end that closes first goes into TIME_WAIT.
+    _reserve_port(only_that).close()
 
 
 @needs_namespaces
