@@ -28,4 +28,4 @@ Then a source that differs only there, through something that Meshcut cannot obs
 that C code opens and closes), gives that check the same observations as an honest one. So the only complete check loads every row
 on two machines, and all earlier batches at every resume. The first ends the promise that a machine loads only its rows, for
 every job. The second makes each resume as slow as all the loading so far, so that a long run under a time limit
-would never advance. An expected failure shows the case: `test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file`.
+would never advance. Two expected failures, marked `NOTHING_SHOWS_IT`, show the case.

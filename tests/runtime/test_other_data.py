@@ -28,13 +28,14 @@ def noted(n, row):
     (folder / "log").read_text()
 
 def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
-    table, generator = None if kind == "file_a_row" else np.load(folder / "table.npy"), np.random.default_rng(0)
+    table, generator = None if "file" in kind else np.load(folder / "table.npy"), np.random.default_rng(0)
     tokens = TokenFiles(folder / "tokens*.npy", 4, 2) if kind == "tokens" else None
     make = {
         "array": lambda n: table[n],
         "rows": lambda n: Rows((4,), "int32", table[n].__getitem__),
         "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
         "file_a_row": lambda n: Rows((4,), "int32", lambda row: int((folder / f"row{4 * n + row}").read_text())),
+        "no_file": lambda n: Rows((4,), "int32", lambda row: (n, row, folder.name) == (3, 2, "stale")),
         "by_setting": lambda n: table[n] + (n == 1) * int(os.environ.get("SHIFT", shift)),
         "noted": lambda n: Rows((4,), "int32", lambda row: noted(n, row) or table[n, row]),
         "generator": lambda n: generator.integers(0, 1000, 4),
@@ -52,6 +53,7 @@ def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
     step = lambda total, batch: (3 * total + batch["x"].sum(), {})
     return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)})
 """
+NOTHING_SHOWS_IT = pytest.mark.xfail(strict=True, reason="No file and no code shows it (README, Known issues).")
 
 
 def write_data(folder, changed=np.s_[:0]):
@@ -99,6 +101,7 @@ def second_machine(tmp_path, data):
         ("tokens", "data", "the corpus", []),
         ("rows", "data", 'the leaf "x" of batch(3)', [3]),
         ("file_a_row", "data", 'the leaf "x" of batch(3)', [3]),
+        pytest.param("no_file", "data", 'the leaf "x" of batch(3)', [3], marks=NOTHING_SHOWS_IT),
     ],
     ids=[
         "a block that both hold",
@@ -106,6 +109,7 @@ def second_machine(tmp_path, data):
         "a token that no batch has yet",
         "lazy rows that one holds",
         "a file that one opens",
+        "rows from no file",
     ],
 )
 def test_a_machine_with_a_stale_file_ends_the_run_after_the_steps_before(tmp_path, start, kind, rule, what, committed):
@@ -157,7 +161,7 @@ def test_files_that_differ_in_what_no_batch_has_used_end_no_run(tmp_path, start)
     assert start(kind="noted").result()["committed_step"] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="No file and no code shows the change (README, Known issues).")
+@NOTHING_SHOWS_IT
 def test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file(start, monkeypatch):
     start(steps=3, kind="by_setting").result()
     monkeypatch.setenv("SHIFT", "1")
