@@ -8,6 +8,8 @@ for ever.
 **Fix.** It also claims once the run has stood still for 10 s while it reaches a whole mesh, of which some machine has no leader.
 A run whose leader has no spare for a stuck machine stands still too, and the agents pass that on.
 
+So does one that has failed three times without progress, as when the only copy of a shard is on the machine that is cut off.
+
 **Test.** `tests/simulation/test_phases.py`: the tests of standbys, and the schedules with lasting faults.
 
 **Cost.** `Status` and `Assignment` have a new field each. A takeover can be needless if the leader was about to start, and then

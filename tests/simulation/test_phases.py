@@ -3,6 +3,8 @@
 import pytest
 
 from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.events import Stop
+from tests.simulation import faults
 from tests.simulation.children import LoaderProcess
 from tests.simulation.network import Condition
 from tests.simulation.schedules import LASTING_MENU, play_lasting_seed
@@ -33,6 +35,15 @@ def test_faults_that_are_never_undone_hold_up_no_run_that_has_a_whole_mesh():
     assert struck >= {kind.__name__ for _, kind, _ in LASTING_MENU}
 
 
+def test_a_standby_takes_over_if_only_it_reaches_the_machine_that_has_the_last_copies():
+    world = running(ranks=2, slots=1, hosts=3, copies=2, num_coordinators=2, last_step=10**6)
+    cut(world, "coordinator0", "host1")
+    for name, fault in (("host0", faults.empty_disk), ("host1", faults.power_loss)):
+        fault(faults.Strike(world, world.machines[name].agent, lasts_s=1.0))
+    world.run(40)
+    assert_goes_on(world)
+
+
 @STAGES
 def test_a_machine_that_never_becomes_ready_is_named_and_gives_way_to_a_spare_that_joins(stage):
     world = Scripted(hosts=3, stall_limit_s=LIMIT_S)
@@ -60,6 +71,17 @@ def test_machines_that_all_load_for_longer_than_the_stall_limit_keep_their_ranks
     world = Scripted(hosts=4, load_s=3 * LIMIT_S, stall_limit_s=LIMIT_S)
     world.run(3 * LIMIT_S + 3)
     assert world.commits and hosts_at_work(world) == {"host0", "host1"} and not world.events("slow")
+
+
+def test_an_agent_that_is_told_to_stop_waits_for_a_stuck_machines_save_only_until_the_stall_limit():
+    world = running(stall_limit_s=LIMIT_S)
+    world.machines["host1"].disk_stalls = 1
+    world.run(2 * LIMIT_S)
+    world.machines["host0"].agent.feed(Stop())
+    world.run(LIMIT_S - 1)
+    assert not world.events("agent_quit")
+    world.run(3)
+    assert [event["host"] for event in world.events("agent_quit")] == ["host0"]
 
 
 def test_a_first_claim_that_the_log_does_not_answer_is_reported():

@@ -35,7 +35,7 @@ class LeaderElection:
         """The latest generation that this coordinator has heard of, from an agent or from the log."""
         self._index = index
         self._timing = timing
-        self._awake_at = self._leaderless_since = self._idle_since = now
+        self._awake_at = self._not_before = self._leaderless_since = self._idle_since = now
         self._defeats = 0
         """How often it has been replaced since it last committed."""
 
@@ -51,7 +51,7 @@ class LeaderElection:
     def hear(self, now: float, status: Status) -> None:
         """Takes a status. If it reveals a new leader, the other agents get a heartbeat's time to confirm that."""
         if status.led and status.generation > self.known_generation:
-            self._wait_until(now + self._timing.heartbeat_s)
+            self._not_before = max(self._not_before, now + self._timing.heartbeat_s)
         self.known_generation = max(self.known_generation, status.generation)
 
     def committed(self) -> None:
@@ -73,7 +73,8 @@ class LeaderElection:
         if not is_idle:
             self._idle_since = max(self._idle_since, now)
         turn = now - self._index * STAGGER_S
-        return (is_leaderless and turn >= self._leaderless_since) or turn >= self._idle_since + IDLE_MESH_S
+        has_lasted = (is_leaderless and turn >= self._leaderless_since) or turn >= self._idle_since + IDLE_MESH_S
+        return has_lasted and turn >= self._not_before
 
     def _wait_until(self, moment: float) -> None:
-        self._leaderless_since, self._idle_since = max(self._leaderless_since, moment), max(self._idle_since, moment)
+        self._not_before, self._idle_since = max(self._not_before, moment), max(self._idle_since, moment)

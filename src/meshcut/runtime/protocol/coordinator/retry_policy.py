@@ -40,6 +40,11 @@ class RetryPolicy:
         self._first_at = 0.0
         self._furthest = (-1, -1)
 
+    @property
+    def keeps_failing(self) -> bool:
+        """Whether the run has failed three times or more since the last progress."""
+        return sum(self._counts.values()) >= 3
+
     def count(self, cause: Cause) -> int:
         """Returns the number of failures with this cause since the last progress."""
         return self._counts.get(cause, 0)
