@@ -158,3 +158,12 @@ def test_a_plan_with_microbatches_names_the_layer_that_would_be_recomputed_inste
         r"Instead of microbatches.*\n  recompute in .* of `layer` .*, which adds .* of arithmetic", report(4)
     )
     assert "Instead of microbatches" not in report(1)
+
+
+def test_the_summary_accounts_for_the_bytes_with_which_devices_agree_on_a_decision():
+    def maybe(x, way):
+        return jax.lax.cond(way > 0, lambda: x + x.sum(), lambda: x)
+
+    plan = meshcut.jit(maybe, {"d": 2}, (P("d"), P()), P("d")).plan(np.ones(1 << 16, np.float32), np.int32(1))
+    assert sum(each.sent_bytes for each in plan.transfers) == plan.sent_bytes
+    assert any("agree" in each.kind for each in plan.transfers) and plan.text()

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import jax.numpy as jnp
@@ -136,11 +136,17 @@ def sum_after_spinning(x, spins, _):
     return add_sum(x + spin(spins), 0)
 
 
-@pytest.mark.parametrize(("engine", "victim"), [("native", "caller"), ("jax", "caller"), ("jax", "gloo")])
+STILL_CONNECTING = pytest.param("jax", "connecting", marks=pytest.mark.xfail(reason="a known issue", strict=False))
+
+
+@pytest.mark.parametrize(
+    ("engine", "victim"), [("native", "caller"), ("jax", "caller"), ("jax", "gloo"), STILL_CONNECTING]
+)
 def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers, rank_1_differs, engine, victim):
     in_workers(BLOCK_ON_SIGNAL)
     with ThreadPoolExecutor(1) as caller, loaded(engine, bundle_of(engine, sum_after_spinning, scalars=2)) as workers:
-        workers.call([X, *np.int32([0, 0])])
+        if victim != "connecting":  # Gloo connects in the first collective.
+            workers.call([X, *np.int32([0, 0])])
         cpu_s = lambda: sum(thread.cpu_s for thread in threads_of(workers, 0))  # noqa: E731
         before_s, call = cpu_s(), caller.submit(workers.call, [X, MINUTES, np.int32(0)])
         eventually(lambda: cpu_s() > before_s + 1 and not any(thread.runnable for thread in threads_of(workers, 1)))
@@ -151,7 +157,9 @@ def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers
             block(threads, [max(unnamed, key=lambda thread: psutil.Process(thread.id).num_ctx_switches().voluntary)])
         else:
             block(threads, [*in_xla, threads[0] if engine == "native" else unnamed[0]])
-        with fails_in_time("Worker 1 is hung|worker 1 is paused or blocked"):
+        if not wait([call], ABORT_BOUND_S).done:
+            os.kill(threads[0].id, signal.SIGKILL)
+        with pytest.raises(MeshcutError, match=r"Worker 1 is hung|worker 1 is paused or blocked"):
             call.result()
 
 

@@ -10,7 +10,8 @@ from meshcut.planner import reshard_path
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import Kind, Sharding, Transfer, describe_sub_axes
 from meshcut.sharding.collective_plan import sent_elements
-from meshcut.spmd import Compute
+from meshcut.spmd import Compute, Control
+from meshcut.spmd.program import agreement
 from meshcut.spmd.traffic import sendings
 
 
@@ -75,6 +76,9 @@ def collectives_of(compiled: Compiled) -> list[Collective]:
                 each.trips,
                 f"{each.transfer.kind.value} in {each.instruction.op.name}",
             )
+        elif isinstance(each.instruction, Control):
+            _, dtype = agreement(mesh)
+            note(each.source, each.transfer, ArrayType((), dtype), each.trips, "all_reduce to agree on a decision")
     return sorted(found.values(), key=lambda each: -each.sent_bytes)
 
 

@@ -39,7 +39,8 @@ class Traffic:
 class Sending:
     """One transfer of one array. Several share an instruction when they travel in one bucket."""
 
-    instruction: Compute | Reshard
+    instruction: Compute | Reshard | Control
+    """A `while` or a branch sends only to agree on its decisions."""
     position: int
     """The place of the transfer among the instruction's own."""
     transfer: Transfer
@@ -76,8 +77,7 @@ def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffi
                 inner = [total(each, _runs(instruction, trips, skips_idle)) for each in instruction.bodies]
                 sums += np.max(inner, 0) if isinstance(instruction, Branch) else sum(inner)
                 if needs_agreement(instruction):
-                    decisions = 1 if isinstance(instruction, Branch) else instruction.trips + 1
-                    sums += trips * decisions * of_bucket([agreement(mesh)])
+                    sums += trips * _decisions(instruction) * of_bucket([agreement(mesh)])
             elif isinstance(instruction, Compute | Reshard):
                 sums += trips * sum(map(of_bucket, instruction.buckets))
         return sums
@@ -89,18 +89,30 @@ def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffi
 def sendings(program: Program, target: Target) -> Iterator[Sending]:
     """Yields every transfer that sends data, in program order."""
 
+    def most_bytes(transfer: Transfer, dtype: np.dtype) -> int:
+        return int(sent_elements(transfer, program.mesh, target).max()) * dtype.itemsize
+
     def visit(body: Body, trips: int) -> Iterator[Sending]:
         for instruction in body.instructions:
             if isinstance(instruction, Control):
+                if needs_agreement(instruction):
+                    transfer, dtype = agreement(program.mesh)
+                    yield Sending(
+                        instruction, 0, transfer, most_bytes(transfer, dtype), trips * _decisions(instruction)
+                    )
                 for inner in instruction.bodies:
                     yield from visit(inner, _runs(instruction, trips, target.accelerator is None))
             elif isinstance(instruction, Compute | Reshard):
                 for position, (transfer, dtype) in enumerate(instruction.transfers):
                     if transfer.kind is not Kind.SLICE:
-                        sent = int(sent_elements(transfer, program.mesh, target).max()) * dtype.itemsize
-                        yield Sending(instruction, position, transfer, sent, trips)
+                        yield Sending(instruction, position, transfer, most_bytes(transfer, dtype), trips)
 
     return visit(program.main, 1)
+
+
+def _decisions(control: Control) -> int:
+    """Returns how many decisions a `while` or a branch is expected to make."""
+    return 1 if isinstance(control, Branch) else control.trips + 1
 
 
 def _runs(control: Control, trips: int, skips_idle: bool) -> int:
