@@ -22,3 +22,6 @@ silently now ends.
 admits them. It cannot answer a refusal with an error either, since XLA aborts on `bad_alloc`: the thread stays parked until its worker is
 replaced. Its limit is `process_bytes` and not `peak_bytes`, as a kernel may reserve what it never touches. On GPUs only XLA's pool is
 enforced, which stays a known issue: there was no device to measure the rest on.
+
+The script can now exit with 2, "could not be made to grow". It reads `VmHWM` only after it has inflated the worker, which the
+overrun has ended by then. A copy that reads it after each MiB exits with 1 before this fix, and with 0 after it.

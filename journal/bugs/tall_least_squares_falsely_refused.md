@@ -10,3 +10,5 @@
 **Test.** `test_a_panel_is_no_wider_than_its_matrix`, and the case "tall qr" of `test_growth_stays_within_the_bound`.
 
 **Cost.** None.
+
+A very wide matrix is still charged 64 elements for each column, because LAPACK asks for a workspace of that order, although it touches little.
