@@ -58,3 +58,7 @@ change to the coordinator or to the log's format, reaches agents too, and also c
 
 **Local disks.** `ReqNodeList` can be changed while a job is pending. On a running job the same command shrinks it. We ask for every
 holder that is up, and not for the fewest that suffice, so that one emptied disk is still survived.
+
+The list stays with the job, so after the loss of a node it *must* be changed. But a Slurm 22.05 with no accounting database refuses
+every update of a job that has lost a node ("the DB index is being set") until the last of its processes has exited. Asking again until
+`KillWait` worked only when a request happened to be waiting in the controller at that moment. So a second job of one core now makes the change.

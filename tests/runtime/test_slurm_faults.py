@@ -263,8 +263,10 @@ def no_allocation_gets_anywhere(site):
     endings = {"killed": "os.kill(os.getpid(), 9)", "boastful": f"print({result!r}, flush=True), os._exit(0)"}
     jobs = [Job(site, *ONE_NODE, name=name, job=site.edited_job(name, how)) for name, how in endings.items()]
     for job in jobs[::-1]:
-        job.until(lambda job=job: job.field("State") in ENDED or int(job.field("RestartCnt")) > 5)
-        assert (job.field("State"), job.field("RestartCnt")) == ("FAILED", "5"), job.output
+        for restarts in range(5):
+            job.until(lambda job=job, restarts=restarts: int(job.field("RestartCnt")) > restarts)
+        job.await_end("FAILED")
+        assert job.field("RestartCnt") == "5", job.output
         assert "5 allocations in a row have committed nothing" in job.output
     assert "was killed by signal 9" in jobs[0].output
 
@@ -288,7 +290,7 @@ def other_nodes_are_free_but_have_no_shards(site):
     # This is the job that Slurm has requeued with nobody there to ask for those nodes.
     with job.requeued():
         slurm.run("scontrol", "update", f"JobId={job.id}", "ReqNodeList=")
-    job.until(lambda: job.output.count("The job waits for") == 2 and job.field("State") == "PENDING")
+    job.until(lambda: job.field("ReqNodes") and job.field("State") == "PENDING")
     assert "these nodes do not hold the latest commit" in job.output
 
     # A holder dies while the job waits, and a new submission does without it.
@@ -310,6 +312,18 @@ def the_mesh_fits_on_fewer_nodes_than_its_copies(site):
     assert "Give --copies 1" in site.refusal("--mesh", "data=1,model=1", name="other")
     assert "the cluster has 2" in site.refusal("--mesh", "data=2,model=2", "--copies", 3, name="other")
     job.await_commit()
+
+
+def a_node_that_the_job_had_asked_for_is_lost(site):
+    slurm, job = site.start(4, local_disks=True), Job(site, *ONE_NODE)
+    for lost in ("cpu1", "cpu0"):
+        job.await_commit()
+        with job.requeued():
+            slurm.power_off(lost)
+            slurm.mark_down(lost)
+        job.until(lambda: job.field("State") == "RUNNING")
+    job.finish()
+    eventually(lambda: slurm.run("squeue", "--noheader") == "")
 
 
 def everything_happens_to_a_shared_directory(site, local_disks=False):
@@ -353,6 +367,7 @@ GROUPS = {
     ],
     "disks": [
         other_nodes_are_free_but_have_no_shards,
+        a_node_that_the_job_had_asked_for_is_lost,
         the_mesh_fits_on_fewer_nodes_than_its_copies,
         a_node_is_lost_after_a_spare_has_failed,
         the_path_has_one_of_slurms_patterns,

@@ -190,24 +190,32 @@ class Allocation(msgspec.Struct):
     def require_holders(self) -> None:
         """Has the requeued job wait for the nodes that hold its shards, and no longer for any that has been lost.
 
-        If the log cannot be read it asks for none, and the next allocation finds out whether it has them.
+        Without an accounting database, Slurm refuses to change a job that has lost a node until all its processes have
+        exited. The change is then left to a job of its own, which runs this module.
         """
-        if not self.follows_shards:
-            return
+        if self.follows_shards and not self.try_to_require_holders():
+            command = [sys.executable, "-P", "-m", __name__, msgspec.json.encode(self).decode()]
+            try:
+                slurm.submit_errand(f"meshcut-nodes-for-{self.job}", command)
+            except MeshcutError as error:
+                say(f"{error}\nIf the job waits for a node that is down, cancel it and submit it again.")
+
+    def try_to_require_holders(self) -> bool:
+        """Sets the job's required nodes if it is still waiting, and returns False if Slurm refuses that.
+
+        If the log cannot be read it asks for none, and the next allocation finds out whether it has the shards.
+        """
         cluster, holders = _insist(slurm.cluster_nodes), []
         with contextlib.suppress(MeshcutError):
             holders = Holders(self.run.open_log(), cluster).choose(len(self.nodes))
-        # A job that is running would shrink to the list. Slurm holds back a requeued one until these nodes are clear.
-        while (state := _ask(self.job)) and state.restarts == self.restarts + 1 and not state.is_running:
-            try:
-                slurm.ask_slurm("scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(holders)}")
-            except MeshcutError as error:
-                say(str(error))
-                time.sleep(RETRY_S)  # Slurm ends this process after KillWait.
-                continue
-            if holders:
-                say(describe_wait(holders, cluster))
-            return
+        if (state := _ask(self.job)) is None or state.restarts != self.restarts + 1 or not state.is_waiting:
+            return True  # A job that is running would shrink to the list.
+        if holders:
+            say(describe_wait(holders, cluster))
+        with contextlib.suppress(MeshcutError):
+            slurm.ask_slurm("scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(holders)}")
+            return True
+        return False
 
     def _state(self) -> slurm.JobState | None:
         """Returns the job's state, or None if it has left this allocation behind."""
@@ -248,3 +256,8 @@ def _insist(question: Callable[[], T]) -> T:
                 say(f"waiting for Slurm's controller, since {error}")
         time.sleep(RETRY_S)
     raise AssertionError("it asks for ever")
+
+
+if __name__ == "__main__":
+    while not msgspec.json.decode(sys.argv[1], type=Allocation).try_to_require_holders():
+        time.sleep(RETRY_S)
