@@ -8,7 +8,7 @@
 - Seed 315019 has 14,010 operations, and one call of XLA takes minutes for them. Rerolling leaves 774, but was declined because its copies were held against the arithmetic alone. They are 2.5% of the step.
 - Erasing a dead chain of operations walked the whole module once for each link.
 
-**Fix.** The nearby searches stop at `MOST_EFFORT`, a count of instructions and of operations solved. Advice is checked with at most four builds, or with one if much has been built, and only
+**Fix.** The nearby searches stop at `SPARE_EFFORT`, a count of instructions and of operations solved. Advice is checked with at most four builds, or with one if much has been built, and only
 then is a second annotation left out. A function that would keep over 8,000 operations is rerolled if that costs up to 5% of its time. Dead operations are erased in one backward pass.
 
 **Test.** The three seeds in `tests/fuzz/models/test_models.py`, `test_a_large_function_is_rerolled_…` in `tests/passes/test_rerolling.py`, and `test_a_long_chain_of_operations_is_planned_soon` in `tests/compiler/test_long_chains.py`.
