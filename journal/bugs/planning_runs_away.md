@@ -15,3 +15,6 @@ then is a second annotation left out. A function that would keep over 8,000 oper
 
 **Cost.** A large unrolled step with little arithmetic may be up to 5% slower. A large step's refusal advises dropping at most one annotation, and tries fewer nearby caps.
 The count bounds the number of builds, but not the time that XLA takes for one: a huge program that cannot be rerolled, or is run `--as-written`, still compiles slowly.
+
+**What failed.** On JAX 0.12.2, on a very busy machine, seed 315001 still passed the watchdog's 200 core-seconds before its refusal. Its test is expected to fail there, and passes on 0.10.2.
+On 0.10.2 most of what is left is the first attempts, the smallest plans and the suggested cap, none of which can go without bringing false refusals back.
