@@ -783,6 +783,20 @@ predicted at 52 s a step, where the last check's plan took 0.014 s. Under 12 MB 
 
 **Not checked:** exports after the run for those two jobs; 13 digests and 2 aborts in the campaigns; five members of etcd; any accelerator.
 
+**The run was later rebuilt from this description,** on a copy of the last round's independent recorder and judge. It had seven machines as processes with local disks, 12 workers, two coordinators,
+a spare, three members of etcd with TLS, links of 200 Mbit/s, two busy loops and `--keep 0`. After 100 commits came 25 faults of the same kinds, one of them a disk cut short and its neighbour's
+emptied 40 s later. The limits were 90 s for a commit and 15 s for a stop. It differs in having that check's job, and only the two jobs with `--keep 0`, each on its own seven machines.
+
+| Commit | Seed | Engine | Faults | Commits | Flags | Worst abort |
+|---|--:|---|--:|--:|--:|--:|
+| 43978e2 | 1 | native | 25 | 358 | 0 | 6.0 s |
+| 6755f9c | 2 | native and jax, side by side | 50 | 359 and 319 | 0 | 8.7 s |
+
+A first start ended before any fault, because its script had not started the machines.
+
+The checker's campaign on local disks ran with TLS at 466e242, with seed 0: 86 faults, no lost commit, and **3 violations**. Two were [a `train` that started before etcd](bugs/train_starts_before_etcd.md), since fixed.
+The third stands. In `0-move-1` the leader was killed after a move's commit and before its `moved` event. No worker reported an abort, probably because none was in a step, and the run resumed from that commit within a second.
+
 ## The independent check of the last round
 
 An independent check held real clusters against [the fixed list of promises](promises.md). It shares no code with `checker/`. Every node is its own
