@@ -166,6 +166,18 @@ def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_pat
     assert "no such shard" in failing.output
 
 
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_a_job_goes_on_if_its_port_is_taken_as_it_starts(slurm, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, socket, sys\n"
+        "if 'slurm_node' in ' '.join(sys.orig_argv) and 'SLURM_RESTART_COUNT' not in os.environ:\n"
+        "    host, port = sys.orig_argv[sys.orig_argv.index('--listen') + 1].split(':')\n"
+        "    taken = socket.create_server((host, int(port)))\n"
+    )
+    slurm.environment["PYTHONPATH"] = str(tmp_path)
+    Submitted(slurm, tmp_path / "run", "--mesh", "data=2,model=1", steps=5).result()
+
+
 def test_the_trial_cluster_leaves_no_process_behind(tmp_path):
     noted = tmp_path / "pid"
     with TrialSlurm(nodes=1, cpus=1) as slurm:
