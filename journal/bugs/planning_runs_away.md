@@ -18,3 +18,4 @@ The count bounds the number of builds, but not the time that XLA takes for one: 
 
 **What failed.** On JAX 0.12.2, on a very busy machine, seed 315001 still passed the watchdog's 200 core-seconds before its refusal. Its test is expected to fail there, and passes on 0.10.2.
 On 0.10.2 most of what is left is the first attempts, the smallest plans and the suggested cap, none of which can go without bringing false refusals back.
+Seed 315019 also still passes the watchdog on 0.12.2, and is expected to fail there. We have not traced why: perhaps its layers are still not rerolled.
