@@ -13,6 +13,7 @@ from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
 from meshcut.passes.tiling.temporaries import Temporary
 from meshcut.rules.registry import RULES
+from tests.fuzz.models.model import recomputed_by_hand
 from tests.passes.support import as_written, draw
 from tests.passes.test_decisions import (
     BATCH,
@@ -25,6 +26,7 @@ from tests.passes.test_decisions import (
     in_microbatches,
     rewritten,
     scanned,
+    unrolled,
 )
 
 
@@ -247,19 +249,44 @@ GUARDED = {
 }
 
 
+def noisy_layer(guarded):
+    def layer(x, w):
+        h = jnp.tanh(x @ w) + 1.5
+        return x + h * lax.stop_gradient(GUARDED[guarded](lax.stop_gradient(h - jnp.exp(jnp.log(h)))))
+
+    return layer
+
+
 @pytest.mark.parametrize(
     ("guarded", "rewrite"),
     [(each, "scans") for each in GUARDED] + [("root", each) for each in ("checkpoint", "segments", "scans in stages")],
 )
 def test_a_guard_and_what_it_guards_read_the_same_copy_of_rounding_noise(guarded, rewrite):
-    def layer(x, w):
-        h = jnp.tanh(x @ w) + 1.5
-        return x + h * lax.stop_gradient(GUARDED[guarded](lax.stop_gradient(h - jnp.exp(jnp.log(h)))))
-
     stack, rewrites = REWRITES[rewrite]
-    function = jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean())
+    function = jax.value_and_grad(lambda weights, x: (stack(noisy_layer(guarded), x, weights) ** 2).mean())
     results = VirtualMesh(rewritten(function, rewrites).candidate(None).lower().program)(WEIGHTS, BATCH)
     assert all(np.isfinite(each).all() for each in results)
+
+
+@pytest.mark.parametrize("guarded", GUARDED)
+@pytest.mark.parametrize("second_copy", ["in a custom_vjp", "side by side"])
+def test_a_guard_reads_the_same_copy_when_the_user_wrote_both_outside_any_loop(guarded, second_copy):
+    layer = noisy_layer(guarded)
+    twice = (
+        recomputed_by_hand(layer) if second_copy == "in a custom_vjp" else lambda x, w: layer(x, w) * layer(x, w) / 4
+    )
+    function = jax.value_and_grad(lambda weights, x: (unrolled(twice, x, weights) ** 2).mean())
+    results = VirtualMesh(rewritten(function, []).candidate(None).lower().program)(WEIGHTS, BATCH)
+    assert all(np.isfinite(each).all() for each in results)
+
+
+def test_a_guard_reads_the_same_copy_of_a_table_that_each_layer_computes():
+    def layer(x, w):
+        h = jnp.sin(jnp.arange(x.size, dtype=x.dtype).reshape(x.shape) / 7) + 1.5
+        return jnp.tanh(x @ w) + GUARDED["root"](h - jnp.exp(jnp.log(h)))
+
+    variant = rewritten(lambda weights, x: unrolled(layer, x, weights), [])
+    assert np.isfinite(VirtualMesh(variant.candidate(None).lower().program)(WEIGHTS, BATCH)).all()
 
 
 @pytest.mark.parametrize(
