@@ -1,5 +1,6 @@
 """Scripted faults in the simulator, where minutes take milliseconds."""
 
+import itertools
 from unittest.mock import Mock
 
 import pytest
@@ -121,6 +122,27 @@ def test_overlapping_brief_pauses_of_a_machine_and_the_leader_only_delay(order, 
             for name in order:
                 faults.pause_machine(faults.Strike(world, world.machines[name].processes[0], lasts_s=3.2))
                 world.run(3)
+            world.run(8)
+            assert not world.events("abort"), tenths
+
+
+@pytest.mark.parametrize("step_s", [0.05, 6.0])
+@pytest.mark.parametrize(
+    "order", list(itertools.permutations(["worker", "agent", "coordinator"], 2)), ids=" then ".join
+)
+def test_overlapping_brief_pauses_of_single_processes_only_delay(order, step_s):
+    for tenths in range(0, 10, 2):
+        with Scripted(step_s=step_s, num_coordinators=2) as world:
+            world.run(3 + tenths / 10)
+            worker = world.worker(3)
+            processes = {"worker": worker, "agent": worker.agent, "coordinator": world.coordinator_hosts[0].coordinator}
+            first, second = (processes[name] for name in order)
+            first.pause()
+            world.run(3)
+            second.pause()
+            first.wake()
+            world.run(3)
+            second.wake()
             world.run(8)
             assert not world.events("abort"), tenths
 

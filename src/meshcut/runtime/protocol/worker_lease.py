@@ -1,7 +1,7 @@
 """A worker's lease, which is its time-limited permission to take part in a generation.
 
 A worker aborts when its lease expires, so silence is enough to stop it and no abort message has to arrive. A lease ends
-once the leader has been silent for 5 s, or at its limit if that comes first.
+once the leader has been silent to the agent for 5 s, or the agent to the worker, or at its limit if that comes first.
 
 The limit keeps the promise to abort within 10 s. It is 9 s after the oldest sign of life in the mesh, counted from when
 the agent *sent* the Status that earned it. It therefore needs no common clock, and neither a delayed answer nor a pause
@@ -9,10 +9,10 @@ can lengthen it. The 5 s only make the usual recovery quick, so they leave out a
 this example, times are on the agent's clock:
 
     100.0  the agent sends a Status
-    100.2  the leader answers with a limit of 108.5, and the agent gives its workers leases until 105.2
+    100.2  the leader answers with a limit of 108.5, and the agent's lease lasts until 105.2
     100.3  the machine is cut off, so no later Status is answered
     105.1  the leader, which has heard nothing for 5 s, ends the generation for the other machines
-    105.2  the machine's workers abort by themselves; had they been paused for 4 s meanwhile, they would at 108.5
+    105.2  the agent tells its workers to abort; had it been paused meanwhile, they would by 108.5 by themselves
 
 A worker that has aborted never regains a lease in the same generation.
 """
