@@ -1,5 +1,8 @@
 """Jobs that each make a worker hold much memory outside XLA's own buffers, in a different way."""
 
+import os
+import time
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -104,6 +107,46 @@ def miscounted(mesh):
         return jax.lax.cond(number == 3, spectra, lambda x: x, x), {}
 
     return meshcut.Job(mesh, lambda key: jnp.ones(PRIME_LENGTH), np.int32, step)
+
+
+def wide_reflections(mesh):
+    """LAPACK reserves 32 elements for each column, however few rows there are."""
+
+    def step(x, _):
+        pivots = jax.scipy.linalg.qr(x, mode="r", pivoting=True)[1]
+        return jax.lax.linalg.ormqr(x[:, :1], x[0, :1], x), {"pivot": pivots[0]}
+
+    return meshcut.Job(mesh, lambda key: jnp.ones((1, 4_000_000)), np.int32, step)
+
+
+def perturbed_solve(mesh):
+    """This kernel is jaxlib's own, and not LAPACK's."""
+
+    def step(x, _):
+        return jax.lax.linalg.tridiagonal_solve(x, x + 9, x, x[:, None], perturb_singular=True)[:, 0], {}
+
+    return meshcut.Job(mesh, lambda key: jnp.ones(6_000_000), np.int32, step)
+
+
+def _late_demand(mesh, evaluate, eval_batch):
+    """Only the evaluation needs much memory, and step 3 waits for the file that $GATE names."""
+
+    def batch(step):
+        while step >= 2 and not os.path.exists(os.environ["GATE"]):
+            time.sleep(0.01)
+        return np.float32(step)
+
+    return meshcut.Job(
+        mesh, lambda key: jnp.zeros(2), batch, lambda w, x: (w + x, {}), evaluate=evaluate, eval_batch=eval_batch
+    )
+
+
+def late_demand_by_numpy(mesh):
+    return _late_demand(mesh, lambda w, x: {"sum": x.sum()}, lambda step: np.ones(8 << 20, np.float32))
+
+
+def late_demand_by_xla(mesh):
+    return _late_demand(mesh, lambda w, x: {"peak": spectrum(x + jnp.ones(1 << 22)).max()}, np.float32)
 
 
 def build(mesh, kind):

@@ -136,6 +136,34 @@ def test_an_overrun_that_was_not_refused_ends_the_run_with_every_step_committed(
         assert command.events("commit")[-1]["step"] == command.events("step")[-1]["step"] >= 4
 
 
+@pytest.mark.parametrize("kind", ["wide_reflections", "perturbed_solve"])
+def test_a_workspace_that_linear_algebra_reserves_is_not_refused(tmp_path, kind):
+    run_within_bound(tmp_path, kind, mesh="d=1")
+
+
+def test_a_raised_idle_estimate_also_raises_the_kernels_limit(tmp_path, monkeypatch):
+    """That is what the message about an overrun advises."""
+    monkeypatch.setenv("MESHCUT_IDLE_MIB", "2000")
+    with train(tmp_path, steps=10**6, mesh="data=1,model=1") as command:
+        command.await_event("step")
+        worker = psutil.Process(command.pid("worker_started", rank=0))
+        assert worker.rlimit(psutil.RLIMIT_DATA)[0] - worker.memory_info().data > 1700 << 20
+
+
+@pytest.mark.parametrize("asker", ["numpy", "xla"])
+def test_a_machine_that_refuses_memory_within_the_bound_costs_only_time(tmp_path, monkeypatch, asker):
+    monkeypatch.setenv("GATE", str(tmp_path / "gate"))
+    flags = "--set", f"kind=late_demand_by_{asker}", "--eval-every", 4
+    with train(tmp_path / "run", *flags, steps=4, mesh="d=1", job=hungry_job.__file__) as command:
+        command.await_event("step")
+        worker = psutil.Process(command.pid("worker_started", rank=0))
+        worker.rlimit(psutil.RLIMIT_AS, (worker.memory_info().vms + (8 << 20),) * 2)
+        (tmp_path / "gate").touch()
+        assert command.result()["committed_step"] == 4
+        (failure,) = command.events("failure")
+        assert "within its bound" in failure["reason"] and failure["suspect"] == 0
+
+
 @pytest.mark.parametrize(("patched", "words"), [("1", "was refused"), ("0", "has held")])
 def test_a_pools_worker_is_held_to_its_bound(tmp_path, monkeypatch, patched, words):
     monkeypatch.setenv("MESHCUT_PATCH_XLA", patched)

@@ -132,11 +132,17 @@ def _needs_bluestein(length: int) -> bool:
 
 def _linear_algebra_scratch(op: ir.Operation) -> int:
     """LAPACK works on one matrix at a time."""
-    largest = _largest_matrix(op)
-    if mlir.call_target(op).removesuffix("_ffi").endswith(_IN_PLACE_ROUTINES):
+    largest, routine = _largest_matrix(op), mlir.call_target(op).removesuffix("_ffi")
+    element_bytes = mlir.element_bytes(mlir.element(largest))
+    if routine.endswith(_IN_PLACE_ROUTINES):
         rows, columns = (1, 1, *mlir.shape(largest))[-2:]
-        return (64 * columns + min(64, columns) * rows) * mlir.element_bytes(mlir.element(largest))
-    return 8 * _matrix_bytes(largest)
+        return (64 * columns + min(64, columns) * rows) * element_bytes
+    panel_bytes = 0
+    if routine.endswith(_REFLECTING_ROUTINES):
+        rows, columns = mlir.shape(op.results[0])[-2:]
+        is_from_the_left = mlir.shape(op.operands[0])[-2] == rows
+        panel_bytes = 64 * (columns if is_from_the_left else rows) * element_bytes
+    return max(8 * _matrix_bytes(largest), panel_bytes)
 
 
 def _eigen_scratch(op: ir.Operation) -> int:
@@ -157,13 +163,16 @@ def _matrix_bytes(value: ir.Value) -> int:
 
 
 def _custom_call_scratch(op: ir.Operation) -> int:
-    if _is_lapack(op):
+    if _is_lapack(op) or mlir.call_target(op) == "tridiagonal_solve_perturbed_ffi":
         return _linear_algebra_scratch(op)
     return _top_k_scratch(op) if _is_top_k(mlir.call_target(op)) else 0
 
 
 _IN_PLACE_ROUTINES = ("potrf", "getrf", "geqrf", "orgqr", "ungqr", "trsm")
-"""These LAPACK routines need only a panel of columns. No other routine asks for more than eight matrices."""
+"""These LAPACK routines need only a panel of columns. The others ask for at most eight matrices, except the next."""
+
+_REFLECTING_ROUTINES = ("geqp3", "ormqr", "unmqr")
+"""These reserve a row of a panel for each vector that they reflect, however short that is."""
 
 _MATMULS = ("stablehlo.dot_general", "stablehlo.convolution")
 

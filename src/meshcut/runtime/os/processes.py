@@ -187,10 +187,18 @@ def limit_fault_around() -> None:
                 madvise(piece, min(FAULT_AROUND_BYTES, end - piece), mmap.MADV_DONTDUMP)
 
 
-def limit_memory_growth(growth_bytes: int) -> None:
-    """Makes allocations fail once this process's data segment has grown by this much from its present size."""
+def can_allocate(size: int) -> bool:
+    """Returns whether the system would give this process that much more memory now. None of it is touched."""
+    try:
+        mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE).close()
+    except OSError:
+        return False
+    return True
+
+
+def limit_data_segment(limit: int) -> None:
+    """Makes allocations fail that would take this process's VmData over the limit."""
     _, hard = resource.getrlimit(resource.RLIMIT_DATA)
-    limit = memory_bytes("VmData") + growth_bytes
     resource.setrlimit(resource.RLIMIT_DATA, (limit if hard == resource.RLIM_INFINITY else min(limit, hard), hard))
 
 

@@ -27,7 +27,7 @@ from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.input.block_files import read_block, write_block
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.request_queue import RequestQueue
-from meshcut.runtime.protocol.messages import Cause, Endpoint, Heartbeat, Message
+from meshcut.runtime.protocol.messages import Cause, Endpoint, Fault, Heartbeat, Message
 from meshcut.runtime.worker.device import fault_of, open_device
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from meshcut.threads import start_helper
@@ -133,8 +133,8 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     channel.send(Listening(device.endpoint, device.survives_abort))
     generation, memory, watch = 0, None, _Watch(channel, device, setup.timing.heartbeat_s)
 
-    def refused_memory(reason: str) -> None:
-        channel.send(Raised(reason, is_consequence=False))
+    def refused_memory(fault: Fault) -> None:
+        channel.send(Raised(fault.reason, is_consequence=False))
 
     while True:
         try:
@@ -155,5 +155,6 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
                     channel.send(Raised(overrun, is_consequence=False) if overrun else returned)
         except Exception as error:
             reason = str(error) if isinstance(error, MeshcutError) else f"{type(error).__name__}: {error}"
-            reason = (memory and memory.failed_allocation(error)) or reason
+            if memory and (fault := memory.failed_allocation(error)):
+                reason = fault.reason
             channel.send(Raised(reason, is_consequence=fault_of(device, generation) is not None))

@@ -5,6 +5,7 @@ touched. The worker compares the kernel's high-water mark with that bound after 
 in small pieces or from other libraries. And RLIMIT_DATA stops those before they can harm the machine.
 """
 
+import math
 import threading
 from collections.abc import Callable
 from typing import NoReturn
@@ -13,6 +14,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import backend_for
 from meshcut.errors import MeshcutError
 from meshcut.runtime.os import processes
+from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.units import describe_bytes
 
 BACKSTOP_SLACK_BYTES = 256 << 20
@@ -28,13 +30,14 @@ class IdleMemoryTooLarge(MeshcutError):
 class MemoryGuard:
     """Watches the memory of a worker that runs one bundle. Its findings are messages for the user.
 
-    If an allocation is refused, `on_refusal` gets the message, and the thread that asked never goes on. A worker that
+    If an allocation is refused, `on_refusal` gets the fault, and the thread that asked never goes on. A worker that
     drives an accelerator is not watched: its bound is on the device's memory, and XLA's pool enforces it.
     """
 
-    def __init__(self, bundle: Bundle, on_refusal: Callable[[str], None]) -> None:
+    def __init__(self, bundle: Bundle, on_refusal: Callable[[Fault], None]) -> None:
         self._bundle, self._on_refusal = bundle, on_refusal
         self._has_started = self._is_watching = False
+        self._backstop_bytes = math.inf
 
     def start(self) -> None:
         """Begins to watch, unless it has. Call it once the code is loaded and the threads of connecting exist."""
@@ -44,7 +47,9 @@ class MemoryGuard:
         self._check_idle_memory()
         if backend_for(bundle.engine).platform.limit_memory(bundle.process_bytes, self._refuse):
             # Without the platform's help XLA would abort at this limit, which nobody could tell from any other crash.
-            processes.limit_memory_growth(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES)
+            growth_bytes = max(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES, self._room_bytes() * 5 // 4)
+            self._backstop_bytes = limit_bytes = processes.memory_bytes("VmData") + growth_bytes
+            processes.limit_data_segment(limit_bytes)
         self._is_watching = True
 
     def overrun(self, held_bytes: int) -> str | None:
@@ -53,25 +58,45 @@ class MemoryGuard:
             return None
         return self._explain(f"has held {describe_bytes(held_bytes)} of memory", held_bytes)
 
-    def failed_allocation(self, error: Exception) -> str | None:
-        """Returns a message if the error means that an allocation has met the kernel's limit, or the pool's."""
+    def failed_allocation(self, error: Exception) -> Fault | None:
+        """Returns a fault if the error means that an allocation has failed."""
         is_xlas = any(words in str(error) for words in _ALLOCATION_FAILURES)
         if not (self._has_started and (is_xlas or isinstance(error, MemoryError))):
             return None
         if self._bundle.target.accelerator:
-            return (
+            reason = (
                 f"A worker ran out of memory, with a plan that needs {describe_bytes(self._bundle.peak_bytes)} on each "
                 f"device: {error!r}\nPlease report this with the job. A lower --memory leaves more room."
             )
+            return Fault(Cause.MEMORY, reason)
         held_bytes = processes.memory_bytes("VmHWM")
         what = f"has held {describe_bytes(held_bytes)} of memory and was refused more ({error!r})"
-        return self._explain(what, max(held_bytes, self._bundle.process_bytes))
+        return self._blame(what, held_bytes)
 
     def _refuse(self, requested_bytes: int, held_bytes: int) -> NoReturn:
         what = f"holds {describe_bytes(held_bytes)} of memory and was refused {describe_bytes(requested_bytes)} more"
-        self._on_refusal(self._explain(what, held_bytes + requested_bytes))
+        self._on_refusal(self._blame(what, held_bytes + requested_bytes))
         while True:
             threading.Event().wait()
+
+    def _blame(self, what: str, needed_bytes: int) -> Fault:
+        """Tells a miscount from a machine that is short of memory. That is like a kill for memory, and is survived."""
+        if needed_bytes > self._bundle.process_bytes or not self._is_machine_short():
+            return Fault(Cause.MEMORY, self._explain(what, needed_bytes))
+        reason = (
+            f"A worker {what}, although it was within its bound of {describe_bytes(self._bundle.process_bytes)}. "
+            "Check its machine's free memory, `ulimit -v`, `ulimit -d` and vm.overcommit_memory."
+        )
+        return Fault(Cause.CRASH, reason)
+
+    def _is_machine_short(self) -> bool:
+        """Returns whether the system refuses memory that both the bound and the backstop allow."""
+        allowed_bytes = self._room_bytes()
+        is_under_backstop = processes.memory_bytes("VmData") + allowed_bytes < self._backstop_bytes - (1 << 20)
+        return allowed_bytes > 0 and is_under_backstop and not processes.can_allocate(allowed_bytes)
+
+    def _room_bytes(self) -> int:
+        return self._bundle.process_bytes - processes.memory_bytes("VmRSS")
 
     def _explain(self, what: str, needed_bytes: int) -> str:
         excess_mib = max(needed_bytes - self._bundle.process_bytes, 0) >> 20

@@ -51,6 +51,7 @@ class Worker:
         self._program = program
         self._bundle = bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
+        self._rank: int | None = None
         self._state: list[Block] = []
         self._sent_bytes = 0
         """The most that any one step has sent."""
@@ -83,6 +84,9 @@ class Worker:
                 self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
                 self._agent_link.wait(lambda: None)  # This never returns.
             except Exception as error:
+                if fault := self._memory.failed_allocation(error):
+                    self._refused_memory(fault)
+                    self._agent_link.wait(lambda: None)  # This never returns.
                 self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
             if not self._device.survives_abort:
@@ -92,7 +96,7 @@ class Worker:
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
         rank, start = join.rank, join.start
-        self._shards.owner = start.identity
+        self._rank, self._shards.owner = rank, start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         self._recorder.rank, span = rank, self._recorder.span
         may_block = self._agent_link.blocking_io if self._device.connect_may_block else contextlib.nullcontext
@@ -217,10 +221,13 @@ class Worker:
         if reason := self._memory.overrun(held_bytes):
             self._agent_link.tell(m.OverBound(generation, reason))
 
-    def _refused_memory(self, reason: str) -> None:
-        """Aborts the generation and asks to be replaced, because the thread that calls this is stuck inside XLA."""
+    def _refused_memory(self, fault: Fault) -> None:
+        """Aborts the generation and asks to be replaced.
+
+        The calling thread may be stuck inside XLA, and whatever filled this process would also stop the replay.
+        """
         if lease := self._agent_link.lease.current:
-            self._agent_link.apply(m.Failed(lease.generation, Fault(Cause.MEMORY, reason)))
+            self._agent_link.apply(m.Failed(lease.generation, msgspec.structs.replace(fault, suspect=self._rank)))
         self._agent_link.tell(m.NeedsRestart())
 
     def _saved(self, saved: m.Saved) -> None:
@@ -236,8 +243,6 @@ class Worker:
             return Fault(Cause.MACHINE, str(error), None if join.start.placement and join.start.checkpoint else rank)
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
-        if reason := self._memory.failed_allocation(error):
-            return Fault(Cause.MEMORY, reason, rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"
         return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
 
