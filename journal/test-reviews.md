@@ -51,3 +51,17 @@ Without the doubling, all 23 disturbed cases that ran of 12 more bfloat16 models
 **The excuse of ill-conditioning (4ac2175) is sound in float32, and too generous in bfloat16.** It reads nothing from Meshcut, never calls a case clean, and in float32 hid no fault.
 In bfloat16 it would excuse up to 125% of a leaf, and a campaign allowed it for 1% of its models, which is more than the 3 in 4,649 that showed [a real fault](model-fuzzer.md#the-campaigns).
 So a campaign now fails on any such case whose bits were not disturbed. The disturbed ones are still printed, and should each be replayed.
+
+## The script for an overrun that was never noticed
+
+`overrun_is_never_noticed.py` exits with 2, "could not be made to grow", since the bound is enforced. Its replacement was checked by someone who wrote neither it nor the fix.
+
+- **The reason given is true.** The script makes a worker's libraries resident, and samples `VmHWM` only after it has read them all. The worker passes its bound during that
+  reading, says so after its next step, and the run commits step 3 and ends within 0.1 s. The script's own output has the message, with 167 to 183 MB against 146, in three runs of three.
+  So it misses a growth that did happen.
+- **The replacement is as strict.** It differs in one statement: it reads a MiB at a time, and samples after each. The job, the flags, the pages read and both verdicts are the same, and more samples can
+  only raise the figure that convicts. It exits with 1 at 43978e2 (377 MB, exit code 0, nothing said), and with 0 now.
+- **No sound behaviour lets the original pass.** It needs a worker that is known to be over its bound to stay alive until the script has finished. That would take a check less often than each step, training on
+  until the next commit that was due, or a pause before the workers end. The first two prolong an overrun, and the last would serve only the script.
+
+Neither version looks at the exit code or the commits. `test_an_overrun_that_was_not_refused_…` does.

@@ -1,6 +1,6 @@
 # The ledger ended runs for workspaces that were not counted
 
-**How it showed.** An independent review ran 60 kinds of operation at extreme shapes. A pivoted QR of a 2 x 2,000,000 matrix, which trained before
+**How it showed.** An independent review ran about 50 kinds of operation at extreme shapes. A pivoted QR of a 2 x 2,000,000 matrix, which trained before
 the bound was enforced, was refused 272 MB at step 1. So were `ormqr` from either side, and `tridiagonal_solve(perturb_singular=True)`.
 
 **Cause.** `geqp3` and `ormqr` reserve 32 elements for each vector that they reflect, which for vectors of under 4 elements is over the eight

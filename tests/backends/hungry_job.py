@@ -128,6 +128,17 @@ def perturbed_solve(mesh):
     return meshcut.Job(mesh, lambda key: jnp.ones(6_000_000), np.int32, step)
 
 
+def embedding(mesh):
+    """The state is 48 MB, in rows of 1 kB."""
+    return meshcut.Job(
+        mesh,
+        lambda key: {"w": jnp.zeros((48_000, 250))},
+        np.int32,
+        lambda s, _: (s, {"last": s["w"][-1, -1]}),
+        {"w": P("d")},
+    )
+
+
 def _late_demand(mesh, evaluate, eval_batch):
     """Only the evaluation needs much memory, and step 3 waits for the file that $GATE names."""
 

@@ -141,6 +141,16 @@ def test_a_workspace_that_linear_algebra_reserves_is_not_refused(tmp_path, kind)
     run_within_bound(tmp_path, kind, mesh="d=1")
 
 
+def test_the_small_chunks_that_orbax_keeps_in_its_index_do_not_pile_up(tmp_path):
+    """A checkpoint from hundreds of devices has tens of thousands."""
+    ocp = pytest.importorskip("orbax.checkpoint")
+    rows = np.random.default_rng(0).random((48_000, 250), np.float32)
+    saving = ocp.args.PyTreeSave({"w": rows}, save_args={"w": ocp.SaveArgs(chunk_byte_size=1000)})
+    ocp.Checkpointer(ocp.PyTreeCheckpointHandler()).save(tmp_path / "weights", args=saving)
+    _, metrics = run_within_bound(tmp_path / "run", "embedding", "--init-from", str(tmp_path / "weights"), steps=1)
+    assert metrics == [{"last": rows[-1, -1].item()}]
+
+
 def test_a_raised_idle_estimate_also_raises_the_kernels_limit(tmp_path, monkeypatch):
     """That is what the message about an overrun advises."""
     monkeypatch.setenv("MESHCUT_IDLE_MIB", "2000")

@@ -211,8 +211,10 @@ class InitialWeights(msgspec.Struct, frozen=True):
     """The arrays by the names of the leaves that they initialise."""
     stamps: dict[str, str]
     """A hash of each path's inodes, sizes and times. A worker that sees the same one need not compute the checksums."""
-    tables: dict[str, memoryview] = {}
-    """Where the chunks of each Orbax array are. Only workers get these, since they are too large for the commit log."""
+    tables: dict[str, tuple[int, int]] = {}
+    """For each Orbax array, the range of `table_data` that says where its chunks are."""
+    table_data: memoryview | None = None
+    """It is too large for the commit log, so only workers get it. As one value, none of it is touched by decoding."""
 
 
 class Invocation(msgspec.Struct, frozen=True):

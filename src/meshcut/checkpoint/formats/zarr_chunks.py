@@ -6,6 +6,7 @@ zarr_layout.py), and writes that down as a table. A reader unpacks the chunks th
 """
 
 import io
+import mmap
 from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -70,7 +71,8 @@ class ChunkedArray(NamedTuple):
 
     def _parts(self, box: Box) -> Iterator[tuple[Box, np.ndarray]]:
         """Yields small boxes that together make up this one, with their values."""
-        table: Any = zstandard.ZstdDecompressor().stream_reader(self.table)
+        packed: Any = _TableReader(self.table)
+        table: Any = zstandard.ZstdDecompressor().stream_reader(packed)
         unpacker = zstandard.ZstdDecompressor(max_window_size=LARGEST_WINDOW_BYTES)
         for chunk in map(msgspec.json.Decoder(Chunk).decode, io.BufferedReader(table)):
             if (wanted := boxes.overlap(chunk.box, box)) is None:
@@ -106,6 +108,20 @@ class ChunkedArray(NamedTuple):
                 return
         if stored is not None and unpacked.read(1):
             raise EOFError("the data is longer than its shape")
+
+
+class _TableReader(io.RawIOBase):
+    """Reads a table without leaving it resident, if it is in a mapped file. Its chunks can add up to any size."""
+
+    def __init__(self, table: memoryview) -> None:
+        self._unread = table
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        piece, self._unread = self._unread[: len(buffer)], self._unread[len(buffer) :]
+        buffer[: len(piece)] = piece
+        if isinstance(piece.obj, mmap.mmap):
+            piece.obj.madvise(mmap.MADV_DONTNEED)
+        return len(piece)
 
 
 class _ExtentReader(io.RawIOBase):
