@@ -29,6 +29,7 @@ from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinato
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
+from meshcut.runtime.telemetry import events
 from tests.checkpoint.support import run_of, small_schema, start_run
 
 
@@ -242,6 +243,42 @@ def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
 
     monkeypatch.setattr(checkpoint.CommitLog, "commit", commit_and_sleep)
     assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
+
+
+@pytest.mark.parametrize("is_disk_stuck", [False, True])
+def test_no_agent_hears_of_a_move_before_it_is_recorded_unless_the_disk_is_stuck(tmp_path, monkeypatch, is_disk_stuck):
+    """Workers leave a generation for a move without an `abort`, so nothing else says that they have."""
+    released, heard = threading.Event(), []
+
+    def append_slowly(*arguments, append=events.append_lines):
+        released.wait()
+        return append(*arguments)
+
+    async def scenario() -> None:
+        welcome = Welcome(start_run(tmp_path, small_schema()).identity)
+        config, secret = CoordinatorConfig("program", (0,), 10), rpc.Secret.generate()
+        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), welcome)
+        with open_listener(rpc.Address()) as listener:
+            service = CoordinatorService(setup, listener)
+            service._channels["agent"] = mock.Mock(send=lambda message: heard.append((message, is_recorded())))
+            for effect in s.Record("moved", {"host": "slow", "step": 5}), s.ToAgent("agent", 1), s.ToAgent("agent", 2):
+                service.perform(effect)
+            if not is_disk_stuck:
+                released.set()
+            async with asyncio.timeout(60):
+                while not heard:
+                    await asyncio.sleep(0.01)
+            released.set()
+            service._channels.clear()
+            await service.close()
+
+    def is_recorded() -> bool:
+        return any(event["event"] == "moved" for event in events.read_events(tmp_path))
+
+    monkeypatch.setattr(events, "append_lines", append_slowly)
+    monkeypatch.setattr("meshcut.runtime.services.coordinator.RECORD_PATIENCE_S", 0.1 if is_disk_stuck else 60)
+    asyncio.run(scenario())
+    assert heard == [(1, not is_disk_stuck), (2, not is_disk_stuck)]
 
 
 def test_a_command_whose_log_is_in_etcd_needs_no_room_on_its_own_disk(tmp_path, monkeypatch):

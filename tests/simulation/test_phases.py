@@ -191,6 +191,29 @@ def test_coordinators_that_see_nothing_of_each_others_mesh_let_each_other_commit
     assert len(world.commits) >= 3
 
 
+@pytest.mark.parametrize(
+    "is_healed",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="a known issue", strict=True))],
+    ids=["in sight", "out of sight"],
+)
+def test_a_coordinator_that_was_often_replaced_takes_over_at_once_when_its_rival_dies(is_healed):
+    world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=1.0, slowness=10, commit_every=2, last_step=10**6)
+    cut(world, "coordinator0", "host1")
+    cut(world, "coordinator1", "host0")
+    loser, winner = world.coordinator_hosts
+    world.run(1)
+    while loser.coordinator.core._election._defeats < 6:
+        world.run(5)
+    assert winner.coordinator.core.phase is Phase.RUNNING
+    if is_healed:
+        world.cut_off()
+        world.run(10)
+    resumes = len(world.events("resume"))
+    winner.power_off()
+    world.run(20)
+    assert len(world.events("resume")) > resumes
+
+
 def test_a_standby_that_reaches_a_spare_takes_over_from_a_leader_that_has_none_for_a_stuck_machine():
     world = running(hosts=3, num_coordinators=2, stall_limit_s=LIMIT_S, last_step=10**6)
     cut(world, "coordinator0", "host2")

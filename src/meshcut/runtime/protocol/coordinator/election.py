@@ -15,7 +15,8 @@ A leader that is cut off from only a few machines keeps most of the mesh, and ca
 the lead once it has seen a whole mesh stand idle for 10 s, of which some machine has no leader.
 
 Two coordinators may each reach a whole mesh, and see nothing of the other's. They would take turns for ever, so one
-that is replaced again and again, with no commit of its own in between, waits twice as long each time.
+that is replaced again and again, with no commit of its own in between, waits twice as long each time. That wait ends
+as soon as an agent of the rival's says that it has lost its leader.
 """
 
 from meshcut.runtime.protocol.messages import Status, Timing
@@ -38,6 +39,8 @@ class LeaderElection:
         self._awake_at = self._not_before = self._leaderless_since = self._idle_since = now
         self._defeats = 0
         """How often it has been replaced since it last committed."""
+        self._replaced_generation, self._backs_off_until = 0, now
+        """Its generation when it was last replaced, and the end of the longer wait that followed."""
 
     def awake(self, now: float) -> None:
         """Notes that the process is running.
@@ -52,17 +55,25 @@ class LeaderElection:
         """Takes a status. If it reveals a new leader, the other agents get a heartbeat's time to confirm that."""
         if status.led and status.generation > self.known_generation:
             self._not_before = max(self._not_before, now + self._timing.heartbeat_s)
+        if not status.led and status.generation > self._replaced_generation:
+            self._backs_off_until = min(self._backs_off_until, self._not_before)
         self.known_generation = max(self.known_generation, status.generation)
 
     def committed(self) -> None:
         """Notes that this coordinator has led for long enough to commit."""
         self._defeats = 0
 
-    def give_way(self, now: float, rival_generation: int, is_replaced: bool) -> None:
-        """Waits after stepping down or losing a claim, because the new leader needs time to reach the agents."""
+    def give_way(self, now: float, rival_generation: int, replaced_generation: int) -> None:
+        """Waits after stepping down or losing a claim, because the new leader needs time to reach the agents.
+
+        `replaced_generation` is its own if it led until the rival took over, and otherwise 0.
+        """
         self.known_generation = max(self.known_generation, rival_generation)
-        self._wait_until(now + self._timing.silence_s * 2 ** min(self._defeats * is_replaced, MOST_DOUBLINGS))
-        self._defeats += is_replaced
+        self._wait_until(now + self._timing.silence_s)
+        if replaced_generation:
+            self._replaced_generation = replaced_generation
+            self._backs_off_until = now + self._timing.silence_s * 2 ** min(self._defeats, MOST_DOUBLINGS)
+            self._defeats += 1
 
     def is_due(self, now: float, is_leaderless: bool, is_idle: bool) -> bool:
         """Returns whether this coordinator should claim the lead, because the mesh has been without a leader, or idle
@@ -72,9 +83,9 @@ class LeaderElection:
             self._leaderless_since = max(self._leaderless_since, now)
         if not is_idle:
             self._idle_since = max(self._idle_since, now)
-        turn = now - self._index * STAGGER_S
-        has_lasted = (is_leaderless and turn >= self._leaderless_since) or turn >= self._idle_since + IDLE_MESH_S
-        return has_lasted and turn >= self._not_before
+        turn, idle_since = now - self._index * STAGGER_S, max(self._idle_since, self._backs_off_until)
+        has_lasted = (is_leaderless and turn >= self._leaderless_since) or turn >= idle_since + IDLE_MESH_S
+        return has_lasted and turn >= max(self._not_before, self._backs_off_until)
 
     def _wait_until(self, moment: float) -> None:
         self._not_before, self._idle_since = max(self._not_before, moment), max(self._idle_since, moment)
