@@ -9,4 +9,4 @@ were still comparing their logs. That broke `exit-codes` and `progress`. The sta
 
 **Test.** `test_train_waits_for_an_etcd_that_starts_after_it`.
 
-**Cost.** One more request. A wrong address or secret is still shown after 8 s, but ends the command only after five minutes.
+**Cost.** One more request. A wrong address is still shown after 8 s, but ends the command only after five minutes.

@@ -21,12 +21,13 @@ from meshcut.checkpoint.etcd.log_comparison import serving_log_end
 from meshcut.checkpoint.etcd.members import Members
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
-from meshcut.rpc import Address
+from meshcut.rpc import Address, Secret
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import small_schema, start_run
 from tests.checkpoint.test_commands import background
 from tests.checkpoint.test_etcd import CHECKSUMS, commit_what_only_member_1_keeps, steps
+from tests.runtime import commands
 from tests.runtime.commands import JOB, eventually
 from tests.support.needs import needs_etcd
 
@@ -368,6 +369,44 @@ def test_train_waits_for_an_etcd_that_starts_after_it(cluster, tmp_path):
             assert train.wait() == 0, said
         finally:
             train.kill()
+
+
+def train_on(cluster, run_dir: Path, *flags, job: Path = JOB, secret_file: Path | None = None) -> commands.Command:
+    flags += "--etcd", ",".join(cluster.members.endpoints), "--etcd-tls", secret_file or cluster.secret_file
+    return commands.train(run_dir, *flags, "--copies", 1, steps=1, mesh="data=1,model=1", job=job)
+
+
+def test_a_new_run_with_a_standby_waits_for_etcd_too(cluster, tmp_path):
+    cluster.kill(0, 1, 2)
+    own = f"127.0.0.1:{(port := free_ports(2))}"
+    flags = "--listen", own, "--coordinators", f"{own},127.0.0.1:{port + 1}", "--secret-file", cluster.secret_file
+    with train_on(cluster, tmp_path / "run", *flags) as run:
+        eventually(lambda: "This command waits" in run.errors or run.process.poll() is not None)
+        run.process.terminate()
+        run.refusal(143)
+
+
+def test_train_outlasts_an_outage_of_etcd_that_begins_while_it_compiles(cluster, tmp_path):
+    began, go_on = tmp_path / "began", tmp_path / "go on"
+    (job := tmp_path / "job.py").write_text(
+        f"{JOB.read_text()}\nimport os, time\nopen({str(began)!r}, 'w').close()\n"
+        f"while not os.path.exists({str(go_on)!r}):\n    time.sleep(0.05)\n"
+    )
+    with train_on(cluster, tmp_path / "run", job=job) as run:
+        eventually(began.exists)
+        cluster.kill(0, 1, 2)
+        go_on.touch()
+        eventually(lambda: "This command waits" in run.errors or run.process.poll() is not None)
+        cluster.start_unchecked(0, 1, 2)
+        assert run.result()["committed_step"] == 1
+
+
+def test_train_does_not_wait_for_an_etcd_that_has_another_secret(cluster, tmp_path):
+    Secret.generate().write(tmp_path / "other")
+    with train_on(cluster, tmp_path / "run", secret_file=tmp_path / "other") as run:
+        eventually(lambda: "This command waits" in run.errors or run.process.poll() is not None)
+        assert "This command waits" not in run.errors
+        assert "not trusted" in run.refusal()
 
 
 def test_a_member_that_has_never_run_is_no_lost_disk(cluster, tmp_path):

@@ -76,6 +76,25 @@ def test_an_address_that_was_never_this_machines_is_refused_at_once(tmp_path):
         assert "cannot listen" in lab.start(1).refusal()
 
 
+@pytest.mark.parametrize("code", [socket.EAI_NONAME, socket.EAI_AGAIN], ids=["unknown", "an outage"])
+def test_the_jax_engine_refuses_a_host_name_only_if_it_is_known_not_to_exist(tmp_path, code):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import socket\n"
+        "def look_up(host, *arguments, real=socket.getaddrinfo, **options):\n"
+        "    if host == 'misspelt':\n"
+        f"        raise socket.gaierror({code}, 'no answer')\n"
+        "    return real(host, *arguments, **options)\n"
+        "socket.getaddrinfo = look_up\n"
+    )
+    flags = "--engine", "jax", "--host", "misspelt"
+    with train(tmp_path / "run", *flags, mesh="data=2,model=1", prefix=("env", f"PYTHONPATH={tmp_path}")) as run:
+        eventually(lambda: run.events("failure") or run.process.poll() is not None)
+        if code == socket.EAI_NONAME:
+            assert not run.events("failure") and "--host misspelt" in run.refusal()
+        else:
+            assert run.process.poll() is None
+
+
 def test_a_recovery_on_the_jax_engine_outlasts_an_outage_of_names(tmp_path, slowly):
     (tmp_path / "sitecustomize.py").write_text(
         "import os, socket\n"

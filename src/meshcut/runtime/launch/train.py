@@ -33,7 +33,7 @@ from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
-    await_etcd,
+    awaiting_etcd,
     claim_directory,
     confirm_outcome,
     is_overtaken,
@@ -115,9 +115,10 @@ def _launch(
     check_request(training, cluster)
     secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
-    _check_etcd_name(training, cluster, claims=False)
+    patience = stack.enter_context(contextlib.ExitStack())
     if cluster.etcd:
-        await_etcd(cluster.etcd, reporter.note)
+        patience.enter_context(awaiting_etcd(cluster.etcd, reporter.note))
+    _check_etcd_name(training, cluster, claims=False)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
@@ -177,6 +178,7 @@ def _launch(
     verifies = is_done and may_be_repeat and bool(cluster.etcd)
     config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
+    patience.close()  # From here on a signal no longer interrupts a wait.
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
     if outcome.note:

@@ -59,6 +59,15 @@ def check_ports(network: Network, count: int) -> None:
         ) from None
 
 
+def check_name(host: str) -> None:
+    """Raises BadInput if the resolver says that there is no such host. One that does not answer may be starting."""
+    try:
+        socket.getaddrinfo(host, None)
+    except socket.gaierror as error:
+        if error.errno == socket.EAI_NONAME:
+            raise BadInput(f"--host {host} is not a known name. Correct it, or give the address.") from None
+
+
 async def listen_somewhere(network: Network, listen: Callable[[Address], Awaitable[T]]) -> T:
     """Calls `listen` on the first allowed port that is free, and waits for one if it must. It starts at the top of the
     range, since workers start at the bottom.
