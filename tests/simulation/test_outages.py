@@ -93,3 +93,25 @@ def test_a_log_that_is_another_runs_is_not_waited_for_for_ever():
     failure, now = s.LogFailed("another run's", is_wrong_directory=True), coordinator.clock.read()
     effects = core.handle(now, failure) + core.handle(now + 61, failure)
     assert any(isinstance(effect, s.Conclude) and "another run's" in effect.outcome.error for effect in effects)
+
+
+def test_a_spare_that_cannot_load_is_not_tried_for_a_fault_that_names_no_machine():
+    world = Scripted(hosts=3, step_s=1.0)
+    world.machines["host2"].blocked_stage = "load"
+    world.run(3)
+    for _ in range(1200):
+        for worker in world.running_workers():
+            worker.diverges = worker.rank == 0
+        world.run(0.1)
+    assert world.outcome(0) and "failed 10 times" in world.outcome(0).error
+
+
+def test_an_agent_that_is_told_to_stop_waits_for_the_log_only_until_the_stall_limit():
+    world = running(copies=2, stall_limit_s=20.0)
+    world.etcd.down = 1
+    world.run(40)
+    world.machines["host0"].agent.feed(s.Stop())
+    world.run(19)
+    assert not world.events("agent_quit")
+    world.run(3)
+    assert [event["host"] for event in world.events("agent_quit")] == ["host0"]

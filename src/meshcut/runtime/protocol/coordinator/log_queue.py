@@ -34,6 +34,10 @@ class LogWriteQueue:
         """Returns for how long the request in flight has had no answer, or 0 if there is none."""
         return now - self._sent_at if self._in_flight else 0.0
 
+    def stuck_s(self, now: float) -> float:
+        """Returns for how long the oldest request has been failing, or else has had no answer."""
+        return self.unanswered_s(now) if self._failing_since is None else now - self._failing_since
+
     def ask(self, request: LogRequest) -> None:
         """Queues a request. `send` issues it when its turn comes."""
         self._queue.append(request)
