@@ -14,7 +14,7 @@ from meshcut import rpc
 from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
-from meshcut.errors import BadInput, DoesNotFit, no_refusals
+from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.hardware import find_target
 from meshcut.permissions import is_open_to_strangers, make_own_directory, no_follow
 from meshcut.runtime.launch import slurm
@@ -95,7 +95,7 @@ def submit(
     )
     _check_size(request)
     if run.etcd and shutil.which("sinfo"):
-        request = _with_holders(request, run)
+        request = _with_holders(request, run, dry_run)
     script = slurm.batch_script(request)
     if dry_run:
         print(script, end="")
@@ -129,9 +129,15 @@ def _check_size(request: slurm.Request) -> None:
         raise BadInput(f"The job needs {request.machines} nodes, and --nodes is {request.nodes}. Leave that out.")
 
 
-def _with_holders(request: slurm.Request, run: SubmittedRun) -> slurm.Request:
+def _with_holders(request: slurm.Request, run: SubmittedRun, dry_run: bool) -> slurm.Request:
     """Adds the nodes whose disks hold the latest commit, or refuses a job that could never have its copies."""
-    cluster = slurm.cluster_nodes()
+    try:
+        cluster = slurm.cluster_nodes()
+    except MeshcutError as error:
+        if not dry_run:
+            raise
+        print(f"{error}\nSo this script does not name any nodes that hold the run's shards.", file=sys.stderr)
+        return request
     if len(cluster) < request.machines:
         raise BadInput(
             f"The job needs {request.machines} nodes, to run its mesh with {request.copies} copies of each shard, and "
