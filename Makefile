@@ -65,9 +65,9 @@ test-between: $(INSTALLED)
 run-between: $(NEWEST_INSTALLED)
 	$(NEWEST)/bin/python -m tests.support.between $(RELEASES)
 
-# The open bugs, which are expected to fail. Most of them wait for a timeout, so many can run at once.
+# Some open bugs, which are expected to fail. The others are marked beside their neighbours.
 test-known-issues: $(INSTALLED)
-	$(BIN)/pytest -q -n $$((2 * $(PROCESS_JOBS))) --dist worksteal -rX tests/known_issues
+	$(BIN)/pytest -q -n $(PROCESS_JOBS) --dist worksteal -rX tests/known_issues
 
 # This compiles for GPUs and TPUs, and needs neither.
 test-accelerators: $(INSTALLED) $(ACCELERATORS_INSTALLED)

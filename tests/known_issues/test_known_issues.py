@@ -1,15 +1,7 @@
-"""Shows each bug under "Known issues" in the README. When one is fixed, give it a test beside its neighbours instead.
+"""Shows the README's known issues that have no neighbours. A fixed one gets an ordinary test instead."""
 
-The scripts come from an independent review. Each exits with 1 while its bug exists, with 0 once it is fixed, and with 2
-if its own set-up failed. Numbers such as P54 in them are those of journal/promises.md.
-"""
-
-import contextlib
 import os
-import signal
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -19,42 +11,7 @@ from meshcut import rpc
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
-from tests.support.needs import needs_checker
 from tests.support.without_compiler import PREFIX
-
-SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("[a-z]*.py"))
-WITHOUT_TIMING = {"closed_over_table_falsely_refused"}
-PATIENCE_S = 420
-
-
-def marks_of(script: Path) -> list:
-    text = script.read_text()
-    needs = [needs_checker] * ("from _aborts import" in text)
-    return [*needs, pytest.mark.xfail(reason="a known issue", strict=script.stem in WITHOUT_TIMING)]
-
-
-@pytest.mark.parametrize("script", [pytest.param(each, id=each.stem, marks=marks_of(each)) for each in SCRIPTS])
-def test_the_bug_is_gone(script, tmp_path):
-    environment = os.environ | {
-        "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
-        "XDG_CACHE_HOME": str(tmp_path),
-        "MESHCUT_TRUST_NETWORK": "1",
-    }
-    with tempfile.TemporaryFile("w+") as output:
-        streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
-        process = subprocess.Popen([sys.executable, script], env=environment, start_new_session=True, **streams)
-        try:
-            process.wait(PATIENCE_S)
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-        output.seek(0)
-        assert process.returncode == 0, output.read()
-
-
-def test_the_readme_lists_every_script():
-    known_issues = (Path(__file__).parents[2] / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in known_issues] == []
 
 
 def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]:
