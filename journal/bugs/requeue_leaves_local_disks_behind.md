@@ -12,4 +12,4 @@ and an allocation that lacks a shard goes back to the queue for them.
 `tests/runtime/test_holders.py`.
 
 **Cost.** The job waits for particular nodes. If one of them fails while the job is pending, it waits until that node is back
-or it is submitted again.
+or it is submitted again. That is a known issue: nothing of the job runs then, so a cure needs a job that polls for days.

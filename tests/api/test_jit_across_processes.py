@@ -11,7 +11,7 @@ import numpy as np
 import orbax.checkpoint as ocp
 import pytest
 
-from meshcut.runtime.launch.slurm_job import free_port
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.support.jax_versions import why_no_nnx
 
 pytestmark = pytest.mark.processes
@@ -26,7 +26,7 @@ def start(script, *arguments, devices):
 
 
 def start_two(script, *arguments):
-    group = ["--coordinator", f"127.0.0.1:{free_port()}", "--processes", 2]
+    group = ["--coordinator", f"127.0.0.1:{free_ports(1)}", "--processes", 2]
     return [start(script, *arguments, *group, "--process", process, devices=2) for process in range(2)]
 
 
@@ -160,7 +160,7 @@ print("\\n=", [float(shard.data) for shard in meshcut.jit(jnp.sum, mesh)(x).addr
 
 def test_a_process_with_no_device_in_the_mesh_may_make_the_call_too(tmp_path):
     (script := tmp_path / "script.py").write_text(WITH_A_BYSTANDER)
-    address = f"127.0.0.1:{free_port()}"
+    address = f"127.0.0.1:{free_ports(1)}"
     printed = outputs([start(script, address, process, devices=1) for process in range(3)])
     assert re.findall("^= (.*)", "\n".join(printed), re.MULTILINE) == ["[2.0]", "[2.0]", "[]"]
 
@@ -207,5 +207,5 @@ with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as stranger:
 @pytest.mark.xfail(reason="a known issue", raises=pytest.fail.Exception, strict=True)
 def test_the_users_own_coordination_service_answers_no_stranger(tmp_path):
     (tmp_path / "script.py").write_text(CALLING_ITS_OWN_PORT)
-    if "closed" not in outputs([start(tmp_path / "script.py", free_port(), devices=2)])[0]:
+    if "closed" not in outputs([start(tmp_path / "script.py", free_ports(1), devices=2)])[0]:
         pytest.fail("It answers a caller that has proved nothing.")

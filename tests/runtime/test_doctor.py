@@ -9,8 +9,8 @@ import pytest
 
 import meshcut
 from meshcut.doctor import job
-from meshcut.runtime.launch.slurm_job import free_port
 from meshcut.sharding import Kind
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually
 from tests.support.without_compiler import PREFIX
 
@@ -33,7 +33,7 @@ def test_its_job_makes_a_collective_of_each_kind():
 
 def test_two_machines_pass_every_check(tmp_path):
     common = ["--secret-file", tmp_path / "secret"]
-    address, run_dir = f"127.0.0.1:{free_port()}", tmp_path / "run"
+    address, run_dir = f"127.0.0.1:{free_ports(1)}", tmp_path / "run"
     sizes = ["--machines", 2, "--workers-per-machine", 2]
     with Command("doctor", *sizes, "--listen", address, *common, "--json", run_dir=run_dir) as doctor:
         eventually((tmp_path / "secret").exists)

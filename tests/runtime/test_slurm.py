@@ -166,16 +166,19 @@ def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_pat
     assert "no such shard" in failing.output
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_a_job_goes_on_if_its_port_is_taken_as_it_starts(slurm, tmp_path):
+def test_a_coordinators_port_cannot_be_taken_as_it_starts(slurm, tmp_path):
+    """Every process that is given the address tries to take it, before any of Meshcut's code runs there."""
     (tmp_path / "sitecustomize.py").write_text(
-        "import os, socket, sys\n"
-        "if 'slurm_node' in ' '.join(sys.orig_argv) and 'SLURM_RESTART_COUNT' not in os.environ:\n"
+        "import socket, sys\n"
+        "if '--listen' in sys.orig_argv:\n"
+        f"    open({str(tmp_path / 'tried')!r}, 'w').close()\n"
         "    host, port = sys.orig_argv[sys.orig_argv.index('--listen') + 1].split(':')\n"
         "    taken = socket.create_server((host, int(port)))\n"
     )
     slurm.environment["PYTHONPATH"] = str(tmp_path)
-    Submitted(slurm, tmp_path / "run", "--mesh", "data=2,model=1", steps=5).result()
+    job = Submitted(slurm, tmp_path / "run", "--mesh", "data=2,model=1", steps=5)
+    assert job.result()["committed_step"] == 5
+    assert (tmp_path / "tried").exists() and slurm.field(job.job, "RestartCnt") == "0"
 
 
 def test_the_trial_cluster_leaves_no_process_behind(tmp_path):

@@ -17,6 +17,7 @@ import psutil
 import pytest
 
 from meshcut.runtime import TrainResult, read_events
+from meshcut.runtime.launch.slurm_job import SETTLE_S
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, eventually
@@ -195,6 +196,38 @@ def a_node_is_lost_after_a_spare_has_failed(site):
         slurm.mark_down("cpu1")
 
 
+def the_first_node_is_lost_before_any_command_has_started(site):
+    slurm = site.start(3, local_disks=True)
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+    job = Job(site, *ONE_NODE)
+    for member in site.etcd.processes.values():
+        member.kill()
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
+    job.until(lambda: "waiting for the commit log" in job.output and slurm.processes_on("cpu1", "slurm_node"))
+    with job.requeued():
+        slurm.power_off("cpu0")
+        slurm.mark_down("cpu0")
+
+
+def the_script_is_killed(site):
+    slurm, job = site.start(1), Job(site, *ONE_NODE)
+    job.await_commit()
+    with job.requeued():
+        for process in slurm.processes_on("cpu0", "launch.slurm_job"):
+            process.kill()
+    job.await_commit()
+
+
+def the_coordinators_exit_long_after_the_agents(site):
+    """So it is with a job that uploads its metrics as Python exits."""
+    site.start(3)
+    slow = f"import atexit, sys; 'train' in sys.argv and atexit.register(time.sleep, {SETTLE_S + 5})"
+    (site.directory / "hurry").touch()
+    job = Job(site, *THREE_NODES, "--mesh", "data=3,model=1", "--spares", 0, job=site.edited_job("slow", slow))
+    job.until(lambda: job.field("RestartCnt") != "0" or job.field("State") == "COMPLETED")
+    assert job.field("RestartCnt") == "0", job.output
+
+
 def it_is_preempted_again_and_again_while_it_starts(site):
     slurm, starting = site.start(1), site.directory / "starting"
     (site.directory / "sitecustomize.py").write_text(
@@ -359,6 +392,11 @@ GROUPS = {
         the_time_limit_comes_during_a_step,
         it_is_preempted_again_and_again_while_it_starts,
     ],
+    "start and end": [
+        the_first_node_is_lost_before_any_command_has_started,
+        the_script_is_killed,
+        the_coordinators_exit_long_after_the_agents,
+    ],
     "two allocations": [
         the_last_allocation_is_still_alive,
         the_last_allocation_is_frozen_with_the_lock,
@@ -394,3 +432,40 @@ def test_a_submitted_job_goes_on_until_it_is_done(group, tmp_path):
         failures = list(filter(None, threads.map(play, GROUPS[group])))
     if failures:
         pytest.fail("\n\n".join(failures), pytrace=False)
+
+
+class StillQueued(Exception):
+    """A known issue has shown, as opposed to a failure on the way there."""
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
+def test_a_waiting_job_does_without_a_holder_that_is_lost(tmp_path):
+    with Site(tmp_path, None) as site:
+        slurm, job = site.start(3, local_disks=True), Job(site, *ONE_NODE)
+        job.await_commit()
+        slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+        with job.requeued():
+            slurm.run("scontrol", "requeue", job.id)
+        job.until(lambda: job.field("State") == "PENDING" and job.field("ReqNodes"))
+        slurm.power_off("cpu1")
+        slurm.mark_down("cpu1")
+        slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
+        job.until(lambda: job.field("State") == "RUNNING" or "ReqNodeNotAvail" in job.field("Reason"))
+        if job.field("State") != "RUNNING":
+            raise StillQueued
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
+def test_scancel_leaves_no_errand_in_a_queue_that_stands_still(tmp_path):
+    with Site(tmp_path, None) as site:
+        slurm, job = site.start(2, local_disks=True), Job(site, *ONE_NODE)
+        job.await_commit()
+        slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+        with job.requeued():
+            slurm.power_off("cpu1")
+            slurm.mark_down("cpu1")
+        job.until(lambda: job.field("State") == "PENDING")
+        slurm.run("scancel", job.id)
+        job.await_end("CANCELLED")
+        if "meshcut-nodes-for" in slurm.run("squeue", "--noheader", "--format=%j"):
+            raise StillQueued

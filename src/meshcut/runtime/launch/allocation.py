@@ -17,6 +17,7 @@ No commit depends on this list. The commit log fences an old coordinator in any 
 import argparse
 import contextlib
 import itertools
+import re
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -227,6 +228,12 @@ def restarts_of(job: str) -> int:
     """Returns how often a job has been requeued. Slurm's variable for that may be one that sbatch merely inherited."""
     state = _ask(job)
     return state.restarts if state else 0
+
+
+def address_of(node: str) -> str:
+    """Returns the name or number by which other nodes reach this one."""
+    found = re.search(r"NodeAddr=(\S+)", _insist(lambda: slurm.ask_slurm("scontrol", "show", "node", node)))
+    return found[1] if found else node
 
 
 def say(text: str) -> None:

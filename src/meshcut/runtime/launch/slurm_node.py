@@ -1,15 +1,21 @@
 """The program that slurm_job.py runs on each node. It runs `meshcut train` or `meshcut agent`, and reports its end.
 
-It outlives that command, until the batch script dismisses it or Slurm ends the allocation. So as long as the job has a
-node, something is there to requeue it, even if the script's own node is lost. It also kills the command once a later
-allocation has begun, since Slurm may have lost touch with this node.
+It starts before that command and outlives it, until the batch script dismisses it or Slurm ends the allocation. So as
+long as the job has a node, something is there to requeue it, even if the script's own node is lost. It also kills the
+command once a later allocation has begun, since Slurm may have lost touch with this node.
+
+On a coordinator's node it first opens a port and prints the address. The command inherits the socket, so that no other
+process can take the port in between.
 """
 
 import contextlib
 import json
 import os
+import queue
+import random
 import re
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -19,14 +25,29 @@ from collections.abc import Sequence
 
 import msgspec
 
-from meshcut.errors import MeshcutError
-from meshcut.runtime.launch.allocation import RETRY_S, Allocation, Superseded, say
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc import Address
+from meshcut.runtime.launch.allocation import RETRY_S, Allocation, Superseded, address_of, say
 from meshcut.runtime.launch.result import TrainResult
+from meshcut.runtime.launch.slurm import MESHCUT
+from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 from meshcut.threads import start_helper
 
 ASK_SLURM_EVERY_S = 10.0
 """The second node asks Slurm about the job this often, the third half as often, and so on, to spare the controller."""
+COORDINATORS = 2
+"""How many of the allocation's first nodes run `meshcut train`."""
+COORDINATOR_PORTS = range(20000, 32000)
+"""These are below the ephemeral ports, so a dead coordinator's is not given to another of the job's processes."""
 _TAIL_BYTES = 1 << 26
+
+
+class Orders(msgspec.Struct, frozen=True):
+    """What the batch script has a node run."""
+
+    arguments: list[str]
+    """Those of `meshcut`, to which the node adds its own."""
+    record_at: int | None
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -37,6 +58,11 @@ class Report(msgspec.Struct, frozen=True):
     was_stopped: bool = False
     result: str = ""
     """The JSON with which `meshcut train` ended well."""
+
+    @property
+    def has_ended_well(self) -> bool:
+        """Whether it was told that the run is over, and so is no loss, however long the others take to exit."""
+        return self.exit_code == 0 and not self.was_stopped
 
     @property
     def is_diagnosis(self) -> bool:
@@ -52,30 +78,69 @@ class Report(msgspec.Struct, frozen=True):
 
 
 class _Node:
-    def __init__(self, allocation: Allocation, position: int, command: Sequence[str]) -> None:
-        self._allocation, self._position = allocation, position
+    def __init__(self, allocation: Allocation, position: int, flags: Sequence[str]) -> None:
+        self._allocation, self._position, self._flags = allocation, position, flags
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
-        self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=self._output)
+        self._process: subprocess.Popen | None = None
         self._was_stopped = False
+        self._orders: queue.SimpleQueue[Orders | None] = queue.SimpleQueue()
         self._has_news = threading.Event()
         self._may_leave = threading.Event()
 
     def run(self) -> None:
         signal.signal(signal.SIGTERM, self._on_signal)
         start_helper("slurm", self._watch_slurm)
-        start_helper("successor", self._watch_for_successor)
-        start_helper("script", self._await_dismissal)
-        code = self._process.wait()
-        report = Report(code, self._was_stopped, self._result() if code == 0 else "")
-        with contextlib.suppress(OSError):
-            print(msgspec.json.encode(report).decode(), flush=True)
+        start_helper("script", self._listen_to_script)
+        listener = self._open_port() if self._position < COORDINATORS else None
+        if (orders := self._orders.get()) is None:
+            return
+        self._allocation.record_at = orders.record_at
+        process = self._start(orders.arguments, listener)
+        start_helper("successor", lambda: self._watch_for_successor(process))
+        code = process.wait()
+        _tell_script(Report(code, self._was_stopped, self._result() if code == 0 else ""))
         self._may_leave.wait()
+
+    def _open_port(self) -> socket.socket | None:
+        """Listens on a free port, and tells the script which."""
+        host = address_of(self._allocation.nodes[self._position])
+        for port in random.sample(COORDINATOR_PORTS, len(COORDINATOR_PORTS)):
+            with contextlib.suppress(BadInput):
+                listener = open_listener(Address(host, port))
+                _tell_script(str(Address(host, port)))
+                return listener
+        say(f"no port can be opened on {host}, so no coordinator runs there.")
+        _tell_script("")
+        return None
+
+    def _start(self, arguments: Sequence[str], listener: socket.socket | None) -> subprocess.Popen:
+        """Starts the command. Only it keeps the port, so that callers are refused once it has ended."""
+        with listener or contextlib.nullcontext():
+            fds = [listener.fileno()] if listener and arguments[0] == "train" else []
+            self._process = subprocess.Popen(
+                [*MESHCUT, *arguments, *self._flags],
+                stdin=subprocess.DEVNULL,
+                stdout=self._output,
+                pass_fds=fds,
+                env=os.environ | ({LISTENER_VARIABLE: str(fds[0])} if fds else {}),
+            )
+        if self._was_stopped or self._may_leave.is_set():
+            self._process.terminate()
+        return self._process
 
     def _on_signal(self, number: int, _: object) -> None:
         """Takes the warning, a preemption, or the allocation's end. Only Slurm's controller can say which it is."""
         self._was_stopped = True
         self._has_news.set()
-        self._process.send_signal(number)
+        if self._process:
+            self._process.send_signal(number)
+
+    def _leave(self, how: signal.Signals) -> None:
+        """Ends the command with this signal, if it has started, and then this program."""
+        self._may_leave.set()
+        self._orders.put(None)
+        if self._process:
+            self._process.send_signal(how)
 
     def _result(self) -> str:
         """Finds the command's JSON. The job's own code may print anything before it or after it."""
@@ -97,24 +162,30 @@ class _Node:
         with contextlib.suppress(MeshcutError):
             if self._allocation.requeue("its time is up, or its first node is lost"):
                 self._allocation.require_holders()
-        self._process.terminate()
-        self._may_leave.set()
+        self._leave(signal.SIGTERM)
 
-    def _watch_for_successor(self) -> None:
+    def _watch_for_successor(self, process: subprocess.Popen) -> None:
         records = self._allocation.run.open_records()
         try:
             while True:
                 self._allocation.check_is_latest(records)
                 time.sleep(RETRY_S)
         except Superseded as news:
-            self._process.kill()  # A last commit would only race with the successor's first generation.
+            process.kill()  # A last commit would only race with the successor's first generation.
             say(str(news))
             self._may_leave.set()
 
-    def _await_dismissal(self) -> None:
-        if os.read(sys.stdin.fileno(), 1):  # The end of the input says only that srun has gone.
-            self._process.kill()
-            self._may_leave.set()
+    def _listen_to_script(self) -> None:
+        for line in sys.stdin.buffer:  # The end of the input says only that srun has gone.
+            if orders := msgspec.json.decode(line, type=Orders | None):
+                self._orders.put(orders)
+            else:
+                self._leave(signal.SIGKILL)
+
+
+def _tell_script(news: Report | str) -> None:
+    with contextlib.suppress(OSError):
+        print(msgspec.json.encode(news).decode(), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ All are on loopback unless the user names others.
 import asyncio
 import contextlib
 import ipaddress
+import os
 import socket
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -18,12 +19,17 @@ from meshcut.runtime.config import Network
 T = TypeVar("T")
 EVERY_INTERFACE = "0.0.0.0"
 RETRY_S = 0.5
+LISTENER_VARIABLE = "MESHCUT_LISTENER_FD"
+"""A launcher that has chosen the port holds it meanwhile, and names the inherited socket in this variable."""
 
 
 def open_listener(address: Address) -> socket.socket:
     """Returns a listening socket. For a host name it uses every interface, because a machine may resolve its own name
     to loopback.
     """
+    if inherited := os.environ.pop(LISTENER_VARIABLE, None):
+        os.set_inheritable(int(inherited), False)
+        return socket.socket(fileno=int(inherited))
     host = address.host if _is_numeric(address.host) or _is_loopback(address.host) else EVERY_INTERFACE
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
