@@ -182,6 +182,17 @@ def test_data_that_is_lost_goes_unanswered_but_data_that_is_not_read_does_not(en
     assert (ages.traffic.unanswered_s > 3 and ages.traffic.idle_s > 3) == loses_large_packets
 
 
+def test_data_that_came_just_before_a_pause_is_not_dated_at_its_end(ends):
+    near, far = ends
+    ages = LinkAges(ends)
+    ages.sample()
+    near.socket.sendall(b"data")
+    far.socket.recv(4)
+    time.sleep(2)
+    ages.sample()
+    assert ages.traffic.idle_s > 1.9
+
+
 def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_the_whole_mesh():
     """Such machines share a mesh when each shard needs two copies."""
     times_s = {"heartbeat_s": 0.5, "silence_s": 5.0, "link_silence_s": 1.0, "wakeup_s": 0.25}

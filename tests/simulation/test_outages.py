@@ -1,5 +1,7 @@
 """A fault that names no machine gets the spare tried for each, and a log that is away or full is waited for."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -43,22 +45,37 @@ def test_two_machines_that_are_wrongly_blamed_for_a_link_do_not_take_turns_for_e
     assert_goes_on(world)
 
 
-@pytest.mark.parametrize("others_are_idle", [True, False])
-def test_lost_data_aborts_in_time_during_a_long_kernel_unless_other_links_are_busy(monkeypatch, others_are_idle):
-    world, tell = Scripted(step_s=40.0), ChildProcess.tell
-    world.run(3)
-    began = world.kernel.now
+def lose_data(world: Scripted, monkeypatch, others_deliver_s: float) -> float:
+    """From now on, which it returns, rank 0's data for rank 3 goes unanswered. Other links deliver for a while."""
+    began, tell = world.kernel.now, ChildProcess.tell
 
     def tell_of_traffic(child: ChildProcess, message: m.FromChild) -> None:
         if isinstance(message, m.Heartbeat):
             age_s = world.kernel.now - began
-            others = Traffic(age_s if others_are_idle else 0.0)
+            others = Traffic(max(age_s - others_deliver_s, 0.0))
             message = replace(
                 message, traffic=Traffic(age_s, age_s, 3) if getattr(child, "rank", None) == 0 else others
             )
         tell(child, message)
 
     monkeypatch.setattr(ChildProcess, "tell", tell_of_traffic)
+    return began
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_lost_data_aborts_in_time_although_other_links_go_on_for_a_while(monkeypatch):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    began = lose_data(world, monkeypatch, others_deliver_s=4)
+    world.run(15)
+    assert aborted_ranks(world, began + 10) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("others_are_idle", [True, False])
+def test_lost_data_aborts_in_time_during_a_long_kernel_unless_other_links_are_busy(monkeypatch, others_are_idle):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    began = lose_data(world, monkeypatch, others_deliver_s=0 if others_are_idle else math.inf)
     world.run(6)
     assert not world.events("abort")
     world.run(4)
