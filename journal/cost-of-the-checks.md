@@ -1,0 +1,20 @@
+# What the new checks cost a step
+
+The fixes for late aborts and for memory added work to every step: a checksum every 256 KiB, frames around Gloo's bytes, an agreement at each decision,
+a ledger of large allocations, and a look at the kernel's figure for memory. This compares 43807c4 with 29e6ea1, which has them all.
+
+An idle machine with 32 cores held four network namespaces on a bridge, with an MTU of 9,000. Each had an agent with four workers, on the mesh `data=4,model=4`, with a shared run directory.
+The capped links had `tbf` at 360 Mbit/s and a queue of 100 ms, in both directions. A run had eight steps and one commit. The figures are each run's median step, in seconds, in the order in which the two commits took turns.
+
+| | 43807c4 | 29e6ea1 | ratio of the medians |
+|---|---|---|--:|
+| the main job (`benchmarks/scaled_decoder.py`) | 1.406, 1.383, 1.261 | 1.305, 1.319, 1.282 | 0.94 |
+| the same on capped links | 3.160, 3.198, 3.117 | 3.251, 3.073, 3.168 | 1.00 |
+| the small decoder on the jax engine | 2.400, 2.420, 2.355 | 2.459, 2.433, 2.581 | 1.02 |
+
+The native engine's differences are within the noise. The jax engine, which now hashes its bytes twice, was slower in all three pairs.
+
+No run had a failure. The main job ended with one digest in all twelve runs. On the jax engine each commit repeated its own digest, and the two had the same last loss and norm
+of the gradient, but other digests. Several fixes in between change last bits, and we did not trace which one did so here.
+
+These jobs have no `while` or `cond`, so the agreements are not timed. Neither are tiny steps, a lost machine, or the proxy before etcd.
