@@ -135,10 +135,25 @@ def test_a_caller_is_told_that_the_job_does_not_see_what_it_assigned_to_a_module
 
 
 ONLY_ONCE = "import copyreg; copyreg.add_extension('m', str(init), 240)"
+BY_PATH = """
+from importlib import util
+spec = util.spec_from_file_location("small", "sizes/small.py")
+spec.loader.exec_module(util.module_from_spec(spec))
+"""
 
 
-def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(tmp_path):
-    result = sweep(tmp_path, "size(), size(size='2'), size(size='3'), size()", library=ONLY_ONCE)
+@pytest.mark.parametrize(
+    "library",
+    [
+        "",
+        "import functools; width = functools.cache(layers.width); init = lambda: numpy.ones(width())",
+        "import jax; init = jax.jit(init)",
+        "import logging, os; log = logging.getLogger('model'); os.listdir('src')",
+    ],
+    ids=["plain", "cached", "jitted", "logging"],
+)
+def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(tmp_path, library):
+    result = sweep(tmp_path, "size(), size(size='2'), size(size='3'), size()", library=f"{library}\n{ONLY_ONCE}")
     assert result.stdout.split() == ["1", "2", "3", "1"], result.stderr
 
 
@@ -150,11 +165,20 @@ def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(
         ("open('size.txt', 'w').write('55')", "open('size.txt').read()"),
         ("", "rng = numpy.random.default_rng(0); init = lambda: rng.random(1)"),
         ("", "class Sizes: seen = []\ninit = lambda: Sizes.seen.append(0) or numpy.ones(1)"),
+        ("open('sizes/small.py', 'w').write('55')", "import runpy; runpy.run_path('sizes/small.py')"),
+        ("open('sizes/small.py', 'w').write('55')", BY_PATH),
+        ("open('sizes/large.py', 'w').write('55')", "import os; os.listdir('sizes')"),
+        ("", "def init(seen=[]): return seen.append(0) or numpy.ones(1)"),
+        ("", "init = (lambda seen: lambda: seen.append(0) or numpy.ones(1))([])"),
+        ("", "import threading; held = threading.Lock(), []\ninit = lambda: held[1].append(0) or numpy.ones(1)"),
+        ("", "table = numpy.zeros(9 << 20)\ninit = lambda: table.__iadd__(1)[:1]"),
     ],
-    ids=["source", "environment", "file", "generator", "class"],
+    ids="source environment file generator class script by-path folder default closure lock table".split(),
 )
 def test_such_a_module_is_not_used_again_if_a_fresh_one_might_differ(tmp_path, change, library):
     (tmp_path / "size.txt").write_text("1")
+    (tmp_path / "sizes").mkdir()
+    (tmp_path / "sizes/small.py").write_text("1")
     result = sweep(tmp_path, f"size()\n{change}\nsize()", library=f"{library}\n{ONLY_ONCE}")
     assert result.stdout.split() == ["1"] and "start a new one" in result.stderr, result.stderr
 
@@ -163,6 +187,12 @@ def test_such_a_module_is_not_used_again_if_a_fresh_one_might_differ(tmp_path, c
 def test_such_a_module_may_be_edited_between_calls(tmp_path):
     result = sweep(tmp_path, "size(), open('config.py', 'w').write('size = 5'), size()", library=ONLY_ONCE)
     assert result.stdout.split() == ["1", "5"]
+
+
+@pytest.mark.xfail(strict=True, reason="Python tells nobody of a test for a file (README, Known issues).")
+def test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared(tmp_path):
+    library = f"import os; config = layers.config; config.size += os.path.exists('wider')\n{ONLY_ONCE}"
+    assert sweep(tmp_path, "size(), open('wider', 'w'), size()", library=library).stdout.split() != ["1", "1"]
 
 
 def test_code_that_uses_gin_may_be_edited_between_calls_and_imported_by_the_caller(tmp_path):

@@ -6,6 +6,7 @@ Python's audit events show what is opened through Python, and /proc shows what a
 import contextlib
 import fcntl
 import functools
+import importlib.util
 import os
 import stat
 import sys
@@ -27,11 +28,14 @@ class OpenedFiles:
     read: dict[str, Stamp] = field(default_factory=dict)
     """The files and folders that it read, with their stamps from when it first did."""
     written: set[str] = field(default_factory=set)
+    code: dict[str, Stamp] = field(default_factory=dict)
+    """The same for files of code, which are not among those read."""
 
     def add(self, other: "OpenedFiles") -> None:
         """Takes in another record."""
         self.read = other.read | self.read
         self.written |= other.written
+        self.code = other.code | self.code
 
 
 _recordings: list[OpenedFiles] = []
@@ -67,8 +71,15 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
         return
     with contextlib.suppress(OSError, TypeError, ValueError):  # An error here would fail the job's own call.
         caller = sys._getframe(1).f_globals.get("__name__", "")
-        if "importlib" not in caller and caller not in (__name__, "meshcut.corpus"):
-            _note(os.fsdecode(arguments[0] or "."), arguments[2] if event == "open" else os.O_RDONLY)
+        if (path := os.fsdecode(arguments[0] or ".")).endswith(_CODE):
+            _note_code(os.path.abspath(importlib.util.source_from_cache(path) if path.endswith(".pyc") else path))
+        elif "importlib" not in caller and caller not in (__name__, "meshcut.corpus"):
+            _note(path, arguments[2] if event == "open" else os.O_RDONLY)
+
+
+def _note_code(path: str) -> None:
+    for opened in [] if installed_path(path) else list(_recordings):
+        opened.code.setdefault(path, stamp_of(path))
 
 
 def _note(path: str, flags: int) -> None:
