@@ -10,6 +10,7 @@ A test may be replaced only by one as strict. An independent review read every c
 | The postcondition "no barrier is left" | A rule's barriers must be exempt. But the check tells them apart just as the rewrite does, and so cannot see one that is deleted by mistake. Some were, which gave [wrong answers](bugs/optimization_barrier_dropped.md). That is mended. The check still catches a program's barrier that the rewrite overlooks. |
 | Limits on the 18B decoder's traffic, from 94.7 to 133.1 GB | Float32 shares add 38.4 GB to the expert's plan, so the old limit was obsolete. On 64x8 the plan sends 133.3 GB and misses the new one by 0.1%. It is held to the hand plan's 137.1 GB, which leaves 2.9% of room where there was 6%. So that test still finds a regression, but no longer shows that the best expert is beaten there. |
 | Unrolling the decoder changes its traffic by under 5% | The test was right, and fails on the newest JAX. Both of its bounds remain, but the lower is expected to fail there, and is a known issue. |
+| The promise that each machine loads only its rows | It had been amended to allow one other machine's, and no test held several machines to it. The sentence is restored. The check of copies prevents a wrong answer and stays, so it is a known issue with an expected failure. |
 
 ## What is as strict
 
@@ -26,6 +27,7 @@ A test may be replaced only by one as strict. An independent review read every c
 | A program for 512 accelerators has a gather | The planner need not choose one. A second case forces it, and both keep the other assertions. |
 | An idle peer's probe uses a plain listener | That is what a paused worker is. `test_gate.py` holds the real listener to the same 2.5 s. |
 | TLS in the trial cluster, the checker and its witness; `--trust-network` for GPUs | The assertions are the same. Plain etcd, certificates from files and the refusals each keep a test. |
+| The expected failure for a constant list in a bare function that keeps a log | Its very source is the first of the 15 cases that replace it, with the same assertion and one more call. A bare function runs only through a rule or a primitive, and a new case passes it as a parameter. They left out a split that is not traced, and a lowering for accelerators. The first is an expected failure again, and the second [is mended](bugs/accelerator_lowering_is_no_part_of_the_program.md). |
 | `SECOND_OPINION_S`, the model fuzzer's seed 0, its discard of large losses, and exports of a chosen step | These are stricter. |
 | The rows that commands load, golden plans, the kernels' version, and signatures | They follow the code. The digests, and the rows that each loader loads, are unchanged. |
 

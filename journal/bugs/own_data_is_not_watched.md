@@ -29,3 +29,7 @@ that C code opens and closes), gives that check the same observations as an hone
 on two machines, and all earlier batches at every resume. The first ends the promise that a machine loads only its rows, for
 every job. The second makes each resume as slow as all the loading so far, so that a long run under a time limit
 would never advance. Two expected failures, marked `NOTHING_SHOWS_IT`, show the case.
+
+Two more are known issues. Large corpora are compared only in part: their times of change would show an edit, but would also have every
+batch made again whenever the data is copied to a node. And checking another machine's rows breaks the promise that each loads only its
+own. Comparing the copies' contents would spare that only for the watched files, and `batch(0)` may have opened one of a million.

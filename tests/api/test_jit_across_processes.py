@@ -193,6 +193,13 @@ def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path
         assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused"] * 4 + ["ran"] * 2
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_split_numpy_argument_is_refused_under_a_checkpoint_too(tmp_path):
+    (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS.replace("grad(total)(rows)", "checkpoint(total)(rows)"))
+    for output in outputs(start_two(tmp_path / "script.py")):
+        assert re.findall("^= (.*)", output, re.MULTILINE)[0] == "refused"
+
+
 CALLING_ITS_OWN_PORT = """
 import socket, sys, jax, meshcut
 jax.distributed.initialize(f"127.0.0.1:{sys.argv[1]}", 1, 0)

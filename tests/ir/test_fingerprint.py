@@ -394,6 +394,33 @@ def test_code_that_fills_containers_counts_by_what_it_computes(source, use):
     assert fingerprint_with(1) == fingerprint_with(1, calls=2) != fingerprint_with(2)
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        "mlir.register_lowering(own_p, lambda c, x: mlir.lower_fun(lambda x: x * f(), False)(c, x), platform='cuda')",
+        "params['callback'] = f; mlir.register_lowering(own_p, "
+        "lambda c, x, callback: mlir.lower_fun(lambda x: x * callback(), False)(c, x))",
+        pytest.param(
+            USES_OF_F["rule when split"].replace("> 1", "> 8"),
+            marks=pytest.mark.xfail(strict=True, reason="No such split is traced (README, Known issues)."),
+        ),
+    ],
+    ids=["only for a GPU", "through a parameter", "only in many shards"],
+)
+def test_a_table_beside_a_log_counts_wherever_it_is_read(use):
+    def fingerprint_with(number):
+        (own_p := Primitive("own")).def_abstract_eval(lambda x, **_: x)
+        names = {"__name__": "job", "meshcut": meshcut, "mlir": mlir, "own_p": own_p, "params": (params := {})}
+        with mock.patch.dict(registry.RULES):
+            exec(f"C, LOG = {{'scale': {number}}}, []\ndef f(): LOG.append(0); return C['scale']\n{use}", names)
+            value = Value(ArrayType((16,), np.dtype(np.float32)))
+            primitive = own_p if "own_p" in use else lax.cos_p
+            op = Op(primitive.name, [value], [value], params, primitive=primitive)
+            return fingerprint(*registry.users_code_for(op))
+
+    assert fingerprint_with(1) == fingerprint_with(1) != fingerprint_with(2)
+
+
 def test_what_jax_has_cached_on_a_type_is_no_part_of_it():
     aval = jax.core.ShapedArray((7, 11, 13), np.float32, weak_type=True)
     before = describe(aval)

@@ -1,6 +1,7 @@
 """The hashes of batches, and the blocks that they are of."""
 
 import shutil
+import types
 from unittest import mock
 
 import ml_dtypes
@@ -13,6 +14,7 @@ from meshcut.data import TokenFiles
 from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input import data_files, hashing
 from meshcut.runtime.input.block_files import block_of
+from meshcut.runtime.launch import data_check
 from meshcut.runtime.protocol.batch_hashes import COPY, BatchHistory
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.sharding import Sharding
@@ -74,3 +76,53 @@ def test_files_are_identified_with_their_series_and_without_logs_or_token_files(
     assert copied_stamps != stamps and copied_contents == contents
     (original / "part-1.txt").write_text("b")
     assert identify(original)[1] != contents
+
+
+@pytest.mark.xfail(strict=True, reason="Only so many files are read (README, Known issues).")
+@pytest.mark.parametrize("limit", ["MOST_FILES", "MOST_HASHED_BYTES"])
+def test_an_edit_to_any_file_of_a_large_corpus_is_seen(tmp_path, monkeypatch, limit):
+    monkeypatch.setattr(data_files, limit, 2)
+    for part in "012":
+        (tmp_path / f"part-{part}.txt").write_text("a")
+    with recording_files(OpenedFiles()) as opened:
+        (tmp_path / "part-0.txt").read_text()
+    before = data_files.hash_contents(opened, [])
+    (tmp_path / "part-2.txt").write_text("b")
+    assert data_files.hash_contents(opened, []) != before
+
+
+@pytest.fixture
+def slow_job(monkeypatch):
+    """A job whose batches take a second each on a clock of its own, except the first, which is in a cache."""
+    job = types.SimpleNamespace(seconds=0)
+
+    def batch(number):
+        job.seconds += number > 0
+        return np.int32(number)
+
+    job.batch = batch
+    monkeypatch.setattr(data_check, "time", types.SimpleNamespace(monotonic=lambda: job.seconds))
+    monkeypatch.delenv("SLURM_JOB_END_TIME", raising=False)
+    return job
+
+
+def test_an_edit_to_the_code_delays_a_resume_only_briefly(slow_job):
+    assert data_check.remake_history(slow_job, range(1, 1001), False, print, mock.Mock()) == {}
+    assert slow_job.seconds == data_check.QUICK_S
+
+
+def test_making_earlier_batches_again_is_not_silent_and_comes_after_other_refusals(slow_job):
+    say = mock.Mock()
+    assert data_check.remake_history(slow_job, range(1, 1001), True, say, mock.Mock())
+    assert say.call_count == 2 and "about 388 s more" in say.call_args[0][0]
+    with pytest.raises(LookupError):
+        data_check.remake_history(slow_job, range(1, 1001), True, say, mock.Mock(side_effect=LookupError))
+    assert slow_job.seconds == 999 + data_check.QUICK_S
+
+
+def test_earlier_batches_that_would_outlast_every_allocation_are_not_made(slow_job, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_START_TIME", "1000")
+    monkeypatch.setenv("SLURM_JOB_END_TIME", "1600")
+    assert data_check.remake_history(slow_job, range(1, 501), True, print, mock.Mock())
+    with pytest.raises(Exception, match="over the job's time limit"):
+        data_check.remake_history(slow_job, range(1, 1001), True, print, mock.Mock())

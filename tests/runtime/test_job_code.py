@@ -173,7 +173,7 @@ def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(
         ("", "import threading; held = threading.Lock(), []\ninit = lambda: held[1].append(0) or numpy.ones(1)"),
         ("", "table = numpy.zeros(9 << 20)\ninit = lambda: table.__iadd__(1)[:1]"),
     ],
-    ids="source environment file generator class script by-path folder default closure lock table".split(),
+    ids=["source", "environ", "file", "rng", "class", "script", "path", "folder", "default", "cell", "lock", "table"],
 )
 def test_such_a_module_is_not_used_again_if_a_fresh_one_might_differ(tmp_path, change, library):
     (tmp_path / "size.txt").write_text("1")

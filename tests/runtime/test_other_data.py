@@ -30,8 +30,14 @@ def noted(n, row):
 def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
     table, generator = None if "file" in kind else np.load(folder / "table.npy"), np.random.default_rng(0)
     tokens = TokenFiles(folder / "tokens*.npy", 4, 2) if kind == "tokens" else None
+    if kind == "cache":
+        if not (folder / "cache.npy").exists():
+            np.save(draft := folder / f"draft{os.getpid()}.npy", table + np.load(folder / "tokens.npy")[0])
+            draft.rename(folder / "cache.npy")
+        table = np.load(folder / "cache.npy")
     make = {
         "array": lambda n: table[n],
+        "cache": lambda n: (folder / f"made{n}").touch() or table[n],
         "rows": lambda n: Rows((4,), "int32", table[n].__getitem__),
         "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
         "file_a_row": lambda n: Rows((4,), "int32", lambda row: int((folder / f"row{4 * n + row}").read_text())),
@@ -159,6 +165,22 @@ def test_files_that_differ_in_what_no_batch_has_used_end_no_run(tmp_path, start)
         assert run.result()["committed_step"] == 3 and not run.events("abort")
     write_data(tmp_path / "data", changed=np.s_[3:])
     assert start(kind="noted").result()["committed_step"] == 6
+
+
+def test_a_cache_that_the_first_command_made_does_not_have_the_earlier_batches_made_again(tmp_path, start):
+    start(steps=4, kind="cache").result()
+    (tmp_path / "data/made1").unlink()
+    start(kind="cache").result()
+    assert not (tmp_path / "data/made1").exists()
+    np.save(tmp_path / "data/cache.npy", np.int64(np.arange(32).reshape(8, 4) == 5))
+    assert "at least one of batch(0) to batch(5)" in start(steps=7, kind="cache").refusal()
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing else vouches for those rows (README, Known issues).")
+def test_a_machine_with_a_copy_of_the_data_loads_only_its_rows(tmp_path, start):
+    with second_machine(tmp_path, write_data(tmp_path / "copy")) as flags:
+        start(*flags, steps=3, kind="noted").result()
+    assert len({line.split()[1] for line in (tmp_path / "copy/log").read_text().splitlines() if line[0] == "2"}) == 2
 
 
 @NOTHING_SHOWS_IT

@@ -19,6 +19,7 @@ from meshcut.ir.graph import installed_path
 
 _NOT_DATA = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/share/", "/memfd:")
 _CODE = (".py", ".pyc", ".so")
+_EVENTS = ("open", "os.listdir", "os.scandir", "os.rename")
 
 
 @dataclass(eq=False)
@@ -28,6 +29,8 @@ class OpenedFiles:
     read: dict[str, Stamp] = field(default_factory=dict)
     """The files and folders that it read, with their stamps from when it first did."""
     written: set[str] = field(default_factory=set)
+    made: set[str] = field(default_factory=set)
+    """What it has written from the start, or moved into place."""
     code: dict[str, Stamp] = field(default_factory=dict)
     """The same for files of code, which are not among those read."""
 
@@ -35,6 +38,7 @@ class OpenedFiles:
         """Takes in another record."""
         self.read = other.read | self.read
         self.written |= other.written
+        self.made |= other.made
         self.code = other.code | self.code
 
 
@@ -67,13 +71,18 @@ def _listen() -> None:
 
 
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if not _recordings or event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
+    if not _recordings or event not in _EVENTS or isinstance(arguments[0], int):
         return
     with contextlib.suppress(OSError, TypeError, ValueError):  # An error here would fail the job's own call.
         caller = sys._getframe(1).f_globals.get("__name__", "")
-        if (path := os.fsdecode(arguments[0] or ".")).endswith(_CODE):
+        if (path := os.fsdecode(arguments[event == "os.rename"] or ".")).endswith(_CODE):
             _note_code(os.path.abspath(importlib.util.source_from_cache(path) if path.endswith(".pyc") else path))
-        elif "importlib" not in caller and caller not in (__name__, "meshcut.corpus"):
+        elif "importlib" in caller or caller in (__name__, "meshcut.corpus"):
+            return
+        elif event == "os.rename":
+            for opened in list(_recordings):
+                opened.made.add(os.path.abspath(path))
+        else:
             _note(path, arguments[2] if event == "open" else os.O_RDONLY)
 
 
@@ -87,6 +96,8 @@ def _note(path: str, flags: int) -> None:
     if path.startswith(_NOT_DATA) or path.endswith(_CODE) or installed_path(path):
         return
     for opened in list(_recordings):
+        if flags & (os.O_TRUNC | os.O_EXCL):
+            opened.made.add(path)
         if access == os.O_WRONLY or flags & os.O_CREAT:
             opened.written.add(path)
         with contextlib.suppress(OSError):

@@ -17,7 +17,7 @@ from meshcut.errors import BadInput
 from meshcut.ir import Op, Value
 from meshcut.ir.fingerprint import fingerprint, without_containers
 from meshcut.ir.settings import applied
-from meshcut.jax_compat import lowering_of
+from meshcut.jax_compat import accelerator_lowerings_of, lowering_of
 from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule
 from meshcut.rules.context import with_wide_terms
 from meshcut.rules.factors import Dim, Factor, Rule, factors_of
@@ -104,6 +104,7 @@ def users_code_for(op: Op) -> list[Any]:
         parts = op.primitive.impl, lowering_of(op.primitive)
         bare = without_containers((parts, callbacks))
         code += [bare, behaviour_of_primitive(op)] if bare else parts
+        code += accelerator_lowerings_of(op.primitive)
         if definition := implementation(op):
             code.append(jax.make_jaxpr(definition)(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands)))
     return code

@@ -6,8 +6,8 @@ vouched for by the identity of the data: the whole corpus of each of Meshcut's o
 If they may come from a machine's own copy of other files, a second machine loads them too.
 """
 
-import functools
-from collections.abc import Iterable, Mapping
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import jax
@@ -91,10 +91,10 @@ def commit_totals(job: Any, sources: Iterable[Source], step: int) -> Totals:
     return totals_of(identify(job, sources)) | batch_totals(job, step)
 
 
-def history_totals(job: Any, first: int, last: int) -> Totals:
-    """Makes all of the batches of these steps, and returns the history that a commit of the last would record."""
+def histories(job: Any, first: int, last: int) -> Iterator[History]:
+    """Makes all of the batches of these steps, and yields the history that a commit of each would record."""
     batches = (batch_totals(job, step) for step in range(first, last + 1))
-    return functools.reduce(History.then, batches, History(first)).totals
+    return itertools.islice(itertools.accumulate(batches, History.then, initial=History(first)), 1, None)
 
 
 def batch_totals(job: Any, step: int) -> Totals:

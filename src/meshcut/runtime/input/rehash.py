@@ -5,6 +5,7 @@ Its argument is an in-memory file that holds a `Request`, which it replaces by t
 
 import os
 import sys
+from collections import deque
 from pathlib import Path
 
 import msgspec
@@ -12,10 +13,13 @@ import msgspec
 from meshcut.corpus import recording_sources
 from meshcut.errors import MeshcutError
 from meshcut.frontend import JobSpec, as_target, load_job
+from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input.hashing import commit_totals, history_totals
+from meshcut.runtime.input.data_files import hash_contents
+from meshcut.runtime.input.hashing import commit_totals, hash_first_batch, histories
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.os import processes
+from meshcut.runtime.protocol.batch_hashes import LATER_FILES
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -23,7 +27,8 @@ class Request(msgspec.Struct, frozen=True):
 
     source: JobSource
     code: JobCode
-    step: int
+    step: int | None
+    """None asks only for the hash of the files that it reads."""
     history_from: int | None = None
     """The first step of the history, if that is wanted too."""
 
@@ -37,11 +42,16 @@ def main(file: Path) -> int:
     spec = JobSpec(source.path, source.settings, request.code.job_file.text, source.accelerator)
     try:
         with as_target(source.accelerator):
-            with recording_sources() as sources:
+            with recording_sources() as sources, recording_files(OpenedFiles()) as opened:
                 job = load_job(spec, source.mesh)
-            totals = commit_totals(job, sources, request.step)
-            if request.history_from is not None:
-                totals |= history_totals(job, request.history_from, request.step)
+                if request.step is None:
+                    hash_first_batch(job)
+            if request.step is None:
+                totals = {LATER_FILES: hash_contents(opened, sources)}
+            else:
+                totals = commit_totals(job, sources, request.step)
+                if request.history_from is not None:
+                    totals |= deque(histories(job, request.history_from, request.step), maxlen=1)[0].totals
             file.write_bytes(msgspec.msgpack.encode(totals))
     except MeshcutError:
         return 1

@@ -8,8 +8,10 @@ So that is done if a file that the job reads has changed, or if its code may hav
 """
 
 import contextlib
+import math
+import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import xxhash
@@ -27,11 +29,12 @@ from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
-from meshcut.runtime.protocol.batch_hashes import CODE, FILES, History, Totals, find_change
+from meshcut.runtime.protocol.batch_hashes import CODE, FILES, LATER_FILES, History, Totals, find_change
 from meshcut.sharding import Mesh
 
 QUICK_S = 10.0
 """An edit to the code is far more often harmless than one to the data, so it may delay a resume only by this much."""
+REPORT_EVERY_S = 600.0
 
 
 class DataCheck:
@@ -64,6 +67,7 @@ class DataCheck:
         sources = [*sources, *made_on_demand]
         self.origin: Totals = {FILES: data_files.hash_contents(opened, sources)}
         """What commits are to record of the job's files, and once `find_change` has been called, of its code."""
+        self._may_have_made_a_cache = any(os.path.isfile(path) or os.path.isdir(path) for path in opened.made)
         self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
         start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
@@ -83,10 +87,17 @@ class DataCheck:
         elif recorded_hash not in ("", self.data_hash) and recorded_hash != _hash_first_batch(compared):
             self._change = "batch(0) has other values than it had before"
 
-    def find_change(self, source: JobSource, code: JobCode | None, say: Callable[[str], None]) -> str | None:
-        """Describes how the data differs from the run's, if it does."""
+    def find_change(
+        self, source: JobSource, code: JobCode | None, say: Callable[[str], None], check_the_rest: Callable[[], None]
+    ) -> str | None:
+        """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
+        committed = dict(self._start.commit.data) if self._start else {}
         if code:
             self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((code.hash, sorted(source.settings.items()))).encode())
+            if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
+                self.origin[LATER_FILES] = committed[LATER_FILES]
+            elif self._may_have_made_a_cache:
+                self.origin |= _hash_as_a_loader(rehash.Request(source, code, step=None)) or {}
         if not self._start:
             return self._change
         commit = self._start.commit
@@ -98,34 +109,73 @@ class DataCheck:
             totals = _hash_as_a_loader(rehash.Request(on_own_mesh, code, commit.step, history_from))
             return change if totals is None else _compare(commit, totals)
 
-        try:
-            if (change := confirmed(self._change, None)) or not (first := self._first_step_to_remake(commit, say)):
-                return change
-            return confirmed(_compare(commit, hashing.history_totals(self._compared, first, commit.step)), first)
-        except BadInput as error:
-            return f"an earlier batch can no longer be made. {error}"
-
-    def _first_step_to_remake(self, commit: checkpoint.Commit, say: Callable[[str], None]) -> int | None:
-        """Returns the step from which the batches are to be made again, or None if they are not."""
-        committed = dict(commit.data)
         history = History.in_commit(committed)
-        has_same_files = committed.get(FILES) == self.origin[FILES]
-        if not history or (has_same_files and CODE in committed and committed[CODE] == self.origin.get(CODE)):
-            return None
-        count = commit.step - history.first + 1
-        if (expected_s := count * min(map(self._seconds_to_make, [history.first] * 2))) > QUICK_S:
-            if has_same_files:
-                return None
-            say(
-                f"A file that the job reads has changed, so its {count:,} earlier batches are made again and compared. "
-                f"That takes about {expected_s:,.0f} s. To go on without it, add --allow-change data."
-            )
-        return history.first
+        has_same_files = self.origin[FILES] in (committed.get(FILES), committed.get(LATER_FILES))
+        has_same_code = CODE in committed and committed[CODE] == self.origin.get(CODE)
+        if (change := confirmed(self._change, None)) or not history or (has_same_files and has_same_code):
+            return change
+        steps = range(history.first, commit.step + 1)
+        try:
+            totals = remake_history(self._compared, steps, not has_same_files, say, check_the_rest)
+        except _CannotRemake as error:
+            return str(error)
+        return confirmed(_compare(commit, totals), history.first)
 
-    def _seconds_to_make(self, step: int) -> float:
-        began_at = time.monotonic()
-        hashing.batch_totals(self._compared, step)
-        return time.monotonic() - began_at
+
+def remake_history(
+    job: Job, steps: range, is_required: bool, say: Callable[[str], None], check_the_rest: Callable[[], None]
+) -> Totals:
+    """Makes the batches of these steps again, and returns their history, or nothing if that is slow and not required.
+
+    It goes by the time that they really take, since the first may come from a cache.
+    """
+    expected_s = len(steps) * min(_seconds_to_make(job, steps[0]) for _ in range(2))
+    if expected_s > QUICK_S and not is_required:
+        return {}
+    began_at, report_after_s = time.monotonic(), QUICK_S
+    for count, history in enumerate(_remade(job, steps), 1):
+        if count == len(steps):
+            return history.totals
+        if (elapsed_s := time.monotonic() - began_at) < report_after_s:
+            continue
+        if not is_required:
+            break
+        check_the_rest()
+        remaining_s = elapsed_s / count * (len(steps) - count)
+        work = f"file that the job reads has changed, so its {len(steps):,} earlier batches"
+        if remaining_s > _slurm_time_limit_s():
+            raise _CannotRemake(
+                f"a {work} must be compared. That takes {remaining_s:,.0f} s, over the job's time limit"
+            )
+        say(
+            f"A {work} are made again and compared. "
+            f"That takes about {remaining_s:,.0f} s more. To go on without it, add --allow-change data."
+        )
+        report_after_s = elapsed_s + REPORT_EVERY_S
+    return {}
+
+
+class _CannotRemake(Exception):
+    """Says why the earlier batches cannot be compared."""
+
+
+def _remade(job: Job, steps: range) -> Iterator[History]:
+    try:
+        yield from hashing.histories(job, steps[0], steps[-1])
+    except BadInput as error:
+        raise _CannotRemake(f"an earlier batch can no longer be made. {error}") from None
+
+
+def _seconds_to_make(job: Job, step: int) -> float:
+    began_at = time.monotonic()
+    next(_remade(job, range(step, step + 1)))
+    return time.monotonic() - began_at
+
+
+def _slurm_time_limit_s() -> float:
+    """Returns the length of this allocation. A longer check would begin anew in each one, and the run never go on."""
+    start, end = (os.environ.get(f"SLURM_JOB_{name}_TIME", "") for name in ("START", "END"))
+    return int(end) - int(start) if start.isdigit() and end.isdigit() and int(end) > int(start) else math.inf
 
 
 def _compare(commit: checkpoint.Commit, totals: Totals) -> str | None:

@@ -39,6 +39,8 @@ COPY: Subject = ("origin", "copy")
 FILES: Subject = ("origin", "files")
 CODE: Subject = ("origin", "code")
 """The job's files, and its source and settings. If they have changed, a resume makes earlier batches again."""
+LATER_FILES: Subject = ("origin", "later files")
+"""The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
