@@ -15,7 +15,7 @@ from tests.runtime.commands import Command, eventually, files_of, train
 pytestmark = pytest.mark.processes
 
 JOB = """
-import os, pathlib, time
+import os, pathlib, runpy, time
 import jax.numpy as jnp, numpy as np, meshcut
 from jax.sharding import PartitionSpec as P
 from meshcut.data import Rows, TokenFiles
@@ -37,6 +37,7 @@ def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
         table = np.load(folder / "cache.npy")
     make = {
         "array": lambda n: table[n],
+        "file_of_code": lambda n: np.int32(runpy.run_path(folder / "table.py")["TABLE"][n]),
         "cache": lambda n: (folder / f"made{n}").touch() or table[n],
         "rows": lambda n: Rows((4,), "int32", table[n].__getitem__),
         "tokens": lambda n: Rows((4,), "int32", lambda row: tokens(n)["inputs"][row, 0]),
@@ -67,6 +68,7 @@ def write_data(folder, changed=np.s_[:0]):
     table = np.zeros((8, 4), np.int32)
     table[changed] = 1
     np.save(folder / "table.npy", table)
+    (folder / "table.py").write_text(f"TABLE = {table.tolist()}")
     np.save(folder / "tokens.npy", np.concatenate([np.arange(5000), table.ravel(), np.arange(5000)]))
     for row, value in enumerate(table.flat):
         (folder / f"row{row}").write_text(str(value))
@@ -144,7 +146,7 @@ def test_a_resume_notices_a_change_anywhere_in_the_corpus_unless_that_is_allowed
     start("--allow-change=data", kind="tokens").result()
 
 
-@pytest.mark.parametrize("kind", ["array", "file_a_row"])
+@pytest.mark.parametrize("kind", ["array", "file_a_row", "file_of_code"])
 def test_a_resume_notices_a_change_in_any_batch_that_was_trained_on(tmp_path, start, kind):
     start(steps=3, kind=kind).result()
     write_data(tmp_path / "data", changed=np.s_[1::3])

@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import os
 import re
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -42,6 +43,16 @@ def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
         with contextlib.suppress(OSError):
             hasher.update(repr((name, size, is_hashed and hash_file(path))).encode())
     return hasher.intdigest()
+
+
+def hash_scripts(opened: OpenedFiles) -> list[str]:
+    """Returns the hashes of the files of code that were run by their paths, as a configuration may be."""
+    imported = {getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values())}
+    hashes = []
+    for path in opened.code.keys() - imported:
+        with contextlib.suppress(OSError):
+            hashes.append(hash_file(path))
+    return sorted(hashes)
 
 
 def _data_files(opened: OpenedFiles, sources: Iterable[Source]) -> dict[str, Stamp]:

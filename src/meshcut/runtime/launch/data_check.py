@@ -68,6 +68,7 @@ class DataCheck:
         self.origin: Totals = {FILES: data_files.hash_contents(opened, sources)}
         """What commits are to record of the job's files, and once `find_change` has been called, of its code."""
         self._may_have_made_a_cache = any(os.path.isfile(path) or os.path.isdir(path) for path in opened.made)
+        self._scripts = data_files.hash_scripts(opened)
         self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
         start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
@@ -93,7 +94,8 @@ class DataCheck:
         """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
         committed = dict(self._start.commit.data) if self._start else {}
         if code:
-            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((code.hash, sorted(source.settings.items()))).encode())
+            parts = code.hash, sorted(source.settings.items()), self._scripts
+            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
             if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
                 self.origin[LATER_FILES] = committed[LATER_FILES]
             elif self._may_have_made_a_cache:
