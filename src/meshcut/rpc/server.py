@@ -30,7 +30,7 @@ class TlsServer:
         self._listener = listener
         self._tls = tls
         self._max_unproven = max_unproven
-        self._handler = handler
+        self._stream_handler = handler
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task] = set()
         self._unproven: dict[socket.socket, asyncio.Task] = {}
@@ -71,7 +71,7 @@ class TlsServer:
             return
         finally:
             self._unproven.pop(sock, None)
-        await self._handler(*streams)
+        await self._stream_handler(*streams)
 
     async def _prove(self, sock: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Carries out the TLS handshake, in which the peer proves the secret."""
@@ -90,11 +90,13 @@ class Server(TlsServer):
     """Runs `handler` on each authenticated channel in a task of its own, and closes the channel when it returns."""
 
     def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(Channel(reader, writer, incoming)) as channel, contextlib.suppress(ChannelClosed):
-                await handler(channel)
+        self._incoming = incoming
+        self._handler = handler
+        super().__init__(listener, tls_context(secret, server=True), self._serve_channel, MAX_UNPROVEN)
 
-        super().__init__(listener, tls_context(secret, server=True), serve, MAX_UNPROVEN)
+    async def _serve_channel(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(Channel(reader, writer, self._incoming)) as channel, contextlib.suppress(ChannelClosed):
+            await self._handler(channel)
 
 
 async def listen(address: Address, secret: Secret, incoming: Any, handler: Handler) -> Server:
