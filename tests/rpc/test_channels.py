@@ -3,6 +3,7 @@ import contextlib
 import os
 import socket
 import ssl
+from unittest import mock
 
 import msgspec
 import pytest
@@ -134,6 +135,41 @@ def test_garbage_and_idle_strangers_disturb_nobody_and_are_bounded(monkeypatch):
             async with asyncio.timeout(server.HANDSHAKE_TIMEOUT_S / 2):
                 await asyncio.gather(*(read_until_dropped(reader) for reader, _ in strangers[:60]))
             assert heard.count("connected") == 2
+
+    asyncio.run(main())
+
+
+def test_silent_strangers_are_given_no_handshake_and_push_none_out(monkeypatch):
+    """Each handshake has a buffer of 256 KiB, and setting up thousands keeps real peers waiting."""
+    monkeypatch.setattr(server, "MAX_UNPROVEN", 20)
+    monkeypatch.setattr(server, "HANDSHAKE_TIMEOUT_S", 600)
+
+    async def main():
+        async with echo_server() as (address, _):
+            loop = asyncio.get_running_loop()
+            begin = mock.Mock(wraps=loop.connect_accepted_socket)
+            monkeypatch.setattr(loop, "connect_accepted_socket", begin)
+            slow_reader, slow_writer = await asyncio.open_connection(*address)
+            slow_writer.write(b"\x16")
+            while not begin.called:
+                await asyncio.sleep(0.01)
+            strangers = [await asyncio.open_connection(*address) for _ in range(100)]
+            await asyncio.gather(*(read_until_dropped(reader) for reader, _ in strangers[:80]))
+            for _, writer in strangers:
+                writer.close()
+            await assert_echoes(await rpc.connect(address, SECRET, Note), Note("late"))
+            assert begin.call_count == 2 and not slow_reader.at_eof()
+
+    asyncio.run(main())
+
+
+def test_a_silent_stranger_is_dropped_in_the_end(monkeypatch):
+    monkeypatch.setattr(server, "HANDSHAKE_TIMEOUT_S", 0.1)
+
+    async def main():
+        async with echo_server() as (address, _), asyncio.timeout(60):
+            reader, _writer = await asyncio.open_connection(*address)
+            await read_until_dropped(reader)
 
     asyncio.run(main())
 

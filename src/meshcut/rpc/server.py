@@ -16,14 +16,18 @@ from meshcut.rpc.tcp import keep_alive, limit_bytes_in_flight, tune_for_control
 
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
-"""The most handshakes in progress. One more drops the oldest, so that idle strangers cannot lock real peers out."""
+"""The most connections that are silent or in their handshake. One more drops the oldest of the commoner kind, so that
+idle strangers cannot lock real peers out."""
 
 Handler = Callable[[Channel], Awaitable[None]]
 StreamHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 
 class TlsServer:
-    """Runs `handler` in a task of its own on each connection that has completed a handshake. The handler closes it."""
+    """Runs `handler` in a task of its own on each connection that has completed a handshake. The handler closes it.
+
+    A connection is only a socket until it has sent something, since a handshake's buffers take time and memory.
+    """
 
     def __init__(self, listener: socket.socket, tls: ssl.SSLContext, handler: StreamHandler, max_unproven: int) -> None:
         self.address = Address(*listener.getsockname()[:2])
@@ -33,7 +37,8 @@ class TlsServer:
         self._stream_handler = handler
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task] = set()
-        self._unproven: dict[socket.socket, asyncio.Task] = {}
+        self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
+        self._handshakes: dict[socket.socket, asyncio.Task] = {}
         self._watch()
 
     def close(self) -> None:
@@ -41,6 +46,8 @@ class TlsServer:
         if self._listener.fileno() >= 0:
             self._loop.remove_reader(self._listener)
             self._listener.close()
+        for sock in list(self._silent):
+            self._drop_silent(sock)
         for task in self._tasks:
             task.cancel()
 
@@ -58,19 +65,40 @@ class TlsServer:
             self._loop.remove_reader(self._listener)
             self._loop.call_later(0.1, self._watch)
             return
-        if len(self._unproven) >= self._max_unproven:
-            self._unproven.pop(next(iter(self._unproven))).cancel()
-        task = self._unproven[sock] = self._loop.create_task(self._serve(sock))
+        if len(self._silent) + len(self._handshakes) >= self._max_unproven:
+            if len(self._silent) > len(self._handshakes):
+                self._drop_silent(next(iter(self._silent)))
+            else:
+                self._handshakes.pop(next(iter(self._handshakes))).cancel()
+        self._silent[sock] = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._drop_silent, sock)
+        self._loop.add_reader(sock.fileno(), self._begin_handshake, sock)
+
+    def _drop_silent(self, sock: socket.socket) -> None:
+        self._stop_waiting(sock)
+        sock.close()
+
+    def _stop_waiting(self, sock: socket.socket) -> float:
+        """Forgets a silent connection, and returns the deadline for its handshake."""
+        self._loop.remove_reader(sock.fileno())
+        (timer := self._silent.pop(sock)).cancel()
+        return timer.when()
+
+    def _begin_handshake(self, sock: socket.socket) -> None:
+        if _has_hung_up(sock):
+            self._drop_silent(sock)
+            return
+        task = self._handshakes[sock] = self._loop.create_task(self._serve(sock, self._stop_waiting(sock)))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _serve(self, sock: socket.socket) -> None:
+    async def _serve(self, sock: socket.socket, deadline: float) -> None:
         try:
-            streams = await self._prove(sock)
+            async with asyncio.timeout_at(deadline):
+                streams = await self._prove(sock)
         except OSError:
             return
         finally:
-            self._unproven.pop(sock, None)
+            self._handshakes.pop(sock, None)
         await self._stream_handler(*streams)
 
     async def _prove(self, sock: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
@@ -81,7 +109,7 @@ class TlsServer:
         keep_alive(sock, idle_s=30, interval_s=10, probes=3)  # Only to free the socket. Faults are found by leases.
         reader = asyncio.StreamReader(READ_AHEAD_BYTES)
         transport, protocol = await self._loop.connect_accepted_socket(
-            lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+            lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=self._tls
         )
         return reader, asyncio.StreamWriter(transport, protocol, reader, self._loop)
 
@@ -108,3 +136,11 @@ async def listen(address: Address, secret: Secret, incoming: Any, handler: Handl
         raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another address or port.") from None
     listener.setblocking(False)
     return Server(listener, secret, incoming, handler)
+
+
+def _has_hung_up(sock: socket.socket) -> bool:
+    """Returns whether a readable connection has ended with nothing sent."""
+    try:
+        return not sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
