@@ -31,6 +31,15 @@ A test may be replaced only by one as strict. An independent review read every c
 | `SECOND_OPINION_S`, the model fuzzer's seed 0, its discard of large losses, and exports of a chosen step | These are stricter. |
 | The rows that commands load, golden plans, the kernels' version, and signatures | They follow the code. The digests, and the rows that each loader loads, are unchanged. |
 
+## The tests of founding, decay and a hung log file
+
+| Change | Verdict |
+|---|---|
+| `test_new_founds_nothing_while_the_only_member_with_data_is_down` no longer commits before the third member has run | **Weaker.** It is right about new clusters, but the old case still fails for an earlier version's commit. That case is back unchanged, as expected to fail, with a known issue. |
+| Its two neighbours make their commit with `await_founding` switched off | As strict. The faults and the assertions are the same, and only so can that state be reached. |
+| The decay test runs the scrub and `restore_vanished` in place of a second `heal` | As strict for its promise: it still hides the change from the stamps and compares bytes, adds a flipped header, and checks that no good copy is flagged. Repair now waits for the scrub's pass. |
+| The hung log file's test moved to `test_output.py` | **Weaker,** and restored. It gained standard output and the lines' later arrival, but had lost its limit of 3 s, so a write that stalled for 19 s would have passed. |
+
 ## The model fuzzer's tolerances
 
 We planted two faults in the gradients of drawn models, from seed 1,900,000 on, and left the loss right. One replaces an example by another, and one scales

@@ -80,6 +80,19 @@ def test_ones_own_directory_is_accepted_in_a_public_one_and_in_a_colleagues(scra
         os.umask(before)
 
 
+@pytest.mark.parametrize("opened", ["lab", "lab/tokens.bin"])
+def test_a_colleagues_data_that_anyone_may_write_works_as_the_refusal_says(scratch, monkeypatch, opened):
+    """Only its owner could change its mode."""
+    scratch.chmod(0o755)
+    (scratch / "lab").mkdir()
+    (tokens := scratch / "lab/tokens.bin").write_bytes(bytes(1000))
+    (scratch / opened).chmod(0o777)
+    with pytest.raises(BadInput, match=r"MESHCUT_TRUSTED_USERS='\*'"):
+        data.TokenFiles(tokens, 2, 8)
+    monkeypatch.setenv("MESHCUT_TRUSTED_USERS", "*")
+    data.TokenFiles(tokens, 2, 8)
+
+
 def test_a_folder_that_is_shared_on_purpose_works_as_the_refusal_says(scratch, monkeypatch):
     as_stranger('mkdir -m 2775 "$1/lab"; touch "$1/lab/job.py"', scratch)
     with pytest.raises(BadInput) as refusal:

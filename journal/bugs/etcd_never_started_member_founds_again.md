@@ -27,3 +27,11 @@ do not found. It now checks that there is no commit to lose, and that the same f
 
 **Second cost.** A new cluster is of no use until all its members have been started once. A run's first entry takes one or two more requests.
 A cluster that got runs from an earlier version while a member had never run stays exposed until that member is started.
+
+**Third fix.** An independent review found that such a cluster also took new runs and commits, since any entry was taken to show that all members had run.
+`train` now waits for a founder that has never run, whatever the cluster holds. A member that is down or rejoining holds up nothing. It costs one more request when a command starts.
+The test is `test_a_cluster_with_an_earlier_versions_runs_waits_for_a_member_that_has_never_run`.
+
+**Still open.** The earlier version's commits stay exposed until that member is started, and `test_new_founds_nothing_while_the_only_member_with_an_earlier_versions_commit_is_down` is expected to fail.
+Nothing can be written to a member that has never run, so only a founding that needs every member would close it. That was weighed and not built:
+`etcd_deletes_the_last_copy_of_a_longer_log.py` relies on two members founding a cluster, as the documents promise. The displaced log is kept in `kept-TIME/`, and no shard is deleted.

@@ -12,7 +12,7 @@ and drops the oldest of too many. Proven connections go on to etcd, which listen
 **Cost.** Every request and Raft message passes through a Python thread; not measured. A member needs a temporary directory, and is out of reach
 while its supervisor is paused. The protocol on the ports is the same.
 With 12,000 silent connections to a trial cluster's six ports, etcd itself did not grow, and the supervisor grew from 85 to 578 MB, mostly by the buffers of the handshakes that may wait.
-A new client waited until the supervisor had worked through that burst, which took it about 7 s of processor time.
+A new client waited until the supervisor had worked through that burst, which took it about 7 s of processor time. [That has since been fixed](silent_connections_delay_new_clients.md).
 
 **What failed.** etcd 3.4 has no flag for this. `TCP_DEFER_ACCEPT` would stop only callers that send nothing at all, and a port on loopback
 behind the proxy would still be open to the machine's other users. Neither was built.

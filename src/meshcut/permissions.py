@@ -48,7 +48,7 @@ def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
         except _Exposed as problem:
             return str(problem)
         if end.stat().st_mode & stat.S_IWOTH and _is_public(end) and (end.is_dir() or end.is_file()):
-            return f"every user may write to {end}. Choose another place, or run: chmod o-w {end}"
+            return f"every user may write to {end}. {_how_to_close(end)}"
     return None
 
 
@@ -117,6 +117,13 @@ def _refusal(path: str | Path, problem: str) -> BadInput:
     return BadInput(f"Another user could act as you through {path}: {problem}")
 
 
+def _how_to_close(path: Path) -> str:
+    return (
+        f"Choose another place, or have its owner run: chmod o-w {path}\n"
+        f"If you trust everyone who can reach it, set {TRUSTED_VARIABLE}='*' on every machine."
+    )
+
+
 def _follow(path: str | Path, most_missing: float) -> Path:
     """Returns where a path leads, or raises _Exposed. Only this many of its last names may be free for the taking."""
     rest, here, links = list(Path(path).absolute().parts[1:]), Path("/"), 0
@@ -126,7 +133,7 @@ def _follow(path: str | Path, most_missing: float) -> Path:
             continue
         is_public = _is_public(here)
         if is_public and not here.stat().st_mode & stat.S_ISVTX:
-            raise _Exposed(f"every user may replace what is in {here}. Choose another place, or run: chmod o-w {here}")
+            raise _Exposed(f"every user may replace what is in {here}. {_how_to_close(here)}")
         try:
             found = (here / name).lstat()
         except FileNotFoundError:

@@ -346,6 +346,32 @@ def test_new_founds_nothing_while_the_only_member_with_data_is_down(cluster, tmp
             assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
 
 
+def test_a_cluster_with_an_earlier_versions_runs_waits_for_a_member_that_has_never_run(cluster, tmp_path, monkeypatch):
+    """One that is only down, or in the middle of rejoining, holds up nothing."""
+    found_without_member_2(cluster)
+    with mock.patch.object(client.EtcdLog, "await_founding"):
+        commit_one(cluster, tmp_path)
+    monkeypatch.setattr(client, "FOUNDING_PATIENCE_S", 0)
+    log = client.EtcdLog(cluster.settings())
+    with pytest.raises(LogUnavailable, match="Start the rest"):
+        log.await_founding()
+    cluster.start(2)
+    cluster.wait_for(0, 1, 2)
+    cluster.kill(2)
+    cluster.wait_for(0, 1)
+    log.await_founding()
+    cluster.members.prepare(cluster.members.addresses[2], cluster.data_dir(2), False, print)
+    log.await_founding()
+
+
+@pytest.mark.xfail(strict=True, reason="It looks just like the first start of two members out of three.")
+def test_new_founds_nothing_while_the_only_member_with_an_earlier_versions_commit_is_down(cluster, tmp_path):
+    lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
+    cluster.kill(0)
+    with pytest.raises(InterruptedError):
+        start_member_1_beside_founder_2(cluster, interrupt)
+
+
 def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):
     found_without_member_2(cluster)
     cluster.kill(0, 1)

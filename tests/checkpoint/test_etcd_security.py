@@ -1,6 +1,8 @@
 """etcd obeys only those who know its secret, and an etcd that would obey anyone is used only on request."""
 
 import contextlib
+import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -15,6 +17,7 @@ from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.members import Members
 from meshcut.cli.etcd import etcd_settings
 from meshcut.errors import BadInput
+from meshcut.permissions import TRUSTED_VARIABLE, exposure
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import meshcut
@@ -117,6 +120,29 @@ def test_the_directory_of_etcds_sockets_is_private_and_outlasts_neither_its_memb
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "unusable"))
     with proxy._private_directory() as (elsewhere, _):
         assert elsewhere.is_dir()
+
+
+def test_etcds_sockets_go_elsewhere_if_strangers_control_the_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.delenv(TRUSTED_VARIABLE, raising=False)
+    with tempfile.TemporaryDirectory(dir="/tmp") as public:
+        os.chmod(public, 0o777)
+        monkeypatch.setattr(tempfile, "tempdir", public)
+        with proxy._private_directory() as (path, _):
+            assert not exposure(path) and not os.listdir(public)
+
+
+def test_a_member_comes_back_when_a_cleaner_has_deleted_its_sockets(tmp_path, monkeypatch):
+    """A Slurm epilog often deletes all that the job's user has in /tmp."""
+    member, secret = f"127.0.0.1:{free_ports(2)}", tmp_path / "secret"
+    rpc.Secret.read_or_create(secret)
+    settings = checkpoint.Etcd.of([member], "run", secret)
+    (temporary := tmp_path / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary))
+    with background("etcd", tmp_path / "data", "--members", member, "--secret-file", secret):
+        EtcdCluster(settings, retry_for_s=120).call("/kv/put", {"key": "AA=="})
+        (directory,) = temporary.glob(f"{proxy._DIRECTORY_PREFIX}*")
+        shutil.rmtree(directory)
+        assert EtcdCluster(settings, retry_for_s=60).call("/kv/range", {"key": "AA=="}).count == 1
 
 
 def test_a_run_in_an_etcd_without_tls_is_refused_until_the_network_is_trusted(tmp_path, monkeypatch):

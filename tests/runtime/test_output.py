@@ -55,9 +55,10 @@ def test_a_log_file_on_a_hung_mount_holds_up_nothing_and_gets_its_lines_later(tm
     answers, write = threading.Event(), os.write
     with open(tmp_path / "log", "wb") as log:
         monkeypatch.setattr(os, "write", lambda *arguments: write(*arguments) if answers.wait(20) else 99)
-        stream = kind(log.fileno())
+        stream, began_at = kind(log.fileno()), time.monotonic()
         for line in (b"one\n", b"two\n"):
             stream.write(line)
+        assert time.monotonic() - began_at < 3 * streams.STALL_S
         answers.set()
         eventually(lambda: (tmp_path / "log").read_bytes() == b"one\ntwo\n")
 

@@ -20,7 +20,7 @@ from concurrent.futures import Future
 from pathlib import Path
 
 from meshcut.checkpoint.etcd.certificates import TlsFiles
-from meshcut.permissions import refuse_if_exposed
+from meshcut.permissions import exposure, refuse_if_exposed
 from meshcut.rpc import Address
 from meshcut.rpc.server import MAX_UNPROVEN, TlsServer
 
@@ -36,9 +36,24 @@ LISTEN_FLAGS = [f"--{flag}=unix://{name}" for flag, name in _SOCKETS.items()]
 _DIRECTORY_PREFIX = "meshcut-etcd-sockets-"
 
 
+class SocketDirectory:
+    """The directory in which etcd must run, and makes its sockets."""
+
+    def __init__(self, path: Path, descriptor: int) -> None:
+        self.path = path
+        self._descriptor = descriptor
+        self._seen: set[str] = set()
+
+    def has_been_cleaned(self) -> bool:
+        """Returns whether it is gone, or a socket that an earlier call saw. Only a new etcd can then be reached."""
+        names = set(os.listdir(self._descriptor))
+        self._seen |= names
+        return names != self._seen or not self.path.exists()
+
+
 @contextlib.contextmanager
-def proxying(address: Address, tls: TlsFiles) -> Iterator[Path]:
-    """Serves `address` and the next port up while the block lasts, and yields the directory in which etcd must run."""
+def proxying(address: Address, tls: TlsFiles) -> Iterator[SocketDirectory]:
+    """Serves `address` and the next port up while the block lasts."""
     descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))  # As etcd does. Each client takes two.
     max_unproven = min(MAX_UNPROVEN, int(descriptors * UNPROVEN_SHARE))
@@ -61,7 +76,7 @@ def proxying(address: Address, tls: TlsFiles) -> Iterator[Path]:
         thread = threading.Thread(target=asyncio.run, args=[serve([clients, peers], directory)], daemon=True)
         thread.start()
         try:
-            yield path
+            yield SocketDirectory(path, directory)
         finally:
             ended.set_result(None)
             thread.join()
@@ -110,11 +125,11 @@ def _private_directory() -> Iterator[tuple[Path, int]]:
 
 
 def _make_directory() -> tempfile.TemporaryDirectory[str]:
-    """Falls back to memory, since any user can fill /tmp."""
-    try:
-        return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX)
-    except OSError:
-        return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX, dir="/dev/shm")
+    """Falls back to memory, since any user can fill /tmp, or be the first to make a TMPDIR in it."""
+    with contextlib.suppress(OSError):
+        if not exposure(Path(tempfile.gettempdir(), _DIRECTORY_PREFIX), may_be_missing=True):
+            return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX)
+    return tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX, dir="/dev/shm")
 
 
 @contextlib.contextmanager
