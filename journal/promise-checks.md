@@ -849,3 +849,54 @@ had been given up. Both were mended, and the same records were judged again: tho
 
 **Not checked:** a real GPU, and memory on stand-ins; Slurm; five members of etcd; jumps of the clock; a deliberate attacker; any job but one small one, and so
 P5, P7, P9 to P12, P18 to P20, P22, P23, P50 to P52, P54, P63, P65 and P66; a change after hashing that no collective depends on, which nothing would notice.
+
+## The independent check, repeated
+
+A second independent check repeated the one above after the fixes to deadlines, leases, outages and memory, and added their faults.
+The earlier limits, timing and workloads are unchanged. Every run is listed, and none was repeated until it passed.
+
+| Run | Commit | Seed | Scenarios | Faults | Steps | Exports | Worst abort | Flagged |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| 6 | 43978e2 | 270110 | all 19, unchanged, starting on a quiet machine | 81 | 4,240 | 456 | 8.2 s | P46, P47, P56 |
+| trial | 00601bc | 270111 | 4 new ones | 14 | 395 | 98 | 8.6 s | **P46**; by its own mistake P47 |
+| 7 | 29e6ea1 | 270112 | all 19, unchanged | 81 | 4,464 | 359 | 7.5 s | none |
+| 8 | 29e6ea1 | 270113 | the 16 that were added above | 44 | 2,673 | 248 | 7.0 s | none |
+| 9 | 29e6ea1 | 270114 | 13 new ones | 64 | 2,285 | 354 | 9.0 s | none |
+| 10 | 29e6ea1 | 270115 | 6 with more pauses | 32 | 1,452 | 144 | 9.9 s | none |
+| 11 | 29e6ea1 | 270116 | 4 that repeat run 10's worst fault | 20 | 530 | 100 | 11.0 s | **P42** |
+| 12 | with the fix of 6e3908a | 270116 | the same 4 | 20 | 526 | 105 | 10.9 s | **P42** |
+| 13 | with the fix of 6e3908a | 270117 | the 3 unchanged ones with slow links or lost large packets | 10 | 253 | 95 | 8.4 s | none |
+| 14 | 6e3908a | 270118 | all 19, unchanged | 81 | 4,299 | 426 | 8.7 s | none |
+| 15 | 6e3908a | 270119 | 2 that pause the same processes twice | 14 | 782 | 61 | none | none |
+
+**No run had a wrong bit or lost a commit.** Floats were within 2.3e-7, and no worker passed 90% of `process_bytes`, apart from those that were inflated on purpose.
+Run 6 had only the known issues of its commit: two brief pauses, lost large packets and a minute without etcd. Run 5's abort after 17.7 s did not recur in it, or later.
+
+The later runs shared 32 cores with each other and with a full CI, at loads of up to 200. A process beside them never overslept by more than 0.03 s,
+or took over 0.2 s to sync. So the machine never stalled, and the flags are Meshcut's.
+
+| Broken | What the record showed | Standing |
+|---|---|---|
+| P46 | The leader paused for 3 s, and then one agent without its workers. A step was aborted. | New, and [fixed](bugs/pauses_of_leader_and_agent_add_up.md). The same fault passed in runs 9 and 10 |
+| P42 | Large packets were lost, and then the workers paused briefly. In 3 tries of 20 the abort took over 10 s. | New, and [partly fixed](bugs/pause_hides_lost_large_packets.md). **One try of 20 still took 10.9 s**, which is a known issue |
+
+The new scenarios run on both engines, but for the last item:
+
+- cuts of every kind, frozen workers, held threads and lost large packets, each behind a chain of brief pauses of workers, agents, the leader or everything.
+  A worker that was briefly paused gets no more than the 10 s. But for lost large packets, the latest abort took 9.2 s;
+- pairs of overlapping brief pauses, in each order, of a worker, an agent and the leader;
+- a lost address, a firewall that resets connections, and a machine whose new workers never start or freeze;
+- a flipped bit early in a message of 20 s, and XLA's threads blocked while a peer computes;
+- a worker that is inflated beyond its bound, which ended the run with its steps committed;
+- an agent that cannot reach the leader, with no spare;
+- copies of an old commit that change by one bit, and then the loss of another disk.
+
+**The stand-ins** kept P48 in run 8, with at most 10.2 s from a resume to a step. The margin depends on free cores. In a separate probe each worker spent
+5 s of processor time in that interval, which is when it compiles. At a load of 140 its two recoveries took 17.8 and 12.8 s, so the check's 15 s can still be missed. Nothing waits for data.
+
+**The earlier mending of the judge was reviewed.** It changes only what is expected around `--from-step`, NaNs and stand-ins, and no limit. Run 6's records get the same
+verdicts from both judges. Two things are lenient, in the added scenarios alone: the kills beside a NaN or `--from-step` are not held to the 10 s, and excuse any abort for 30 to 60 s.
+
+**The trial's mistake** was to write beneath a mounted file system, which the kernel refuses. Copies are now changed through the file system, which moves their change
+time. So decay that only the scrub could find was **not checked**. Nor was anything that the check above left out, or a chain of pauses or a queue of over 6 s that
+keeps a healthy machine from its leader throughout, which is a known issue.
