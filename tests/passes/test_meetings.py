@@ -196,8 +196,8 @@ def test_a_large_array_is_not_stored_for_a_normalization_with_a_fair_epsilon(nor
 @pytest.mark.parametrize("scaled", [lambda y: y / 2, lambda y: y * 2.0**30 * 4])
 def test_an_activation_that_a_custom_backward_pass_scales_again_is_no_gradient(scaled):
     least = jax.custom_vjp(lambda y: scaled(y).min(0))
-    least.defvjp(
-        lambda y: (found := scaled(y).min(0), (y, found)), lambda kept, g: (g * jnp.sqrt(scaled(kept[0]) - kept[1]),)
+    least.defvjp(  # The two signs change no bit, but hide the repeat, which would be merged before any rewrite.
+        lambda y: (found := scaled(y).min(0), (y, found)), lambda kept, g: (g * jnp.sqrt(-scaled(-kept[0]) - kept[1]),)
     )
     function = jax.grad(lambda w, x: (least(jnp.tanh(x @ w)) ** 2).sum())
     graph = run_passes(as_written(function, WEIGHTS[0], draw(64, WIDTH)).graph, [Microbatch(2, ((1, 0),))])
@@ -278,6 +278,51 @@ def test_a_guard_reads_the_same_copy_when_the_user_wrote_both_outside_any_loop(g
     function = jax.value_and_grad(lambda weights, x: (unrolled(twice, x, weights) ** 2).mean())
     results = VirtualMesh(rewritten(function, []).candidate(None).lower().program)(WEIGHTS, BATCH)
     assert all(np.isfinite(each).all() for each in results)
+
+
+def with_saved_maximum(slope, when_saved=tuple, when_read=tuple):
+    """Returns a layer whose hand-written backward pass computes an activation again, but reads its saved maximum."""
+
+    def activation(x, w):
+        return jnp.tanh(x @ w) * 1.3
+
+    def forward(x, w):
+        h = activation(x, w)
+        return x + h, when_saved((x, w, h.max(-1, keepdims=True)))
+
+    def backward(saved, gradient):
+        x, w, maximum, gradient = when_read((*saved, gradient))
+        h, pull_back = jax.vjp(activation, x, w)
+        to_x, to_w = pull_back(gradient * slope(h, maximum))
+        return gradient + to_x, to_w
+
+    layer = jax.custom_vjp(lambda x, w: forward(x, w)[0])
+    layer.defvjp(forward, backward)
+    return layer
+
+
+@pytest.mark.parametrize("stack", [scanned, unrolled])
+def test_the_users_own_copies_meet_exactly_in_a_step_that_makes_no_decision(stack):
+    layer = with_saved_maximum(lambda h, maximum: is_near(h - maximum))
+    assert_as_unfused(jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean()), [])
+
+
+@pytest.mark.parametrize("stack", [scanned, unrolled])
+@pytest.mark.parametrize("place", ["when_saved", "when_read"])
+def test_what_a_backward_pass_computes_again_behind_the_users_barrier_is_a_copy(stack, place):
+    layer = with_saved_maximum(lambda h, maximum: h == maximum, **{place: lax.optimization_barrier})
+    assert_as_unfused(jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean()), [])
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True)
+@pytest.mark.parametrize("case", ["barrier", "table"])
+def test_what_the_forward_pass_computes_twice_meets_itself_exactly(case):
+    def function(weights, x):
+        inputs = x @ weights[0] if case == "barrier" else jnp.arange(x.size, dtype=x.dtype).reshape(x.shape)
+        again = lax.optimization_barrier(inputs) if case == "barrier" else inputs
+        return x * is_near(jnp.sin(inputs) - jnp.sin(again).max(-1, keepdims=True))
+
+    assert_as_unfused(function, [])
 
 
 def test_a_guard_reads_the_same_copy_of_a_table_that_each_layer_computes():

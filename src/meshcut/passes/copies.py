@@ -12,6 +12,7 @@ from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
 from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
 from meshcut.passes.tracing import trace
+from meshcut.rules.ops.elementwise import MATERIALIZE
 
 Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""
@@ -51,6 +52,7 @@ class _ValueNumbering:
 
     def visit(self, region: Region, context: Context) -> tuple[int, ...]:
         """Numbers a region whose parameters have their numbers already, and returns the numbers of its results."""
+        read_forward = {value for op in region.ops if not op.source.is_backward for value in op.operands}
         for op in region.ops:
             if isinstance(op, Identity):
                 self.known.update(zip(op.results, map(self._of, op.operands), strict=True))
@@ -59,6 +61,8 @@ class _ValueNumbering:
             elif isinstance(op, Cond):
                 self._visit_cond(op, context)
             else:
+                if op.name == MATERIALIZE and op.results[0] not in read_forward:
+                    self._see_through_barrier(op)
                 self._visit_primitive(op, context)
         return tuple(map(self._of, region.results))
 
@@ -71,6 +75,14 @@ class _ValueNumbering:
             self.known[result] = self._unpacked.get(self.known[result], self.known[result])
         if is_packing(op):
             self._see_through_packing(op)
+
+    def _see_through_barrier(self, store: Op) -> None:
+        """Gives a value's number to what a user's barrier hands to the backward pass, which recomputes from it.
+
+        A barrier in the forward pass may be there to force a rounding, so it makes a new value, as do its repeats.
+        """
+        operand = self._of(store.operands[0])
+        self._numbers.setdefault((self._number(operation_key(store), operand), 0), operand)
 
     def _see_through_packing(self, last: Op) -> None:
         """Gives a mask's number to what unpacks it, so that the work after that is still known to be a repeat."""
