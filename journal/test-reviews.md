@@ -76,3 +76,20 @@ So a campaign now fails on any such case whose bits were not disturbed. The dist
   until the next commit that was due, or a pause before the workers end. The first two prolong an overrun, and the last would serve only the script.
 
 Neither version looks at the exit code or the commits. `test_an_overrun_that_was_not_refused_…` does.
+
+## A later review
+
+Another independent review read the changes that only their authors had read.
+
+| Change | Verdict |
+|---|---|
+| `test_a_standby_gets_the_events_…` lost its xfail | **Weaker, and mended.** The fix also raised its wait from 10 to 30 s. The events are sent as the disk refuses them, so the 10 s are back. |
+| JAX 0.12.1 does not clear one process's caches | Justified. Two processes with plain `jax.jit` and no Meshcut hang there, and go on with 0.12.2. Every other release keeps the case. |
+| A refused probe is silence (`test_links.py`) | As strict. Both engines listen before they give out an address, so only a firewall or a dead worker refuses. An idle peer keeps its 2.5 s. |
+| The simulated worker ticks its lease at each heartbeat | It matches `AgentLink`, which ticks before each heartbeat and wakes at the lease's end. |
+| The simulated agent's connection leaves out its own pauses | It matches `RedundantChannel.receive`, but for one wait: a real pause counts for up to 0.5 s, and a simulated one for a tick of 0.1 or 0.25 s. So the simulator cannot show a connection that a pause ends within the last 0.4 s of its limit. |
+| `test_waiting_for_the_slowest_loader…` | As strict. The code now reads the measured wait for the network, so the test gives one. The loader alone still separates its two assertions. |
+| The oracle's 10 s are raised for `--longest-operation 30` | A new test, of what the documents say of that flag. It bounds the abort from both sides, and its twin with no long operation keeps the 10 s. |
+| The mocks in `test_search.py` | As strict. They gain an empty table of functions, and the assertions are the same. |
+| Six seeds of the model fuzzer run only the cases that failed | A new test, with the campaign's own limit and judge. It does not cover those seeds' other cases, and the three slow ones skip the probes after a refusal. Two are expected to fail on newer JAX, and are known issues. |
+| The checker's trap counts only writes of 400 bytes or more | As strict. It applies only to signals at `write`, so no flipped, dropped or repeated message is lost, and a trap that never springs is reported as missed. It depends on an entry being that long, and a read shorter, which no test checks. |

@@ -158,7 +158,7 @@ def test_a_standby_gets_the_events_that_the_leaders_disk_refuses(tmp_path, slowl
         link.replace(lab.run_dir(led) / "events.jsonl")
         refused_at = time.time()
         eventually(lambda: commands[led].errors.count('"event":"commit"') > 1)
-        eventually(lambda: commands[1 - led].events("commit", refused_at), 30)
+        eventually(lambda: commands[1 - led].events("commit", refused_at), 10)
 
 
 def test_a_lost_shard_is_named_although_nothing_is_left_to_do_and_other_machines_are_expected(tmp_path):
