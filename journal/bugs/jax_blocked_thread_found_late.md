@@ -10,4 +10,4 @@
 
 **Cost.** Four wake-ups a second while a collective waits, and nothing is sent. It needs glibc 2.30, since older ones can wait only by the wall clock.
 
-**What failed.** Meeting the peers before each collective was not built, since it would double their number. A thread that blocks in the moments of a collective that it spends outside these waits, or while Gloo first connects, is still found only as a deadlock. The test's case `connecting` shows that, and is expected to fail.
+**What failed.** Meeting the peers before each collective was not built, since it would double their number. A thread that blocks in the moments of a collective that it spends outside these waits is still found only as a deadlock. One that blocked while Gloo first connected was too, until [the workers came to connect at once](gloo_gives_up_on_a_late_peer.md).

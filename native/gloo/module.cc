@@ -117,5 +117,6 @@ NB_MODULE(_gloo, module) {
   module.def("frame_connections", meshcut::frames::install);
   module.def("found_damage", meshcut::frames::found_damage);
   module.def("watch_waits", meshcut::waits::install);
+  module.def("sleeping_threads", meshcut::waits::sleeping_threads);
   module.def("overdue_threads", meshcut::waits::overdue_threads);
 }

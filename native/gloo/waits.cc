@@ -69,6 +69,14 @@ int watched_epoll_wait(int poller, epoll_event* events, int capacity, int timeou
   return epoll_wait(poller, events, capacity, timeout_ms);
 }
 
+std::vector<int> threads_due_before(int64_t limit_ns) {
+  std::vector<int> threads;
+  for (const Sleeper& sleeper : sleepers) {
+    if (const int64_t due_ns = sleeper.due_ns; due_ns != 0 && due_ns < limit_ns) threads.push_back(sleeper.thread);
+  }
+  return threads;
+}
+
 }  // namespace
 
 void install(const char* library, int64_t wakeup_every_ns) {
@@ -77,13 +85,8 @@ void install(const char* library, int64_t wakeup_every_ns) {
   redirect_import(library, "epoll_wait", reinterpret_cast<void*>(watched_epoll_wait));
 }
 
-std::vector<int> overdue_threads() {
-  const int64_t limit_ns = now_ns() - wakeup_ns;
-  std::vector<int> threads;
-  for (const Sleeper& sleeper : sleepers) {
-    if (const int64_t due_ns = sleeper.due_ns; due_ns != 0 && due_ns < limit_ns) threads.push_back(sleeper.thread);
-  }
-  return threads;
-}
+std::vector<int> sleeping_threads() { return threads_due_before(INT64_MAX); }
+
+std::vector<int> overdue_threads() { return threads_due_before(now_ns() - wakeup_ns); }
 
 }  // namespace meshcut::waits

@@ -12,6 +12,8 @@ namespace meshcut::waits {
 
 // Rebinds the imports of the library that holds Gloo. A collective that waits then wakes every `wakeup_ns`.
 void install(const char* library, int64_t wakeup_ns);
+// Returns the ids of the threads that are in such a sleep, or have woken from it and have yet to get a core.
+std::vector<int> sleeping_threads();
 // Returns the ids of the threads that should have woken at least `wakeup_ns` ago.
 std::vector<int> overdue_threads();
 

@@ -30,8 +30,12 @@ struct Progress {
   int64_t waiting_since_ns;
 };
 
-// Locks a mutex, unless that takes until the deadline. Its holder may be a thread that has blocked for ever.
+constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
+
+// Locks a mutex, unless that takes until the deadline. Its holder may be a thread that has blocked for ever. Without a
+// deadline it does not poll, because a worker that uses the processor is not taken for hung.
 inline std::unique_lock<std::mutex> lock_until(std::mutex& mutex, int64_t deadline_ns) {
+  if (deadline_ns == kNever) return std::unique_lock(mutex);
   std::unique_lock lock(mutex, std::defer_lock);
   while (!lock.try_lock() && now_ns() < deadline_ns) std::this_thread::sleep_for(std::chrono::microseconds(100));
   return lock;

@@ -2,6 +2,8 @@
 #include "generation.h"
 
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ranges>
@@ -54,6 +56,7 @@ bool Generation::begin(Call call, Buffers buffers, bool wanted) {
   entry.call = call;
   entry.buffers.assign(buffers.begin(), buffers.end());
   entry.enqueued = entry.done = !wanted;
+  unfinished_calls_ += wanted;
   calls_.splice(calls_.end(), recycled_calls_, recycled_calls_.begin());
   changed_.notify_all();
   eventfd_write(new_call_.fd(), 1);
@@ -114,6 +117,7 @@ bool Generation::stop(int64_t deadline_ns) {
 
 void Generation::run_background() {
   pthread_setname_np(pthread_self(), "mc-net-lane");
+  runner_id_ = syscall(SYS_gettid);
   std::unique_lock lock(mutex_);
   while (!abort_flag_.raised()) {
     eventfd_t ignored;
@@ -132,6 +136,7 @@ void Generation::run_background() {
     lock.lock();
     if (outcome == CollectiveQueue::Outcome::kInterrupted) continue;
     oldest.done = true;
+    --unfinished_calls_;
     changed_.notify_all();
   }
 }

@@ -55,6 +55,8 @@ class Generation {
   void abort(Fault fault);
   std::optional<Fault> fault() const { return abort_flag_.fault(); }
   Progress progress() const;
+  // Returns the id of the background queue's thread if that has collectives to run, and otherwise zero.
+  int busy_thread() const { return unfinished_calls_ > 0 ? runner_id_.load() : 0; }
 
  private:
   struct BackgroundCall {
@@ -65,7 +67,7 @@ class Generation {
   };
 
   const MessagePlan* find(Call call, Buffers buffers);
-  bool stop(int64_t deadline_ns = std::numeric_limits<int64_t>::max());
+  bool stop(int64_t deadline_ns = kNever);
   void run_background();
 
   const GenerationOptions options_;
@@ -82,6 +84,7 @@ class Generation {
   // Finished calls are recycled, so that a step allocates nothing.
   std::list<BackgroundCall> calls_, recycled_calls_;
   std::atomic<bool> finishing_ = false;
+  std::atomic<int> unfinished_calls_ = 0, runner_id_ = 0;
 
   std::thread runner_;
 };

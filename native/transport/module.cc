@@ -148,6 +148,7 @@ void bind_generation(nb::module_& module) {
              std::optional<Fault> fault = self.generation->fault();
              return fault ? nb::object(nb::make_tuple(fault->kind, fault->reason, fault->suspect)) : nb::none();
            })
+      .def("busy_thread", [](GenerationHandle& self) { return self.generation->busy_thread(); })
       .def("progress", [](GenerationHandle& self) {
         Progress progress = self.generation->progress();
         return nb::make_tuple(progress.sequence, progress.site, progress.waiting_for, progress.waiting_since_ns);

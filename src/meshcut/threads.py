@@ -70,6 +70,11 @@ def thread_states(pid: int) -> Iterator[ThreadState]:
             yield ThreadState(int(thread), name, fields[0] == "R", fields[0] in PAUSED_STATES, cpu_s)
 
 
+def is_runnable(thread: int) -> bool:
+    """Returns whether a thread of this process is running or waiting for a core."""
+    return read_stat(f"/proc/self/task/{thread}/stat")[1][0] == "R"
+
+
 def times_slept(thread: int) -> int:
     """Returns how often a thread of this process has gone to sleep. Waiting for a core does not count."""
     return read_status(f"/proc/self/task/{thread}/status", "voluntary_ctxt_switches")

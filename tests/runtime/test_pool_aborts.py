@@ -7,7 +7,8 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from unittest.mock import Mock
 
 import jax.numpy as jnp
 import numpy as np
@@ -20,8 +21,10 @@ from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import MeshcutError
 from meshcut.runtime import LocalPool
-from meshcut.runtime.launch import local_pool
+from meshcut.runtime.launch import local_pool, pool_hangs
+from meshcut.runtime.protocol.messages import Heartbeat, Timing
 from meshcut.runtime.worker.call_loop import Call
+from meshcut.target import Link, Target
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states
 from tests.runtime.commands import ABORT_BOUND_S, eventually
 from tests.runtime.diverging_job import spin
@@ -136,16 +139,13 @@ def sum_after_spinning(x, spins, _):
     return add_sum(x + spin(spins), 0)
 
 
-STILL_CONNECTING = pytest.param("jax", "connecting", marks=pytest.mark.xfail(reason="a known issue", strict=False))
-
-
 @pytest.mark.parametrize(
-    ("engine", "victim"), [("native", "caller"), ("jax", "caller"), ("jax", "gloo"), STILL_CONNECTING]
+    ("engine", "victim"), [("native", "caller"), ("jax", "caller"), ("jax", "gloo"), ("jax", "connecting")]
 )
 def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers, rank_1_differs, engine, victim):
     in_workers(BLOCK_ON_SIGNAL)
     with ThreadPoolExecutor(1) as caller, loaded(engine, bundle_of(engine, sum_after_spinning, scalars=2)) as workers:
-        if victim != "connecting":  # Gloo connects in the first collective.
+        if victim != "connecting":  # Left to itself, Gloo would connect in the first collective.
             workers.call([X, *np.int32([0, 0])])
         cpu_s = lambda: sum(thread.cpu_s for thread in threads_of(workers, 0))  # noqa: E731
         before_s, call = cpu_s(), caller.submit(workers.call, [X, MINUTES, np.int32(0)])
@@ -163,6 +163,51 @@ def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers
             call.result()
 
 
+def gather_beside_arithmetic(x, weights, spins, _):
+    weights = lax.with_sharding_constraint(weights + spin(spins), P("a"))
+    matrix = np.eye(512, dtype=np.float32)  # Matmuls keep their place among the collectives, and so pin the loop.
+    x = lax.fori_loop(0, 10**5, lambda _, x: jnp.cos(x), x @ matrix) @ matrix
+    return lax.with_sharding_constraint(x @ lax.with_sharding_constraint(weights, P()), P("a"))
+
+
+def test_a_background_thread_that_blocks_while_its_worker_computes_is_found(in_workers, rank_1_differs):
+    in_workers(BLOCK_ON_SIGNAL)
+    arguments = [np.ones((8192, 512), np.float32), np.ones((512, 512), np.float32), MINUTES, np.int32(0)]
+    specs, options = [P("a"), P("a"), P(), P()], Options(target=Target(between=Link(1e8, 1e-4)))
+    bundle = compile_function(gather_beside_arithmetic, arguments, {"a": 2}, specs, None, options).bundle
+    assert any(bucket.background for bucket in bundle.functions["call"].collectives)
+    with ThreadPoolExecutor(1) as caller, loaded("native", bundle) as workers:
+        call, (worker, *_) = caller.submit(workers.call, arguments), threads_of(workers, 1)
+        lane = lambda: [thread for thread in thread_states(worker.id) if thread.name == "mc-net-lane"]  # noqa: E731
+        try:
+            eventually(lane)
+            block([worker], lane())
+            wait([call], ABORT_BOUND_S)
+        finally:
+            if not call.done():
+                os.kill(worker.id, signal.SIGKILL)
+        with pytest.raises(MeshcutError, match="transfers for worker 1 is paused or blocked"):
+            call.result()
+
+
+def test_gloo_has_connected_every_group_before_the_first_call():
+    """Connecting gives up on a peer that is 30 s late, so no call may be left to do it."""
+
+    def in_several_groupings(x):
+        both = lax.with_sharding_constraint(lax.with_sharding_constraint(x + 1, P(("b", "a"))), P())
+        return x.sum(0), x.sum(1), both
+
+    def connections() -> list[int]:
+        return [len(psutil.Process(threads_of(workers, rank)[0].id).net_connections()) for rank in range(4)]
+
+    x, mesh = np.arange(64, dtype=np.int32).reshape(8, 8), {"a": 2, "b": 2}
+    compiled = compile_function(in_several_groupings, [x], mesh, [P("a", "b")], None, Options(engine="jax"))
+    with loaded("jax", compiled.bundle) as workers:
+        before = connections()
+        np.testing.assert_array_equal(workers.call([x])[2], x + 1)
+        assert connections() == before
+
+
 @both_engines
 def test_a_deadlock_is_found(monkeypatch, engine):
     exchange = local_pool._Pool._exchange
@@ -175,6 +220,26 @@ def test_a_deadlock_is_found(monkeypatch, engine):
         monkeypatch.setattr(local_pool._Pool, "_exchange", without_rank_1)
         with fails_in_time("No worker can go on"):
             workers.call([X])
+
+
+@pytest.mark.parametrize(
+    ("beats", "is_deadlock"),
+    [
+        ([*[(0.5, each / 2) for each in range(12)], (0.5, 0.0), (0.5, 6.5)], True),
+        ([*[(0.5, 0.0)] * 20, (60.0, 60.0), (0.5, 60.0), *[(0.5, 0.0)] * 20], False),
+    ],
+    ids=["a worker briefly waits for a core", "all are stopped and continued"],
+)
+def test_a_deadlock_is_timed_by_the_workers_own_waits(monkeypatch, beats, is_deadlock):
+    """Each beat has the time since the last, and the wait that the one worker reports."""
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(pool_hangs, "time", clock)
+    hangs = pool_hangs.HangDetector([0], Timing())
+    with pytest.raises(MeshcutError, match="No worker can go on") if is_deadlock else nullcontext():
+        for gap_s, stuck_s in beats:
+            clock.monotonic.return_value += gap_s
+            hangs.hear(0, Heartbeat(0, 0.0, stuck_s=stuck_s))
+            hangs.check({})
 
 
 DAMAGE_AND_THEN_STALL = """
@@ -207,6 +272,30 @@ def test_on_gloo_damage_is_found_before_the_end_of_its_message(in_workers):
     x = np.zeros((2, 1 << 20), np.int32)
     swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
     with loaded("jax", swap) as workers, pytest.raises(MeshcutError, match="damaged on the way"):
+        workers.call([x])
+
+
+AS_NCCL_ON_A_SLOW_LINK = f"""{DAMAGE_AND_THEN_STALL}
+import time
+gloo_client._gloo.found_damage = lambda: False
+
+def forward(source, target, passed=0):
+    while data := bytearray(source.recv(1 << 16)):
+        if 0 <= 100_000 - passed < len(data):
+            data[100_000 - passed] ^= 1
+        target.sendall(data)
+        passed += len(data)
+        time.sleep(len(data) / 600_000)
+"""
+
+
+@pytest.mark.xfail(reason="a known issue", strict=False)
+def test_without_gloos_frames_as_on_gpus_damage_is_found_in_time(in_workers):
+    """GPUs have only the program's own checksums. The two messages take 14 s."""
+    in_workers(AS_NCCL_ON_A_SLOW_LINK)
+    x = np.zeros((2, 1 << 20), np.int32)
+    swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
+    with loaded("jax", swap) as workers, fails_in_time("damaged on the way"):
         workers.call([x])
 
 

@@ -1,6 +1,7 @@
 """Tests what `GlooProgress` counts as progress, and holds real Gloo to the assumptions that it makes."""
 
 import ctypes
+import itertools
 import multiprocessing
 import os
 import socket
@@ -13,6 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
+from meshcut import _gloo
 from meshcut.backends.xla.device import is_communication_failure
 from meshcut.backends.xla.monitors import gloo_progress
 from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
@@ -79,6 +81,14 @@ def test_a_thread_that_waited_for_a_core_and_found_nothing_to_do_does_not_restar
     kernel.stuck_s_after(3, share_of_a_core=0, runnable=False)
     assert kernel.stuck_s_after(2, share_of_a_core=0.005) == 0
     assert kernel.stuck_s_after(2.5, share_of_a_core=0, runnable=False) >= TIMING.deadlock_s
+
+
+@pytest.mark.parametrize("wakes", [True, False], ids=["it wakes regularly", "it gets no core"])
+def test_a_thread_that_is_runnable_in_gloos_wait_hides_a_deadlock_only_if_it_is_starved(monkeypatch, wakes):
+    kernel, sleeps = Kernel(monkeypatch, "tf_XLAEigen"), itertools.count(step=wakes)
+    monkeypatch.setattr(_gloo, "sleeping_threads", lambda: [GLOO])
+    monkeypatch.setattr(gloo_progress, "times_slept", lambda _: next(sleeps))
+    assert (kernel.stuck_s_after(8, share_of_a_core=0) >= TIMING.deadlock_s) == wakes
 
 
 def test_xla_may_compute_for_any_time(monkeypatch):

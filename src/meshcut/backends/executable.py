@@ -98,6 +98,8 @@ class Executable(msgspec.Struct, frozen=True):
     """The options under which an accelerator's module was certified, and with which workers compile it."""
     overlaps: bool = False
     """Whether those include the options that pipeline collectives."""
+    greeting: "Executable | None" = None
+    """A tiny function that connects the groups of devices that this one uses, if they talk through Gloo."""
 
     @property
     def uses_lapack(self) -> bool:

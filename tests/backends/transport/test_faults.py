@@ -25,6 +25,7 @@ from meshcut.backends.executable import Bucket, Move
 from meshcut.rpc.tcp import own_connections
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
+from meshcut.threads import is_runnable, times_slept
 from tests.support.ranks import SECRET, Ranks
 
 PAIR, FOUR = Mesh.of({"x": 2}), Mesh.of({"x": 2, "y": 2})
@@ -111,6 +112,12 @@ def test_an_abort_returns_although_a_thread_has_blocked_inside_a_collective():
     def is_in_handler() -> bool:
         return bool(int(Path(f"/proc/self/task/{threads[0]}/status").read_text().split("SigBlk:")[1].split()[0], 16))
 
+    def stays_asleep(thread: int) -> bool:
+        before = times_slept(thread)
+        time.sleep(0.2)
+        return not is_runnable(thread) and times_slept(thread) == before
+
+    unknown = summing(PAIR.sub_axes, 9)
     with connected(PAIR, 1, bucket) as ranks, contextlib.ExitStack() as cleanup:
         for number, handler in handlers.items():
             cleanup.callback(signal.signal, number, signal.getsignal(number))
@@ -123,6 +130,10 @@ def test_an_abort_returns_although_a_thread_has_blocked_inside_a_collective():
             wait_until(is_in_handler)
             ranks.start(0, lambda _, transport: transport.abort("it is hung")).result(timeout=PROMISE_S)
             assert not waiting.done()
+            # Whoever needs the buffers back must wait, and without waking, or its worker would never count as hung.
+            caller = ranks.start(0, lambda *ends: threads.append(threading.get_native_id()) or add_ones(unknown)(*ends))
+            wait_until(lambda: len(threads) == 2 and stays_asleep(threads[1]))
+            assert not caller.done()
         finally:
             wait_until(lambda: libc.tgkill(os.getpid(), threads[0], signal.SIGUSR2) or waiting.done())
         assert fault_of(waiting).reason == "it is hung"

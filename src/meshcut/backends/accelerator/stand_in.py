@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.executable import Bundle
-from meshcut.backends.interface import DeviceFunction
+from meshcut.backends.executable import Bundle, Executable
+from meshcut.backends.interface import DeviceFunction, Lowered
 from meshcut.backends.xla.build import lower
+from meshcut.backends.xla.greeting import lower_greeting
 from meshcut.jax_compat import KEEPS_NANS
 
 
@@ -22,8 +23,13 @@ def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> B
     platform.name = "cpu"
     executables = {}
     for name, executable in bundle.functions.items():
-        module = lower(functions[name], platform).module
-        executables[name] = replace(
-            executable, code=str(module).encode(), call_targets=mlir.call_targets(module), xla_options=KEEPS_NANS
-        )
+        lowered = lower(functions[name], platform)
+        greeting, described = lower_greeting(lowered, functions[name], platform)
+        blank = Executable(b"", described.inputs, described.outputs, donated=0, collectives=(), peak_bytes=0)
+        executables[name] = replace(_with_code(executable, lowered), greeting=_with_code(blank, greeting))
     return replace(bundle, functions=executables, numerics=bundle.numerics | {"device": "cpu"})
+
+
+def _with_code(executable: Executable, lowered: Lowered) -> Executable:
+    code, call_targets = str(lowered.module).encode(), mlir.call_targets(lowered.module)
+    return replace(executable, code=code, call_targets=call_targets, xla_options=KEEPS_NANS)

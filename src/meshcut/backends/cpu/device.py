@@ -1,6 +1,8 @@
 """The CPU backend's implementation of `Device`."""
 
+import contextlib
 import os
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -8,7 +10,7 @@ import numpy as np
 
 from meshcut import _kernels
 from meshcut.backends.cpu.runner import Runner, process_client
-from meshcut.backends.cpu.transport.transport import Transport, WorkerAddress
+from meshcut.backends.cpu.transport.transport import Transport, TransportFault, WorkerAddress
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import (
     Block,
@@ -22,12 +24,38 @@ from meshcut.backends.interface import (
     Writer,
 )
 from meshcut.errors import NoPort
+from meshcut.threads import is_runnable, times_slept
 
 CONNECT_TIMEOUT_S = 8.0
 """How long a peer may take to connect. That doubles after each failure. A cut link is found by its silence instead."""
 MAX_CONNECT_DOUBLINGS = 3
 COMFORTABLE_WORKERS_PER_CORE = 4
 """This is the number of workers on each core above which the timeout grows in proportion."""
+FAULT_KINDS = {"diverged": FaultKind.DIVERGENCE, "hung": FaultKind.HANG}
+"""The kinds of the transport's faults that are not those of a link."""
+
+
+class _BlockedTime:
+    """Measures for how long a thread that should wake regularly has neither woken nor waited for a core."""
+
+    def __init__(self, heartbeat_s: float) -> None:
+        self._heartbeat_s = heartbeat_s
+        self._sleep: tuple[int, int] | None = None
+        """The thread that was asleep at the last sample, and how often it had gone to sleep."""
+        self._sampled_at = self.ran_at = time.monotonic()
+        self.seconds = 0.0
+        """This leaves out a pause of the whole process, because the agent judges that one."""
+
+    def sample(self, thread: int | None) -> None:
+        now, sleep = time.monotonic(), None
+        with contextlib.suppress(OSError):  # The thread ends with its generation.
+            if thread and not is_runnable(thread):
+                sleep = thread, times_slept(thread)
+        if sleep and sleep == self._sleep:
+            self.seconds += min(now - self._sampled_at, 2 * self._heartbeat_s)
+        else:
+            self.seconds, self.ran_at = 0.0, now
+        self._sleep, self._sampled_at = sleep, now
 
 
 class CpuDevice:
@@ -51,7 +79,8 @@ class CpuDevice:
             raise NoPort(setup.bind_host, error) from None
         self.endpoint = msgspec.msgpack.encode(self.transport.address)
         self._connect_timeout_s = CONNECT_TIMEOUT_S * max(setup.workers_per_core / COMFORTABLE_WORKERS_PER_CORE, 1)
-        self._link_silence_s = setup.link_silence_s
+        self._link_silence_s, self._silence_s = setup.link_silence_s, setup.silence_s
+        self._background = _BlockedTime(setup.heartbeat_s)
         self._failed_connects = 0
         self._planned_rank: int | None = None
         platform.prepare_worker()
@@ -114,17 +143,22 @@ class CpuDevice:
         found = self.transport.fault() if generation == self.transport.generation else None
         if found is None:
             return None
-        kind = FaultKind.DIVERGENCE if found.kind == "diverged" else FaultKind.LINK
-        return DeviceFault(kind, found.reason, found.suspect)
+        return DeviceFault(FAULT_KINDS.get(found.kind, FaultKind.LINK), found.reason, found.suspect)
 
     def sample_waits(self, generation: int) -> Waits:
         if generation != self.transport.generation:
             return Waits()
+        # The agent would find this hang only once the arithmetic needs the transfer, which may be much later.
+        self._background.sample(self.transport.busy_thread())
+        if self._background.seconds >= self._silence_s:
+            reason = f"the thread that transfers for worker {self._planned_rank} is paused or blocked"
+            self.transport.fail(TransportFault("hung", reason, self._planned_rank), generation)
         silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
+        thread_silence_s = time.monotonic() - self._background.ran_at
         if silence is None:
-            return Waits(stuck_s=waited_s)
+            return Waits(stuck_s=waited_s, thread_silence_s=thread_silence_s)
         sending_s, traffic = self.transport.sending_s(), self.transport.traffic()
-        return Waits(silence.seconds, waited_s, silence.peer, sending_s=sending_s, traffic=traffic)
+        return Waits(silence.seconds, waited_s, silence.peer, thread_silence_s, sending_s, traffic=traffic)
 
     def progress_counter(self) -> int:
         progress = self.transport.progress()

@@ -3,11 +3,14 @@
 from collections.abc import Mapping
 from concurrent.futures import Future
 
+from msgspec.structs import replace
+
 from meshcut.backends.executable import Executable
 from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics, Platform
 from meshcut.backends.xla.device import XlaDevice
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+from meshcut.threads import in_background
 
 DISTRIBUTED_BYTES = 64 << 20
 """The estimate for gRPC, Gloo and their threads, which are part of an idle worker."""
@@ -21,9 +24,16 @@ class XlaBackend:
 
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         from meshcut.backends.xla.build import lower  # It imports most of the compiler, which workers do not need.
+        from meshcut.backends.xla.greeting import lower_greeting
 
         self.platform.warm_up(numerics, 1)
-        return self.platform.compile(lower(function, self.platform), function, numerics)
+        lowered = lower(function, self.platform)
+        if self.platform.name != "cpu" or function.mesh.size == 1:
+            return self.platform.compile(lowered, function, numerics)
+        # It is quick, and waiting for it saves starting another compiler.
+        greeting = self.platform.compile(*lower_greeting(lowered, function, self.platform), numerics).result()
+        compiling = self.platform.compile(lowered, function, numerics)
+        return in_background(lambda: replace(compiling.result(), greeting=greeting), "mc-compile")
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
         peak_bytes, process_bytes, loaded_process_bytes = self.platform.memory(functions, held)

@@ -66,7 +66,7 @@ class Primitives:
         if not self._is_on_cpu:
             return lax.optimization_barrier(block)
         stay = [(device, device) for device in range(self.mesh.size)]
-        # Even this collective waits for the peers if it is the first, because it connects to them.
+        # Even this collective is one of Gloo's, so it is reported as a wait.
         return self._run(lambda block: Primitives.permute(self, block, stay), block)
 
     def _unwidened(self, move: Collective, block: jax.Array) -> jax.Array:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any, Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.loaded import LoadedFunctions
@@ -56,6 +57,14 @@ def driver_for(bundle: Bundle, cpu_platform: Platform) -> Driver:
     from meshcut.backends.accelerator import drivers  # CPU workers' memory has no room for this.
 
     return drivers.driver_for(bundle)
+
+
+def greet(bundle: Bundle, cpu_platform: Platform, client: Any) -> None:
+    """Runs the greetings of a bundle's functions, if they have any, which makes all of Gloo's connections."""
+    if greetings := {name: each.greeting for name, each in bundle.functions.items() if each.greeting}:
+        functions = driver_for(replace(bundle, functions=greetings), cpu_platform).load(client)
+        for name, greeting in greetings.items():
+            functions.call(name, [functions.put(np.zeros(1, leaf.dtype)) for leaf in greeting.inputs])
 
 
 class CpuDriver:

@@ -8,6 +8,9 @@ from meshcut.errors import MeshcutError
 from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Heartbeat, Timing
 
+HEARTBEATS_AFTER_A_PAUSE = 3
+"""How many it takes until the workers have shown whether they go on. The first may count the pause as a wait."""
+
 
 @dataclass
 class _Busy:
@@ -28,7 +31,9 @@ class HangDetector:
 
     def __init__(self, ranks: Iterable[int], timing: Timing) -> None:
         self._busy, self._timing = {rank: _Busy() for rank in ranks}, timing
-        self._checked_at, self._stalled_s = time.monotonic(), 0.0
+        self._checked_at = time.monotonic()
+        self._patience_s = timing.deadlock_s
+        """For how much longer the workers' waits prove nothing, because one has replied or this process was paused."""
 
     def hear(self, rank: int, heartbeat: Heartbeat) -> None:
         self._busy[rank].heartbeat = heartbeat
@@ -36,7 +41,7 @@ class HangDetector:
     def finish(self, rank: int) -> None:
         """Notes that a worker has replied."""
         del self._busy[rank]
-        self._stalled_s = 0.0
+        self._patience_s = self._timing.deadlock_s
 
     def check(self, pids: Mapping[int, int]) -> None:
         """Takes the process of each rank that has one, and raises if there is a hang. Call it once a heartbeat."""
@@ -45,8 +50,10 @@ class HangDetector:
         for rank in self._busy.keys() & pids.keys():
             self._check_worker(rank, pids[rank], elapsed_s)
         waits_s = [each.heartbeat.stuck_s if each.heartbeat else 0.0 for each in self._busy.values()]
-        self._stalled_s = min([self._stalled_s + elapsed_s, *waits_s])
-        if self._stalled_s >= self._timing.deadlock_s:
+        self._patience_s -= elapsed_s
+        if self._checked_at - before > elapsed_s:
+            self._patience_s = max(self._patience_s, HEARTBEATS_AFTER_A_PAUSE * self._timing.heartbeat_s)
+        if self._patience_s <= 0 and min(waits_s, default=0.0) >= self._timing.deadlock_s:
             raise MeshcutError("No worker can go on with the call, so one has diverged or is blocked.")
 
     def _check_worker(self, rank: int, pid: int, elapsed_s: float) -> None:

@@ -38,7 +38,7 @@ _tokens = itertools.count(1)
 class TransportFault(NamedTuple):
     """The reason why a generation ended. docs/transport.md explains each kind."""
 
-    kind: Literal["aborted", "lease", "closed", "cut", "corrupt", "diverged", "connect"]
+    kind: Literal["aborted", "lease", "closed", "cut", "corrupt", "diverged", "connect", "hung"]
     reason: str
     suspect: int | None
     """The rank that is most likely to have caused the fault, if there is one."""
@@ -207,7 +207,20 @@ class Transport:
         Once this returns, nothing more is sent. Connections stay open until the next `connect`, so that a closed
         one always means that its worker is gone.
         """
-        self._fail(TransportFault("aborted", reason, suspect), generation)
+        self.fail(TransportFault("aborted", reason, suspect), generation)
+
+    def fail(self, fault: TransportFault, generation: int | None) -> None:
+        """Ends every generation up to this one with `fault`, whether it is running or still connecting."""
+        with self._lock:
+            through = self._generation_number if generation is None else generation
+            if through > self._aborted_through:
+                self._aborted_through, self._abort = through, fault
+            if through < self._generation_number:
+                return
+            if self._stop_dialing:
+                self._stop_dialing()
+            if self._generation is not None:
+                self._generation.abort(*fault)
 
     def lease_until(self, deadline_s: float) -> None:
         """Makes collectives abort instead of sending after this `time.monotonic()`. At first there is no deadline."""
@@ -234,6 +247,11 @@ class Transport:
         wakeups = status.wakeups() + self._dial_wakeups
         totals = status.sent_bytes(), wakeups, status.stalled_ns() / 1e9, status.network_wait_ns() / 1e9
         return Progress(sequence, collective, peer, waited_s, *totals)
+
+    def busy_thread(self) -> int | None:
+        """Returns the id of the background thread while it has transfers to run, and so wakes regularly."""
+        generation = self._generation
+        return (generation.busy_thread() if generation else 0) or None
 
     def longest_silence(self) -> Silence | None:
         """Returns for how long no packet has come on the quietest link to another machine, if there is such a link."""
@@ -297,19 +315,6 @@ class Transport:
             self._generation = None
             _transport.unbind(int(self.token[0]))
 
-    def _fail(self, fault: TransportFault, generation: int | None) -> None:
-        """Ends every generation up to this one with `fault`, whether it is running or still connecting."""
-        with self._lock:
-            through = self._generation_number if generation is None else generation
-            if through > self._aborted_through:
-                self._aborted_through, self._abort = through, fault
-            if through < self._generation_number:
-                return
-            if self._stop_dialing:
-                self._stop_dialing()
-            if self._generation is not None:
-                self._generation.abort(*fault)
-
     async def _dial(self, dialer: Dialer, generation: int, timeout_s: float, silence_s: float) -> list[Connection]:
         """Runs the dialer until it is done, `abort` cancels it, or a cut or the timeout ends the generation."""
         dialing = asyncio.create_task(dialer.connect())
@@ -336,7 +341,7 @@ class Transport:
             usual = "it has not called" if peer > self._loaded().rank else "it is silent"
             why = dialer.last_errors.get(peer, str(cut or usual))
             fault = TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", peer)
-            self._fail(fault, generation)
+            self.fail(fault, generation)
         self.raise_if_failed()
         return await dialing
 

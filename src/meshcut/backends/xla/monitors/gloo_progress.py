@@ -14,8 +14,9 @@ The first does not hold on an accelerator, where the reports of the module itsel
 
 import contextlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 
+from meshcut import _gloo
 from meshcut.rpc import Address
 from meshcut.rpc.tcp import TcpInfo, ip_and_port, own_connections, resolve, tcp_info
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states, times_slept
@@ -53,12 +54,14 @@ class GlooProgress:
         is starved of a core, since it may have work. If it turns out to have had none, the whole time counts after all.
         Without `may_need_gloo` the call is outside any collective, so only XLA's threads can be what it waits for.
         """
+        in_gloo = _gloo.sleeping_threads()
         threads = list(thread_states(os.getpid())) if self._calling_thread else []
+        in_gloo += _gloo.sleeping_threads()  # A thread that has just woken is soon back.
         threads = [thread for thread in threads if may_need_gloo or self._computes(thread)]
         is_idle = call is not None and not self._has_progressed(threads, call)
         self._idle_s = self._idle_s + elapsed_s if is_idle else 0.0
         # A thread that has just had a core gets one more sample, by which any bytes that it sent will have shown.
-        was_starved, self._was_starved = self._was_starved, self._is_starved(threads)
+        was_starved, self._was_starved = self._was_starved, self._is_starved(threads, in_gloo)
         return 0.0 if was_starved or self._was_starved else self._idle_s
 
     def sent_bytes(self) -> int:
@@ -75,12 +78,13 @@ class GlooProgress:
         self._cpu_s_at_progress = {thread.id: thread.cpu_s for thread in threads}
         return True
 
-    def _is_starved(self, threads: list[ThreadState]) -> bool:
+    def _is_starved(self, threads: list[ThreadState], in_gloo: Container[int]) -> bool:
         """Returns whether the lack of a core may be all that keeps the worker from making progress.
 
         That is so if one of XLA's threads is runnable, or if another thread has been runnable since the last sample
         and has not had a time slice. One that has had its slice is only spinning, as Gloo's does while bytes wait for
-        a receive to be posted.
+        a receive to be posted. A thread of XLA's that waits in Gloo counts as such another thread, because it wakes
+        regularly with nothing to do. On a busy machine, some worker's would nearly always be runnable.
         """
         runnable = [each for each in threads if each.runnable and not each.name.startswith(HELPER_PREFIX)]
         sleeps_before, self._sleeps = self._sleeps, {}
@@ -88,7 +92,8 @@ class GlooProgress:
             if self._cpu_s_since_progress(thread) < TIME_SLICE_S:
                 with contextlib.suppress(OSError):
                     self._sleeps[thread.id] = times_slept(thread.id)
-        return any(map(self._computes, runnable)) or bool(self._sleeps.items() & sleeps_before.items())
+        has_work = any(self._computes(thread) and thread.id not in in_gloo for thread in runnable)
+        return has_work or bool(self._sleeps.items() & sleeps_before.items())
 
     def _computes(self, thread: ThreadState) -> bool:
         return thread.id == self._calling_thread or thread.name.startswith(XLA_THREAD_PREFIX)
