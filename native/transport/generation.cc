@@ -124,7 +124,7 @@ void Generation::run_background() {
     eventfd_read(new_call_.fd(), &ignored);
     auto unfinished = calls_ | std::views::filter([](const BackgroundCall& entry) { return !entry.done; });
     if (unfinished.empty()) {
-      changed_.wait(lock);
+      changed_.wait(lock, [&] { return unfinished_calls_ > 0 || abort_flag_.raised(); });
       continue;
     }
     BackgroundCall& oldest = unfinished.front();

@@ -9,7 +9,6 @@
 // transfer between machines holds up neither arithmetic nor the collectives inside a machine.
 #pragma once
 
-#include <condition_variable>
 #include <list>
 #include <thread>
 
@@ -78,7 +77,7 @@ class Generation {
   std::map<uint32_t, Stream> streams_;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  Condition changed_;
   // This wakes the background queue when a call is added while it waits for peers.
   File new_call_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   // Finished calls are recycled, so that a step allocates nothing.

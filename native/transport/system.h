@@ -1,11 +1,15 @@
 // Owners of the operating system's resources, which release them when they are destroyed.
 #pragma once
 
+#include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <system_error>
 #include <utility>
 
@@ -27,6 +31,28 @@ class File {
 
  private:
   int fd_;
+};
+
+// A condition variable whose notify_all() never waits. glibc's may wait for a sleeper to wake, which one that has
+// blocked never does, and its worker could then not report its abort.
+class Condition {
+ public:
+  void notify_all() {
+    ++changes_;
+    syscall(SYS_futex, &changes_, FUTEX_WAKE_PRIVATE, INT32_MAX);
+  }
+
+  template <typename IsMet>
+  void wait(std::unique_lock<std::mutex>& lock, IsMet is_met) {
+    for (uint32_t seen = changes_; !is_met(); seen = changes_) {
+      lock.unlock();
+      syscall(SYS_futex, &changes_, FUTEX_WAIT_PRIVATE, seen, nullptr);
+      lock.lock();
+    }
+  }
+
+ private:
+  std::atomic<uint32_t> changes_ = 0;
 };
 
 // Maps a whole file. The memory is shared with every process that maps it, and is resident from the start.

@@ -104,39 +104,74 @@ def test_an_abort_interrupts_a_wait_and_the_next_generation_works(per_machine):
         assert all((total == 2).all() for total in ranks.each(add_ones(bucket)))
 
 
-def test_an_abort_returns_although_a_thread_has_blocked_inside_a_collective():
-    """Otherwise the worker could not report it. The handler of one signal blocks the thread, until another comes."""
-    bucket, libc, threads = summing(PAIR.sub_axes, 8), ctypes.CDLL(None), []
-    handlers = {signal.SIGUSR1: libc.pause, signal.SIGUSR2: libc.getpid}
+@contextlib.contextmanager
+def blocked(thread: int) -> Iterator[None]:
+    """The handler of one signal blocks a thread of this process, until another comes."""
+    libc = ctypes.CDLL(None)
 
     def is_in_handler() -> bool:
-        return bool(int(Path(f"/proc/self/task/{threads[0]}/status").read_text().split("SigBlk:")[1].split()[0], 16))
+        with contextlib.suppress(OSError):  # The thread may end.
+            return bool(int(Path(f"/proc/self/task/{thread}/status").read_text().split("SigBlk:")[1].split()[0], 16))
+        return False
 
-    def stays_asleep(thread: int) -> bool:
-        before = times_slept(thread)
-        time.sleep(0.2)
-        return not is_runnable(thread) and times_slept(thread) == before
-
-    unknown = summing(PAIR.sub_axes, 9)
-    with connected(PAIR, 1, bucket) as ranks, contextlib.ExitStack() as cleanup:
-        for number, handler in handlers.items():
+    with contextlib.ExitStack() as cleanup:
+        for number, handler in {signal.SIGUSR1: libc.pause, signal.SIGUSR2: libc.getpid}.items():
             cleanup.callback(signal.signal, number, signal.getsignal(number))
             cleanup.callback(signal.signal, number, signal.SIG_IGN)  # This discards one that is still on its way.
             libc.signal(number, handler)
-        waiting = ranks.start(0, lambda *ends: threads.append(threading.get_native_id()) or add_ones(bucket)(*ends))
-        wait_until(lambda: ranks.transports[0].progress().waited_s > 0)
-        libc.tgkill(os.getpid(), threads[0], signal.SIGUSR1)
+        libc.tgkill(os.getpid(), thread, signal.SIGUSR1)
         try:
             wait_until(is_in_handler)
+            yield
+        finally:
+            wait_until(lambda: not is_in_handler() or libc.tgkill(os.getpid(), thread, signal.SIGUSR2))
+
+
+def stays_asleep(thread: int) -> bool:
+    before = times_slept(thread)
+    time.sleep(0.2)
+    return not is_runnable(thread) and times_slept(thread) == before
+
+
+def test_an_abort_returns_although_a_thread_has_blocked_inside_a_collective():
+    """Otherwise the worker could not report it."""
+    bucket, unknown, threads = summing(PAIR.sub_axes, 8), summing(PAIR.sub_axes, 9), []
+    with connected(PAIR, 1, bucket) as ranks:
+        waiting = ranks.start(0, lambda *ends: threads.append(threading.get_native_id()) or add_ones(bucket)(*ends))
+        wait_until(lambda: ranks.transports[0].progress().waited_s > 0)
+        with blocked(threads[0]):
             ranks.start(0, lambda _, transport: transport.abort("it is hung")).result(timeout=PROMISE_S)
             assert not waiting.done()
             # Whoever needs the buffers back must wait, and without waking, or its worker would never count as hung.
             caller = ranks.start(0, lambda *ends: threads.append(threading.get_native_id()) or add_ones(unknown)(*ends))
             wait_until(lambda: len(threads) == 2 and stays_asleep(threads[1]))
             assert not caller.done()
-        finally:
-            wait_until(lambda: libc.tgkill(os.getpid(), threads[0], signal.SIGUSR2) or waiting.done())
         assert fault_of(waiting).reason == "it is hung"
+
+
+def test_an_abort_returns_although_the_background_thread_blocked_while_it_was_idle():
+    move, collectives = summing(PAIR.sub_axes, 8).moves[0], Collectives(PAIR, Target())
+
+    @jax.jit
+    def function(token, block):
+        return collectives.finish(*collectives.begin(token, [(move.transfer, block + 1)]))[1][0]
+
+    def call(rank, transport):
+        return np.asarray(function(*jax.device_put((transport.token, block), jax.devices()[rank])))
+
+    block = np.ones(8, np.int32)
+    function.lower(TOKEN, block)
+    with connected(PAIR, 1, *collectives.buckets) as ranks:
+        first, transport = ranks.start(0, call), ranks.transports[0]
+        wait_until(transport.busy_thread)
+        thread = transport.busy_thread()
+        assert (ranks.start(1, call).result(PROMISE_S) == first.result(PROMISE_S)).all()
+        wait_until(lambda: stays_asleep(thread))
+        with blocked(thread):
+            second = ranks.start(0, call)
+            wait_until(lambda: transport.busy_thread() and stays_asleep(thread))
+            ranks.start(0, lambda *_: transport.abort("it is hung")).result(timeout=PROMISE_S)
+        assert "it is hung" in str(second.exception(timeout=PROMISE_S))
 
 
 @pytest.mark.parametrize("per_machine", [1, 2, 4])
