@@ -285,13 +285,13 @@ def forward(source, target, passed=0):
             data[100_000 - passed] ^= 1
         target.sendall(data)
         passed += len(data)
-        time.sleep(len(data) / 600_000)
+        time.sleep(len(data) / 350_000)
 """
 
 
 @pytest.mark.xfail(reason="a known issue", strict=False)
 def test_without_gloos_frames_as_on_gpus_damage_is_found_in_time(in_workers):
-    """GPUs have only the program's own checksums. The two messages take 14 s."""
+    """GPUs have only the program's own checksums. The message takes at least 12 s."""
     in_workers(AS_NCCL_ON_A_SLOW_LINK)
     x = np.zeros((2, 1 << 20), np.int32)
     swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
