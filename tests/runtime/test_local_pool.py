@@ -1,5 +1,7 @@
 """`LocalPool` runs compiled functions on real worker processes."""
 
+import threading
+
 import jax.numpy as jnp
 import numpy as np
 import psutil
@@ -52,3 +54,15 @@ def test_a_dead_fork_server_fails_one_call():
         with pytest.raises(MeshcutError, match="Worker"):
             workers.call([X])
         assert workers.call([X]) == [X.sum()]
+
+
+def test_a_fork_server_that_dies_as_it_is_asked_for_workers_fails_no_call():
+    before = set(psutil.Process().children())
+    with runtime.LocalPool() as workers:
+        workers.load(bundle_for(jnp.max, {"a": 2}))
+        started = set(psutil.Process().children()) - before
+        (server,) = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
+        bundle = bundle_for(jnp.sum, {"a": 2})
+        server.suspend()
+        threading.Timer(0.5, server.kill).start()
+        assert workers.run(bundle, [X]) == [X.sum()]

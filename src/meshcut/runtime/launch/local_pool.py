@@ -203,17 +203,27 @@ class _Pool:
     async def _load(self, bundle: Bundle) -> None:
         if not self._keeps_workers:
             self._end_all()
-        self._forks = self._forks or ForkServer(self._setup, self._on_notice)
-        size, had, forks = bundle.mesh.size, len(self._children), self._forks
-        for child in itertools.islice(self._ids, max(size - had, 0)):
-            self._children.append((child, await rpc.adopt(forks.fork(child, "caller"), Reply | Heartbeat)))
-        # A new worker is sent no request, because it speaks first, to say where it listens.
-        self._listening += await self._exchange(dict.fromkeys(range(had, size)))
+        size, had_fork_server = bundle.mesh.size, self._forks is not None
+        try:
+            await self._start_workers(size)
+        except MeshcutError:
+            if self._forks or not had_fork_server:
+                raise
+            self._end_all()  # The fork server was already dying, perhaps of what failed the last call.
+            await self._start_workers(size)
         self._bundle_file.replace(msgspec.msgpack.encode(bundle))
         generation, endpoints = next(self._generations), tuple(worker.endpoint for worker in self._listening[:size])
         is_only_bundle = not self._keeps_workers
         await self._exchange({rank: LoadBundle(generation, rank, endpoints, is_only_bundle) for rank in range(size)})
         self._loaded = bundle
+
+    async def _start_workers(self, size: int) -> None:
+        forks = self._forks = self._forks or ForkServer(self._setup, self._on_notice)
+        had = len(self._children)
+        for child in itertools.islice(self._ids, max(size - had, 0)):
+            self._children.append((child, await rpc.adopt(forks.fork(child, "caller"), Reply | Heartbeat)))
+        # A new worker is sent no request, because it speaks first, to say where it listens.
+        self._listening += await self._exchange(dict.fromkeys(range(had, size)))
 
     async def _exchange(self, requests: Mapping[int, Request | None]) -> list[Any]:
         """Sends each rank its request, if it has one, and returns their replies."""
