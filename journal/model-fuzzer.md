@@ -179,4 +179,4 @@ At 3d589e7, 8 machines ran 522 new models for nine minutes. The probes after eac
 
 The false refusals are seeds 308021, 309029, 309042, 311014, 312022, 312029, 315004, 315010 and 315042. In two of the three that we read, `microbatches=3` fits a cap that the
 default refuses. The runaways are 308005, 310023, 312021, 313019, 315001 and 315019. 20,000 cases have not been run on this code.
-Three of each kind are now in CI, and pass, except 315001 and 315019 on the newest JAX: see [the refusals](bugs/suggested_cap_contradicts_refusal.md) and [the runaways](bugs/planning_runs_away.md).
+Three of each kind are now in CI, and pass, except 315001 on the newest JAX: see [the refusals](bugs/suggested_cap_contradicts_refusal.md) and [the runaways](bugs/planning_runs_away.md).

@@ -1,5 +1,7 @@
 """Settings for every test."""
 
+import math
+
 import hypothesis
 import jax
 import pytest
@@ -22,3 +24,13 @@ def pytest_addoption(parser):
     parser.addoption("--update-golden", action="store_true", help="record the graphs and plans in tests/golden afresh")
     parser.addoption("--every-mesh", action="store_true", help="check each example on all its meshes, not on one")
     parser.addoption("--every-pair", action="store_true", help="reshard every pair of shardings on the jax engine too")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Moves each long test to the head of another worker's share. xdist cuts the list into equal, consecutive parts."""
+    if workers := getattr(config, "workerinput", {}).get("workercount"):
+        total, long = len(items), [each for each in items if each.get_closest_marker("long")]
+        items[:] = [each for each in items if each not in long]
+        for position, item in enumerate(long):
+            items.insert(math.ceil(total * (position * workers // len(long)) / workers), item)

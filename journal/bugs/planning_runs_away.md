@@ -9,13 +9,17 @@
 - Erasing a dead chain of operations walked the whole module once for each link.
 
 **Fix.** The nearby searches stop at `SPARE_EFFORT`, a count of instructions and of operations solved. Advice is checked with at most four builds, or with one if much has been built, and only
-then is a second annotation left out. A function that would keep over 8,000 operations is rerolled if that costs up to 5% of its time. Dead operations are erased in one backward pass.
+then is a second annotation left out. A function that would keep over 8,000 operations is rerolled if that costs up to 10% of its time. Its size is counted before its slices are merged: on JAX 0.12.2 seed 315019
+has 7,588 operations after that, and its copies take 5.5%. The plan that a suggested cap leads to is not sped up again for the next suggestion. Dead operations are erased in one backward pass.
 
-**Test.** The three seeds in `tests/fuzz/models/test_models.py`, `test_a_large_function_is_rerolled_…` in `tests/passes/test_rerolling.py`, and `test_a_long_chain_of_operations_is_planned_soon` in `tests/compiler/test_long_chains.py`.
+**Test.** The three seeds in `tests/fuzz/models/test_models.py`, `test_a_large_function_is_rerolled_…` and `test_a_function_still_counts_…` in `tests/passes/test_rerolling.py`,
+`test_the_plan_for_a_suggested_cap_is_not_sped_up_…` in `tests/compiler/test_search.py`, and `test_a_long_chain_of_operations_is_planned_soon` in `tests/compiler/test_long_chains.py`.
 
-**Cost.** A large unrolled step with little arithmetic may be up to 5% slower. A large step's refusal advises dropping at most one annotation, and tries fewer nearby caps.
+**Cost.** A large unrolled step with little arithmetic may be up to 10% slower. A cap that only the suggested cap's plan fits gets that plan, with no further search. A large step's refusal advises dropping at most one annotation, and tries fewer nearby caps.
 The count bounds the number of builds, but not the time that XLA takes for one: a huge program that cannot be rerolled, or is run `--as-written`, still compiles slowly.
 
 **What failed.** On JAX 0.12.2, on a very busy machine, seed 315001 still passed the watchdog's 200 core-seconds before its refusal. Its test is expected to fail there, and passes on 0.10.2.
 On 0.10.2 most of what is left is the first attempts, the smallest plans and the suggested cap, none of which can go without bringing false refusals back.
-Seed 315019 also still passes the watchdog on 0.12.2, and is expected to fail there. We have not traced why: perhaps its layers are still not rerolled.
+A profile on 0.12.2 shows nothing superlinear. Two thirds of the time go to over a dozen builds, and the rest to as many rounds of planning. The case is disturbed, which makes its code four
+times as long and XLA three times as slow. We tried counting that in `build_effort`, and ending the suggestions at a limit on effort. We undid both: the second suggestion does find a smaller plan
+for this very seed, so a large step would lose the promise that the suggested cap's plan does not fit the cap that was refused.

@@ -216,21 +216,33 @@ def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one(
     assert [fits(megabytes * 10**6) for megabytes in (30, 40, 43, 45, 47, 48)] == [False] + [True] * 5
 
 
-def test_no_cap_is_refused_that_the_plan_for_the_suggested_cap_would_fit():
-    """Here every plan needs 48 MB once it is built, except those of the search for that very cap."""
+def peak_if_one_cap_is_lucky(cap_bytes, lucky_bytes=48e6):
+    """Here every plan needs 48 MB once it is built, except those of the search for the lucky cap."""
     function = trace_function(lambda x: jnp.sin(x), [jax.ShapeDtypeStruct((3_500_000,), "f4")], {"data": 1}, None, None)
 
     class Lucky(Builder):
         def build(self, candidate):
-            peak_bytes = 30_000_000 if self.room_bytes == 48e6 else 48_000_000
+            peak_bytes = 30_000_000 if self.room_bytes == lucky_bytes else 48_000_000
             bundle = SimpleNamespace(peak_bytes=peak_bytes, predicted_step_s=0, functions={})
             return Built({"call": candidate.lower()}, bundle)
 
-    def peak_bytes(cap_bytes):
-        request = Request(function, Mesh.of({"data": 1}), Options(cache=False), names_boundary=False)
-        return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes
+    request = Request(function, Mesh.of({"data": 1}), Options(cache=False), names_boundary=False)
+    return search(request, Lucky({}, "jax", None, {}, cap_bytes)).bundle.peak_bytes
 
-    assert [peak_bytes(megabytes * 10**6) for megabytes in (29, 30, 31, 48)] == [30_000_000] * 4
+
+def test_no_cap_is_refused_that_the_plan_for_the_suggested_cap_would_fit():
+    peaks = [peak_if_one_cap_is_lucky(megabytes * 10**6) for megabytes in (29, 30, 31, 48)]
+    assert peaks == [30_000_000] * 4
+
+
+def test_the_plan_for_a_suggested_cap_is_not_sped_up_again_for_the_next_suggestion(monkeypatch):
+    monkeypatch.setattr(_Search, "speed_up", lambda *_: pytest.fail("It was the fastest under a larger cap."))
+    assert [peak_if_one_cap_is_lucky(cap_bytes) for cap_bytes in (29 * 10**6, 31 * 10**6)] == [30e6] * 2
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_no_cap_is_refused_that_the_plan_for_a_much_larger_cap_would_fit():
+    assert peak_if_one_cap_is_lucky(31 * 10**6, 80e6) == peak_if_one_cap_is_lucky(80 * 10**6, 80e6)
 
 
 def lookup_job():

@@ -197,10 +197,11 @@ def test_irregular_layers_reroll_in_both_passes(model, least_trips):
     assert_unchanged(variant, step, arguments)
 
 
-def test_a_python_loop_over_stacked_weights_becomes_a_scan_over_those_stacks():
-    def sliced(params, x):
-        return plain({str(index): jax.tree.map(lambda w, at=index: w[at], params) for index in range(LAYERS)}, x)
+def sliced(params, x):
+    return plain({str(index): jax.tree.map(lambda w, at=index: w[at], params) for index in range(LAYERS)}, x)
 
+
+def test_a_python_loop_over_stacked_weights_becomes_a_scan_over_those_stacks():
     step, arguments = training(sliced), ({"up": draw(LAYERS, WIDTH, 16), "down": draw(LAYERS, 16, WIDTH)}, X)
     variant = rolled(as_written(step, *arguments))
     assert [count(variant, name) for name in ("stack", "unstack", "pad", "slice")] == [0, 0, 0, 0]
@@ -288,6 +289,15 @@ def test_a_large_function_is_rerolled_if_the_copies_are_slow_only_beside_its_ari
     rows = jax.ShapeDtypeStruct((1 << 14, *X.shape[1:]), X.dtype)
     variant = dataclasses.replace(as_written(training(plain), weights(), rows), target=Target(flops_per_s=1e18))
     assert any(isinstance(each, Reroll) for each in starting_point(variant, Options()).rewrites)
+
+
+@pytest.mark.usefixtures("any_size")
+def test_a_function_still_counts_as_large_once_its_slices_are_merged(monkeypatch):
+    variant = as_written(training(sliced), {"up": draw(LAYERS, WIDTH, 16), "down": draw(LAYERS, 16, WIDTH)}, X)
+    monkeypatch.setattr(rerolling, "LEAST_OPERATIONS", len(list(variant.graph.walk())))
+    monkeypatch.setattr(rerolling, "_added_s", lambda rolled, before: 0.08 * rolled.least_s)
+    monkeypatch.setattr(rerolling, "NEGLIGIBLE_S", 0)
+    assert [type(each) for each in starting_point(variant, Options()).rewrites] == [MergeRowSlices, Reroll]
 
 
 @pytest.mark.usefixtures("any_size")

@@ -46,6 +46,8 @@ PROBED_SHARE = 1 / 3
 """The fraction of the seeds with a refusal that also try caps near the smallest, which are slow to decide."""
 WORKER_BYTES = 6_000_000
 """About what a worker needs for any step. A cap takes its share only from the rest."""
+UNFORCED = {"microbatches": 1, "stages": 1}
+"""What `as_written` takes these flags to be, unless they are given."""
 
 
 class Kind(enum.StrEnum):
@@ -210,6 +212,8 @@ def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
         is_allowed &= bool(refusal.case.disturbance) == bool(other.case.disturbance)  # Disturbing takes memory.
         if "stages" in other.case.flags and refusal.case.flags:  # `microbatches` then means the pipeline's.
             is_allowed &= "stages" in refusal.case.flags
+        if refusal.case.flags.get("as_written"):  # It forbids every rewrite that no flag of its own asks for.
+            is_allowed &= UNFORCED | refusal.case.flags == UNFORCED | other.case.flags
         if is_allowed and other.peak_bytes and other.peak_bytes <= refusal.cap_bytes:
             return replace(refusal, kind=Kind.FALSELY_REFUSED, detail=f"{other.case} needs {other.peak_bytes} bytes")
     return refusal

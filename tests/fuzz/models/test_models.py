@@ -86,9 +86,10 @@ ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,)}
 """For each seed, the case that failed, after the one that its cap is a share of."""
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
-    if seed in (315001, 315019) and jax.__version_info__ >= (0, 11):
+    if seed == 315001 and jax.__version_info__ >= (0, 11):
         request.applymarker(pytest.mark.xfail(reason="a known issue", strict=False))
     task = partial(run_part_of_seed, (ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)[seed], seed in ONCE_FALSELY_REFUSED)
     (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
@@ -102,6 +103,9 @@ def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, reque
         ({}, {"microbatches": 4}, 100, Kind.FALSELY_REFUSED),
         ({}, {"microbatches": 4}, 101, Kind.REFUSED),
         ({"as_written": True}, {}, 90, Kind.REFUSED),
+        ({"as_written": True}, {"as_written": True}, 90, Kind.FALSELY_REFUSED),
+        ({"as_written": True}, {"as_written": True, "microbatches": 1}, 90, Kind.FALSELY_REFUSED),
+        ({"as_written": True}, {"as_written": True, "microbatches": 3}, 90, Kind.REFUSED),
         ({"microbatches": 2}, {"microbatches": 4}, 90, Kind.REFUSED),
     ],
 )
