@@ -94,47 +94,145 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 
 ## Memory
 
+- [A worker over its memory bound trained on](overrun_is_never_noticed.md)
+- [Each worker started a process that unpacked whole Orbax arrays](orbax_weights_unpacked_whole_for_each_worker.md)
+- [Loading a long program broke the bound](long_program_overruns_while_loading.md)
+- [One function's freed temporaries stayed beside another's scratch](pooled_temporaries_stay_beside_scratch.md)
+- [An unstable sort's scratch was not counted](unstable_sort_scratch_uncounted.md)
+- [The tables of FFTs were not counted](fft_plans_stay_cached.md)
+- [meshcut.jit on CPU devices exceeded its cap](jit_on_cpu_devices_exceeds_its_cap.md)
 - [A long dimension was taken for a mesh](long_dimension_is_taken_for_a_mesh.md)
 - [Attention with sinks was refused at four times the memory that it needs](attention_with_sinks_falsely_refused.md)
+- [A step that closes over a table was refused although it fits](closed_over_table_falsely_refused.md)
+- [A tall QR was refused](tall_least_squares_falsely_refused.md)
 
 ## Failures
 
 - [The shared-memory ring deadlocked with no fault](ring_splits_an_element_and_deadlocks.md)
+- [A divergence in a long step was found late](divergence_in_long_step_found_late.md)
+- [A flipped bit in a large message on a slow link was found late](flipped_bit_on_slow_link_found_late.md)
+- [On the jax engine, a thread that blocked inside a collective was found late](jax_blocked_thread_found_late.md)
+- [On the jax engine, a starved thread hid a hang](jax_starved_thread_hides_hang.md)
+- [A deadlock in `init` was not found while no step was due](deadlock_in_init_with_no_steps.md)
+- [A machine that never became ready kept its ranks](unready_machine_keeps_ranks_for_ever.md)
+- [A leader that could not reach one machine never gave way](leader_cut_from_one_machine_never_yields.md)
+- [A replaced leader never ended](deposed_leader_never_exits.md)
+- [With a spare, a slow first batch was never finished](slow_first_batch_livelocks_with_spare.md)
+- [A link that lost only large packets ended the run, and the job was blamed](lost_large_packets_end_the_run.md)
+- [A firewall on the jax engine ended the run, and the job was blamed](jax_rejected_link_never_gets_spare.md)
+- [A recurring fault that named no machine never got the spare](jax_corrupting_link_never_gets_spare.md)
+- [A minute without etcd, or with a full disk, ended the run](minute_without_etcd_ends_run.md)
+- [An agent exited for good when its machine lost its address](unplugged_machine_agent_exits.md)
+- [A recovery without DNS ended a run on the jax engine with "Fix the job"](dns_outage_ends_jax_run.md)
+- [The documented range of ports ran out after a few faults](port_range_runs_out_after_aborts.md)
+- [Ten kills of the fork server ended the agent](fork_server_kills_end_the_run.md)
+- [After a restart of the coordinator, a spare without the data ended the run](spare_without_data_ends_run_after_coordinator_restart.md)
 - [A full disk under TensorBoard hung `train`](full_disk_with_tensorboard_hangs_train.md)
 - [A full disk under the log file ended the run's history](full_disk_with_log_file_ends_history.md)
 - [A blocked standard error stopped all supervision](blocked_output_stops_supervision.md)
 - [A full log file ended a member of etcd](full_log_file_ends_etcd_member.md)
 - [Lost output changed the exit code](lost_output_changes_exit_code.md)
+- [The coordinator crashed when every machine lagged](two_lagging_machines_crash_coordinator.md)
 - [`train` crashed for a user with no home directory](no_home_directory_crashes_train.md)
+- [The jax engine took a long load for a deadlock](jax_engine_takes_a_long_load_for_a_deadlock.md)
+- [Two brief pauses that overlapped aborted a step](two_brief_pauses_abort.md)
+- [A link of 10 Mbit/s behind a deep queue aborted a step](slow_link_deep_queue_false_abort.md)
+- [Slow commits were blamed on the network](slow_commits_blamed_on_links.md)
+- [A new leader reported an old failure](new_leader_reports_stale_failure.md)
+- [A restart of the coordinator moved healthy ranks](coordinator_restart_moves_healthy_ranks.md)
 
 ## Slurm
 
 - [Slurm was told that an unfinished job had completed](lost_node_completes_unfinished_job.md)
+- [A requeued job left its local disks behind](requeue_leaves_local_disks_behind.md)
+- [A job of one node waited for ever for a second copy](one_node_etcd_job_waits_for_ever.md)
+- [A job that lost its first node was never requeued](lost_first_node_ends_requeueing.md)
+- [A slow slurmd ended a job at its warning](slow_slurmd_drops_the_requeue.md)
+- [An outage of Slurm's controller ended a job](busy_controller_drops_the_requeue.md)
+- [A job whose last commit outlasted the warning was not requeued](time_limit_during_last_commit_is_not_requeued.md)
+- [A job that was preempted as it started failed for good](preempted_while_starting_fails_for_good.md)
+- [A requeued job fought with its own earlier processes](requeued_job_fights_its_predecessor.md)
+- [A requeued job of one node failed on its own lock](requeued_one_node_job_fails_on_its_own_lock.md)
+- [Two Slurm jobs ran on one directory](two_slurm_jobs_share_one_run.md)
+- [A spare's old error failed the job at the next lost node](one_bad_node_turns_a_later_loss_into_failure.md)
+- [A job that was always killed was requeued for ever](killed_job_is_requeued_for_ever.md)
+- [A `%` in the run's path failed the job with no output](percent_in_run_dir_fails_silently.md)
+- [A stopped standby said that nothing was committed](stopped_standby_says_nothing_is_committed.md)
 
 ## Found along the way
 
+- [A resume missed an edit to a primitive's lowering for GPUs](accelerator_lowering_is_no_part_of_the_program.md)
+- [A background thread that blocked during long arithmetic was found late](background_thread_found_late.md)
+- [A native worker that had blocked in a collective wrote no abort](blocked_native_worker_writes_no_abort.md)
 - [A worker whose blocked thread held the interpreter lock was never replaced](blocked_thread_that_holds_the_interpreter_lock.md)
 - [The compile cache and etcd used a directory of another user's](compile_cache_and_etcd_trust_a_strangers_directory.md)
+- [A constant list in a rule that also kept a log was no part of the fingerprint](constant_beside_a_log_is_missed.md)
+- [Another process took a coordinator's port as a Slurm job started](coordinators_port_is_taken_as_a_job_starts.md)
+- [Two coordinators that each reached a mesh took turns for ever](coordinators_take_turns_for_ever.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
+- [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
+- [A coordinator that had often been replaced left a leaderless mesh idle for up to 21 minutes](deposed_coordinator_sleeps_through_its_rivals_death.md)
+- [Under `jax.grad`, a split NumPy argument was not refused](differentiated_numpy_argument_is_split.md)
+- [The doctor passed a worker whose integers were all wrong](doctor_reads_only_rank_0.md)
+- [`submit --dry-run --etcd` failed where Slurm is installed but does not answer](dry_run_needs_slurms_controller.md)
+- [A dying fork server failed two calls](dying_fork_server_fails_two_calls.md)
 - [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
 - [A member that had never run helped to found a second cluster](etcd_never_started_member_founds_again.md)
+- [A member of etcd depended on its temporary directory](etcd_sockets_in_tmp.md)
 - [An event could reach another run's history](event_written_to_a_swapped_directory.md)
 - [An export could not reach an old commit that had been healed onto other machines](export_misses_a_healed_commit.md)
+- [Every failed allocation was called a miscount](failed_allocation_always_called_a_miscount.md)
 - [A fingerprint depended on what the process had traced before](fingerprint_follows_a_cache_of_jaxs.md)
 - [The fingerprint of a rule missed lists, properties and class attributes](fingerprint_misses_lists_and_properties.md)
+- [A finished job went back to the queue if its coordinators were slow to exit](finished_job_is_requeued_for_a_slow_exit.md)
+- [A job whose first node was lost while it waited for the commit log never went back to the queue](first_node_lost_before_the_steps_start.md)
+- [On the jax engine, a peer that was 30 s late for its first collective aborted the step](gloo_gives_up_on_a_late_peer.md)
+- [A guard of one copy was applied to another that the user wrote beside it](guard_shared_between_copies_side_by_side.md)
 - [Healing hid a change to an older commit's data](header_check_renews_a_stamp.md)
-- [Idle connections keep new clients out of etcd (open)](idle_connections_fill_etcd.md)
+- [Idle connections keep new clients out of etcd](idle_connections_fill_etcd.md)
 - [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
 - [`meshcut.jit` kept a bystander waiting, and dropped rows through `lower`](jit_bystander_waits_and_lower_drops_rows.md)
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
 - [A job with no file resumed on another corpus](job_object_resumes_on_another_corpus.md)
+- [A job ended for good when its script's process was killed](killed_script_ends_the_job.md)
+- [Two refusals that come late](late_refusals.md)
 - [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
 - [In a sweep, a library kept the first call's settings](library_keeps_the_old_copy_of_a_module.md)
 - [A batch loader built another job than the command](loader_builds_another_job_than_the_command.md)
+- [A log file on a mount that hung kept a command from restarting its processes](log_file_on_a_hung_mount_blocks_supervision.md)
+- [On a GPU, one operation of over 6.5 s is taken for a hang (open)](long_operation_on_a_gpu.md)
+- [The transport's message plans were in neither figure](message_plans_uncounted.md)
+- [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
+- [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
+- [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
 - [A resume on another mesh traced the step with the old mesh's globals](old_mesh_leaks_into_the_resumed_step.md)
+- [An older copy that decayed was found only when it was read](older_copy_decays_unseen.md)
+- [A tight cap gave one microbatch for each row](one_microbatch_for_each_row.md)
+- [A colleague's dataset of mode 777 was refused with no way on](open_dataset_refused_with_no_way_on.md)
+- [The tables of an Orbax checkpoint stayed in every worker's memory](orbax_tables_stay_resident.md)
 - [A standby ended with 1 when the run ended while it compiled](overtaken_standby_exits_1.md)
+- [The user's own copies met with other last bits in a step that makes no decision](own_copies_meet_in_a_step_with_no_decision.md)
+- [A stale or edited file behind a user's own data went unnoticed](own_data_is_not_watched.md)
+- [A brief pause put off the abort for lost large packets](pause_hides_lost_large_packets.md)
+- [Brief pauses of the leader and of an agent added up](pauses_of_leader_and_agent_add_up.md)
+- [Planning small models took many minutes](planning_runs_away.md)
+- [`meshcut.jit` on workers and `check` waited for ever on a hang](pool_of_workers_hangs.md)
 - [A job in /tmp still obeyed a stranger's files](python_call_imports_a_strangers_module.md)
+- [What a backward pass computed again behind the user's barrier did not count as a copy](recomputation_behind_a_barrier_is_no_copy.md)
+- [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
+- [A resume could stand for hours, in silence or for nothing](resume_stands_for_earlier_batches.md)
+- [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
+- [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)
+- [Silent connections kept new clients of etcd waiting](silent_connections_delay_new_clients.md)
 - [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
+- [A starting `train` waited for etcd only once, and waited for mistakes too](start_waits_for_etcd_only_once.md)
+- [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
+- [An agent that was told to stop during an outage of etcd never left](stopped_agent_waits_for_etcd_for_ever.md)
+- [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
+- [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
+- [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
+- [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
 - [A user's primitive with a 16-bit result was refused](users_primitive_with_narrow_result_refused.md)
+- [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)
