@@ -93,3 +93,8 @@ Another independent review read the changes that only their authors had read.
 | The mocks in `test_search.py` | As strict. They gain an empty table of functions, and the assertions are the same. |
 | Six seeds of the model fuzzer run only the cases that failed | A new test, with the campaign's own limit and judge. It does not cover those seeds' other cases, and the three slow ones skip the probes after a refusal. Two are expected to fail on newer JAX, and are known issues. |
 | The checker's trap counts only writes of 400 bytes or more | As strict. It applies only to signals at `write`, so no flipped, dropped or repeated message is lost, and a trap that never springs is reported as missed. It depends on an entry being that long, and a read shorter, which no test checks. |
+
+## Two expectations that the newest JAX showed to be stale
+
+- `test_one_long_vector[argsort]` allows two more shares on releases whose unstable sort is not in place. The memory was always used there, and [is now counted](bugs/unstable_sort_scratch_uncounted.md). The oldest release keeps its limit.
+- `test_a_tighter_cap_costs_traffic_until_nothing_fits` expected the advice "32 devices". The smallest plan shrank from 122 to 108 MB on JAX 0.12.2, for which 16 are enough. The test now derives the count from the quoted size.

@@ -162,6 +162,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 ## Found along the way
 
 - [A resume missed an edit to a primitive's lowering for GPUs](accelerator_lowering_is_no_part_of_the_program.md)
+- [The model fuzzer called a right refusal false](as_written_was_judged_falsely_refused.md)
 - [A background thread that blocked during long arithmetic was found late](background_thread_found_late.md)
 - [A native worker that had blocked in a collective wrote no abort](blocked_native_worker_writes_no_abort.md)
 - [A worker whose blocked thread held the interpreter lock was never replaced](blocked_thread_that_holds_the_interpreter_lock.md)

@@ -17,7 +17,7 @@ import meshcut
 from meshcut.backends.cpu import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
 from meshcut.compiler.dump import dump_stages
-from meshcut.compiler.frontier import Frontier, best_candidate
+from meshcut.compiler.frontier import FIRST_BUDGET, Frontier, best_candidate
 from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.request import Request
 from meshcut.compiler.smallest import SmallestPlans
@@ -159,7 +159,9 @@ def test_a_tighter_cap_costs_traffic_until_nothing_fits():
         compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3, microbatches=1))
     largest = str(refusal.value).splitlines()[2]
     assert re.search(r"f32\[\d+, 16384.*saved for the backward pass +test_driver.py:\d+", largest)
-    assert "32 devices" in str(refusal.value)
+    needed_bytes = parse_bytes(re.search("raise the cap to (.*) with", str(refusal.value))[1])
+    fits_on_twice_as_many = needed_bytes / 2 <= FIRST_BUDGET * (free.peak_bytes // 3)
+    assert f"{16 if fits_on_twice_as_many else 32} devices" in str(refusal.value)
 
 
 @pytest.mark.parametrize("cap_bytes", [10**9, None])

@@ -7,6 +7,7 @@ from jax import ShapeDtypeStruct as Array
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
+from meshcut.jax_compat import SORTS_IN_PLACE
 from tests.support.at_scale import assert_holds_a_share, split_on
 
 ROWS, WIDTH = 1 << 22, 1 << 10
@@ -58,6 +59,8 @@ def test_a_cube(name, dim):
 @pytest.mark.parametrize(("name", "slack"), {"argmax": 2, "reduce": 2, "top_k": 2, "fft": 7, "argsort": 5}.items())
 def test_one_long_vector(name, slack):
     """The transform works on complex copies. The sort holds two blocks each of keys, positions and payload."""
+    if name == "argsort" and not SORTS_IN_PLACE:
+        slack += 2  # XLA's own copy of a block and its index take 17 bytes an element, and a share is 8.
     assert_holds_a_share(ALONG_THE_LAST_AXIS[name], SIGNAL, shardings=[P("all")], slack=slack)
 
 
