@@ -97,4 +97,10 @@ Another independent review read the changes that only their authors had read.
 ## Two expectations that the newest JAX showed to be stale
 
 - `test_one_long_vector[argsort]` allows two more shares on releases whose unstable sort is not in place. The memory was always used there, and [is now counted](bugs/unstable_sort_scratch_uncounted.md). The oldest release keeps its limit.
-- `test_a_tighter_cap_costs_traffic_until_nothing_fits` expected the advice "32 devices". The smallest plan shrank from 122 to 108 MB on JAX 0.12.2, for which 16 are enough. The test now derives the count from the quoted size.
+- `test_a_tighter_cap_costs_traffic_until_nothing_fits` expected the advice "32 devices". The smallest plan shrank from 122 to 108 MB on JAX 0.12.2, for which 16 are enough. The test expects 32 on the oldest release and 16 on the newest.
+
+An independent review read these two and five other changes, and ran nothing. It accepted the first, the model fuzzer's narrower judge under `as_written`, the two tests of blocked threads, the test of a coordinator's port under Slurm,
+and a helper in `test_outages.py`. It found two to be weaker, and both were mended as it advised:
+
+- The second at first derived its count by the product's own formula, so that a wrong constant could have passed.
+- `test_an_activation_that_a_custom_backward_pass_scales_again_is_no_gradient` had come to hide its repeat behind two signs, because the plain repeat is now merged earlier. The plain spelling is back as a test of the answer.

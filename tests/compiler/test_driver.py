@@ -17,7 +17,7 @@ import meshcut
 from meshcut.backends.cpu import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
 from meshcut.compiler.dump import dump_stages
-from meshcut.compiler.frontier import FIRST_BUDGET, Frontier, best_candidate
+from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.request import Request
 from meshcut.compiler.smallest import SmallestPlans
@@ -28,6 +28,7 @@ from meshcut.jax_compat import abstract_mesh
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
 from meshcut.units import parse_bytes
+from tests.support.jax_versions import IS_OLDEST
 
 MESH = {"data": 4, "model": 2}
 FRESH = Options(cache=False)
@@ -159,9 +160,7 @@ def test_a_tighter_cap_costs_traffic_until_nothing_fits():
         compile_job(layers_job(), dataclasses.replace(FRESH, memory=free.peak_bytes // 3, microbatches=1))
     largest = str(refusal.value).splitlines()[2]
     assert re.search(r"f32\[\d+, 16384.*saved for the backward pass +test_driver.py:\d+", largest)
-    needed_bytes = parse_bytes(re.search("raise the cap to (.*) with", str(refusal.value))[1])
-    fits_on_twice_as_many = needed_bytes / 2 <= FIRST_BUDGET * (free.peak_bytes // 3)
-    assert f"{16 if fits_on_twice_as_many else 32} devices" in str(refusal.value)
+    assert f"{32 if IS_OLDEST else 16} devices" in str(refusal.value)
 
 
 @pytest.mark.parametrize("cap_bytes", [10**9, None])

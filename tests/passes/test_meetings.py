@@ -204,6 +204,16 @@ def test_an_activation_that_a_custom_backward_pass_scales_again_is_no_gradient(s
     assert sum(op.name == "tanh" for op in graph.walk()) == 1
 
 
+@pytest.mark.parametrize("scaled", [lambda y: y / 2, lambda y: y * 2.0**30 * 4])
+def test_a_custom_backward_pass_that_plainly_scales_again_meets_the_saved_minimum(scaled):
+    least = jax.custom_vjp(lambda y: scaled(y).min(0))
+    least.defvjp(
+        lambda y: (found := scaled(y).min(0), (y, found)), lambda kept, g: (g * jnp.sqrt(scaled(kept[0]) - kept[1]),)
+    )
+    function = jax.grad(lambda weights, x: (least(jnp.tanh(x @ weights[0])) ** 2).sum())
+    assert_as_unfused(function, [in_microbatches])
+
+
 @pytest.mark.parametrize(
     "logits_of",
     [lambda e: e * jnp.round(e[0, 0]), lambda e: ((e / 1e-4) ** 2).sum(0) + e, lambda e: -((e * 1.7 - 0.3) ** 2)],
