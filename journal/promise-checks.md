@@ -900,3 +900,8 @@ verdicts from both judges. Two things are lenient, in the added scenarios alone:
 **The trial's mistake** was to write beneath a mounted file system, which the kernel refuses. Copies are now changed through the file system, which moves their change
 time. So decay that only the scrub could find was **not checked**. Nor was anything that the check above left out, or a chain of pauses or a queue of over 6 s that
 keeps a healthy machine from its leader throughout, which is a known issue.
+
+## The check on a6db33b
+
+The unchanged check, with seed 270131, ran beside the reproductions of all known bugs. It broke no promise in 19 scenarios with 81 faults. The slowest abort took 8.5 s.
+The added faults were not run again.

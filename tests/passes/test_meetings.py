@@ -1,5 +1,7 @@
 """Checks that an element still meets itself exactly after a rewrite, however the program spells that."""
 
+from unittest import mock
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -11,6 +13,7 @@ from jax.interpreters import mlir
 import meshcut
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
+from meshcut.passes.meetings import find_meetings
 from meshcut.passes.tiling.temporaries import Temporary
 from meshcut.rules.registry import RULES
 from tests.fuzz.models.model import recomputed_by_hand
@@ -384,3 +387,16 @@ def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
     graph = as_written(lambda e: primitive.bind(e * 1.3 + jnp.sin(e)), draw(8, 32)).graph
     names = [op.name for op in run_passes(graph, [AddReshardPoints()]).ops if op.primitive]
     assert names[-2:] == ["materialize", primitive.name]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds():
+    def loss(w, x):
+        h = x
+        for _ in range(80):
+            h = jnp.tanh(h @ w[0] + x @ w[1])
+        return (h**2).mean()
+
+    with mock.patch("meshcut.passes.decisions.find_meetings", side_effect=find_meetings) as rounds:
+        as_written(jax.grad(loss), draw(2, 16, 16), draw(12, 16))
+    assert rounds.call_count <= 10
