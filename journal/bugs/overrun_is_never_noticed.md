@@ -25,3 +25,5 @@ enforced, which stays a known issue: there was no device to measure the rest on.
 
 The script can now exit with 2, "could not be made to grow". It reads `VmHWM` only after it has inflated the worker, which the
 overrun has ended by then. A copy that reads it after each MiB exits with 1 before this fix, and with 0 after it.
+An independent review found that copy [as strict](../test-reviews.md). The original is left as it is, and so still exits with 2: only
+prolonging a known overrun could let it pass.

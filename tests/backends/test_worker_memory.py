@@ -75,6 +75,33 @@ def test_freed_temporaries_do_not_stay_beside_another_functions_scratch(tmp_path
     run_within_bound(tmp_path, "sorting_evaluation", "--eval-every", "1", steps=2, mesh="d=1")
 
 
+HOARDING_FREE = """
+#include <malloc.h>
+void __libc_free(void*);
+void free(void* block) {
+  if (malloc_usable_size(block) < (8 << 20)) __libc_free(block);
+}
+"""
+
+
+def test_a_preloaded_allocator_that_keeps_freed_memory_ends_no_run(tmp_path, monkeypatch):
+    library = tmp_path / "libtcmalloc_minimal.so.4"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=HOARDING_FREE, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    run_within_bound(tmp_path / "run", "sorting_evaluation", "--eval-every", "1", steps=2, mesh="d=1")
+
+
+def test_a_worker_keeps_the_preloads_and_tunables_that_leave_its_bound_true(tmp_path, monkeypatch):
+    kept = ["/nowhere/malloc/libfirst.so", "/nowhere/libjemalloc.so.2"]
+    monkeypatch.setenv("LD_PRELOAD", f"{kept[0]} /nowhere/libtcmalloc.so.4:{kept[1]}:libmimalloc.so")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.rtld.optional_static_tls=2048")
+    with train(tmp_path, steps=10**6, mesh="data=1,model=1") as command:
+        command.await_event("step")
+        environment = psutil.Process(command.pid("worker_started", rank=0)).environ()
+    assert environment["LD_PRELOAD"].split(":") == kept
+    assert environment["GLIBC_TUNABLES"] == "glibc.rtld.optional_static_tls=2048"
+
+
 @pytest.mark.parametrize("dtype", ["bool", "int2", "uint4", "float4_e2m1fn", "bfloat16", "complex64"])
 def test_closed_over_arrays_of_any_dtype_keep_their_values(dtype):
     table = np.random.default_rng(0).integers(0, 2, (700, 500)).astype(dtype).T

@@ -7,6 +7,8 @@ in `multiprocessing` is not used, because it blocks its caller while it is pause
 
 import asyncio
 import contextlib
+import os
+import re
 import signal
 import socket
 import subprocess
@@ -69,7 +71,7 @@ class ForkServer:
     def __init__(self, setup: ChildSetup, notify: Callable[[Notice | None], None]) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
-            environment = worker_environment()
+            environment = worker_environment() | _without_other_allocators()
             self._process = processes.start_module("meshcut.runtime.os.fork_server", [theirs.fileno()], environment)
         self._socket.setblocking(False)
         self.pids: dict[int, int] = {}
@@ -156,3 +158,17 @@ class ForkServer:
             case Exited(child):
                 del self.pids[child]
         self._notify(notice)
+
+
+def _without_other_allocators() -> dict[str, str]:
+    """Returns the user's preloaded libraries and glibc's tunables, without those that replace or tune `malloc`.
+
+    A worker's bound counts on freed arrays going back to the system, and on a heap without huge pages. jemalloc stays:
+    it keeps to that, and some libraries that the batch loader may import work only if it is preloaded.
+    """
+
+    def kept(entries: str) -> str:
+        named = ((each, os.path.basename(each)) for each in re.split("[: ]", entries))
+        return ":".join(each for each, name in named if "malloc" not in name or "jemalloc" in name)
+
+    return {name: kept(os.environ[name]) for name in ("LD_PRELOAD", "GLIBC_TUNABLES") if name in os.environ}
