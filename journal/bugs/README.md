@@ -203,7 +203,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A batch loader built another job than the command](loader_builds_another_job_than_the_command.md)
 - [A log file on a mount that hung kept a command from restarting its processes](log_file_on_a_hung_mount_blocks_supervision.md)
 - [On a GPU, one operation of over 6.5 s is taken for a hang (open)](long_operation_on_a_gpu.md)
-- [Many equal values are merged slowly (open)](many_equal_values_are_merged_slowly.md)
+- [Many equal values were merged slowly](many_equal_values_are_merged_slowly.md)
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)

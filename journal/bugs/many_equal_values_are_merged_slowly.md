@@ -1,10 +1,14 @@
-# Many equal values are merged slowly (open)
+# Many equal values were merged slowly
 
 **How it showed.** `long_program_overruns_while_loading` passed on 440191f. On a6db33b its plan of 1,000 unrolled steps timed out after 170 s, in all three tries and on both releases of JAX.
 
 **Cause.** Each step computes `x @ w` again. Such values [now count as copies](guard_shared_between_copies_side_by_side.md), and `DecideOnce` no longer skips a step without decisions.
-`decide_once` merges only the nearest copies in a round, so 80 trips take about 40 rounds, each of which analyses the whole graph.
+`decide_once` put off every conflict whose first copy was being replaced itself, so 80 trips took about 40 rounds, each of which analyses the whole graph.
+A meeting also reports only one pair of copies, so a loop that is called twice, or a concatenation of equal values, took a round for each trip.
 
-**Fix.** None yet. Merging all the copies that lie side by side in one round should do. The two changes stay, since each cured a wrong answer.
+**Fix.** In a chain of conflicts, every copy gives way to the earliest in one round. After four rounds, what the user wrote side by side is merged by common subexpression elimination,
+as `jax.jit` does. The two changes that caused it stay, since each cured a wrong answer.
 
-**Test.** `test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds` in `tests/passes/test_meetings.py`, which is expected to fail.
+**Test.** `test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds` in `tests/passes/test_meetings.py`, in five shapes.
+
+**Cost.** A step that needs over four rounds may keep an equal value for longer than it had to. No golden plan changed. Not measured.

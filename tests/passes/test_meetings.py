@@ -1,5 +1,6 @@
 """Checks that an element still meets itself exactly after a rewrite, however the program spells that."""
 
+from functools import reduce
 from unittest import mock
 
 import jax
@@ -13,11 +14,11 @@ from jax.interpreters import mlir
 import meshcut
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
-from meshcut.passes.meetings import find_meetings
+from meshcut.passes.decisions import Decisions
 from meshcut.passes.tiling.temporaries import Temporary
 from meshcut.rules.registry import RULES
 from tests.fuzz.models.model import recomputed_by_hand
-from tests.passes.support import as_written, draw
+from tests.passes.support import as_written, assert_unchanged, draw
 from tests.passes.test_decisions import (
     BATCH,
     EXAMPLES,
@@ -389,14 +390,28 @@ def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
     assert names[-2:] == ["materialize", primitive.name]
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-def test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds():
-    def loss(w, x):
-        h = x
-        for _ in range(80):
-            h = jnp.tanh(h @ w[0] + x @ w[1])
-        return (h**2).mean()
+def recurrent(step):
+    return lambda w, x: (reduce(lambda h, _: step(h, w, x), range(40), x) ** 2).mean()
 
-    with mock.patch("meshcut.passes.decisions.find_meetings", side_effect=find_meetings) as rounds:
-        as_written(jax.grad(loss), draw(2, 16, 16), draw(12, 16))
+
+def with_input(h, w, x):
+    return jnp.tanh(h @ w[0] + x @ w[1])
+
+
+REPEATING = {
+    "one value": recurrent(with_input),
+    "dependent values": recurrent(lambda h, w, x: with_input(h, w, x) * jnp.tanh(x @ w[1]) + jnp.sin(x @ w[1])),
+    "in scans": recurrent(lambda h, w, x: lax.scan(lambda h, row: (with_input(h, (row, row), x), None), h, w)[0]),
+    "a whole loop": lambda w, x: sum(recurrent(lambda h, w, _: jnp.tanh(h @ w[0]))(w, x) for _ in range(2)),
+    "one meeting": lambda w, x: lax.concatenate([jnp.sin(x @ w[0] + trip) for trip in range(40)], 0).max(),
+}
+
+
+@pytest.mark.parametrize("shape", REPEATING)
+def test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds(shape, monkeypatch):
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function, arguments = jax.value_and_grad(REPEATING[shape]), (draw(2, 16, 16), draw(12, 16))
+    with mock.patch.object(Decisions, "conflicts", autospec=True, side_effect=Decisions.conflicts) as rounds:
+        variant = as_written(function, *arguments)
     assert rounds.call_count <= 10
+    assert_unchanged(variant, function, arguments)
