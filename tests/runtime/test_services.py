@@ -22,10 +22,10 @@ from meshcut.runtime.config import ADMISSION, AgentSetup, CoordinatorSetup, Fetc
 from meshcut.runtime.launch.run_record import claim_directory
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
-from meshcut.runtime.os.supervisor import Supervised
+from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status
+from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status, Timing
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
@@ -173,6 +173,25 @@ def test_a_service_that_keeps_crashing_after_a_while_ends_the_command_but_kills_
     with contextlib.closing(Supervised("coordinator")) as service, expectation:
         for _ in range(30):
             service.check(awake_s=30.0, silence_s=60.0)
+
+
+@pytest.mark.parametrize("last_word", [None, Done(exit_code=7)])
+def test_a_service_that_ended_just_before_it_was_told_something_is_replaced_unless_it_was_done(monkeypatch, last_word):
+    """As when it is killed while the command compiles, or finishes as the command gets a signal."""
+    started = []
+
+    def start(module: str, fds: list[int]) -> subprocess.Popen:
+        if last_word:
+            os.write(fds[0], frames.encode(last_word))
+        started.append(subprocess.Popen(["true"]))
+        started[-1].wait()
+        return started[-1]
+
+    monkeypatch.setattr(processes, "start_module", start)
+    with contextlib.closing(Supervised("agent")) as service:
+        service.stop()
+        next(supervise([service], Signals(), Timing()))
+        assert (service.done, len(started)) == (last_word, 1 if last_word else 2)
 
 
 def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_path):
