@@ -284,6 +284,17 @@ def test_standbys_learn_the_outcome():
     assert world.outcome(1) == world.outcome(0) is not None
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too():
+    world = running(num_coordinators=2)
+    world.cut_off("coordinator1")
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
+    world.run(20)
+    world.cut_off()
+    world.run(60)
+    assert world.outcome(1) == world.outcome(0) is not None
+
+
 def test_stopping_commits_every_step_that_was_reported():
     world = running(commit_every=None)
     world.coordinator_hosts[0].coordinator.feed(s.Stop())
