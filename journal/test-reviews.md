@@ -104,3 +104,19 @@ and a helper in `test_outages.py`. It found two to be weaker, and both were mend
 
 - The second at first derived its count by the product's own formula, so that a wrong constant could have passed.
 - `test_an_activation_that_a_custom_backward_pass_scales_again_is_no_gradient` had come to hide its repeat behind two signs, because the plain repeat is now merged earlier. The plain spelling is back as a test of the answer.
+
+## A second reading
+
+Someone who wrote none of these changes read them, and planted bugs where reading could not settle it.
+
+| Change | Verdict |
+|---|---|
+| The simulator allows 60 s more for each machine or coordinator that a lasting fault has spoiled | No older schedule spoils anything, so their 30 s are unchanged. **But it was too generous for the new ones, and is mended.** One cut of a leader could count twice, and three faults allowed 270 s or more, where the promise is checked at 90 s. Now the 60 s are added once. Of 3,838 seeds none fails that, two needed any of it, and the longest wait for a commit was 88 s. |
+| `isolate` in `tests/simulation/faults.py` | As strict. Only its name and docstring changed, and the lasting cuts that now use it must abort in time too. |
+| `cluster.coordinators` for `machines[:2]`, in two of the checker's faults | As strict. They are the same machines in every layout but `lone-local`, which gets neither fault. |
+| The job fuzzer gave its second machine 10 s to leave, and then killed it | **Weak from the start, and mended.** An agent that hung at its exit, or ended with any code, passed. It must now leave by itself within 60 s, with the code 1 of the run that it served. |
+| The mend of `test_a_standby_gets_the_events_…` | Sound. The test is again what it was as an expected failure. |
+| The mend of the hung log file's test | Sound. It has the original limit, now for two writes. |
+| The mend of the founding beside an earlier version's commit | Sound. The old case is back under a longer name, line for line. |
+| The mend of `test_a_tighter_cap_costs_traffic_…` | Sound. Both counts are literals again. |
+| The plain spelling of a custom backward pass that scales again | Sound. With `Decisions.conflicts` emptied it gives NaNs and fails. It does not guard `find_meetings`, since an earlier rule resolves it. Its twin with two signs does, and fails without that. |

@@ -84,7 +84,7 @@ LASTING_MENU = [
 ]
 """The faults that `play_lasting_seed` adds."""
 GET_ROUND_WITHIN_S = 60.0
-"""The run has this much longer for each machine or coordinator that a lasting fault has spoiled."""
+"""A run with lasting faults has this much longer, however many they are. That makes the 90 s of docs/promises.md."""
 ALL_END_WITHIN_S = 35.0
 EXPLAIN_WITHIN_S = 30.0
 EXPLANATIONS = ("waiting", "slow")
@@ -230,7 +230,7 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     with world:
         while not world.kernel.stopped:
             world.run(1.0)
-            allowed_s = usual_s + GET_ROUND_WITHIN_S * (len(world.spoiled_hosts) + len(world.spoiled_coordinators))
+            allowed_s = usual_s + GET_ROUND_WITHIN_S * bool(world.spoiled_hosts or world.spoiled_coordinators)
             if nemesis.is_done and world.kernel.now > nemesis.all_alive_at + allowed_s:
                 raise Violation("progress", f"the run is not over {allowed_s:.0f} s after the last fault was undone")
             if nemesis.is_done:

@@ -141,8 +141,10 @@ class Workspace:
         return other
 
     @contextlib.contextmanager
-    def agent(self, coordinator: str, machine: str, workers: int, settings: dict[str, str]) -> Iterator[Path]:
-        """Runs a second machine with these environment variables, and yields the file that has its secret."""
+    def agent(
+        self, coordinator: str, machine: str, workers: int, settings: dict[str, str]
+    ) -> Iterator[tuple[Path, psutil.Popen]]:
+        """Runs a second machine with these environment variables. Yields the file with its secret, and its command."""
         secret = self.directory / "secret"
         secret.touch(mode=0o600)
         secret.write_text(os.urandom(32).hex())
@@ -153,9 +155,7 @@ class Workspace:
         command = [self._python, "-m", "meshcut.cli", *words]
         process = psutil.Popen(command, cwd=self.directory, env=self._environment | settings, **streams)
         try:
-            yield secret
-            with contextlib.suppress(psutil.TimeoutExpired):
-                process.wait(10)
+            yield secret, process
         finally:
             _kill_family(process)
 

@@ -9,6 +9,7 @@ import socket
 from random import Random
 
 import numpy as np
+import psutil
 
 from tests.fuzz.jobs.case import Case
 from tests.fuzz.jobs.commands import Outcome, Workspace
@@ -45,6 +46,7 @@ def build(mesh, shift="0", factor="3"):
 """
 HELPER = "SHIFT, FACTOR = {shift}, {factor}\n"
 MARKS = np.arange(8 * 16, dtype=np.int32).reshape(8, 16)
+AGENT_PATIENCE_S = 60
 
 
 def change_inputs(case: Case, workspace: Workspace) -> None:
@@ -74,9 +76,12 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
         np.save(directory / "stale.npy", altered(wrong_step, wrong_step))
         with socket.create_server(("127.0.0.1", 0)) as free:
             address = f"127.0.0.1:{free.getsockname()[1]}"
-        with workspace.agent(address, "stale-machine", workers - own, {"MARKS": "stale.npy"}) as secret:
+        with workspace.agent(address, "stale-machine", workers - own, {"MARKS": "stale.npy"}) as (secret, agent):
             outcome = train(steps, "--listen", address, "--workers", own, "--secret-file", secret)
-        expect(outcome, 1, "machines trained on different data")
+            expect(outcome, 1, "machines trained on different data")
+            _, left = psutil.wait_procs([agent], AGENT_PATIENCE_S)
+            require(not left, "an agent outlived the run", f"by over {AGENT_PATIENCE_S} s")
+            require(agent.returncode == 1, "an agent hid the failure of its run", f"exit code {agent.returncode}")
         reported, committed = ([event["step"] for event in outcome.named(name)] for name in ("step", "commit"))
         require(max(reported, default=0) < wrong_step, "machines trained on different data", str(reported))
         require(max(committed, default=0) == wrong_step - 1, "lost steps", f"{committed} before step {wrong_step}")
