@@ -5,8 +5,11 @@ own array, where `jax.jit` raises. So it did for a tangent, under `jax.vmap`, an
 
 **Cause.** The check looked for a NumPy array beside a tracer, and not inside one.
 
-**Fix.** It looks at the values that a tracer carries, in every call that is run at once and not staged.
+**Fix.** Under a transformation, each argument and result that is split between processes goes through an identity primitive
+(`api/jitting/host_arrays.py`), which refuses a NumPy array when it is at last applied to one.
 
-**Test.** `test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated`, which also has two calls that must run.
+**Test.** `test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated` and `…_however_late_it_comes`. Both also have calls that must run.
 
-**Cost.** None.
+**Cost.** In several processes, an eager transformation binds one more primitive for each split leaf. Not measured.
+
+**What failed.** Looking inside tracers missed `jax.checkpoint`, `jax.linearize` and cotangents, whose arrays come after the call has been traced.

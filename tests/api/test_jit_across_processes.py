@@ -193,11 +193,39 @@ def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path
         assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused"] * 4 + ["ran"] * 2
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-def test_a_split_numpy_argument_is_refused_under_a_checkpoint_too(tmp_path):
-    (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS.replace("grad(total)(rows)", "checkpoint(total)(rows)"))
+TRANSFORMING_ROWS = """
+import sys, jax, jax.numpy as jnp, numpy as np, meshcut
+
+jax.distributed.initialize(sys.argv[2], 2, int(sys.argv[-1]))
+split = jax.NamedSharding(mesh := jax.sharding.Mesh(jax.devices(), ("data",)), jax.P("data"))
+double = meshcut.jit(lambda x: 2 * x, mesh, split.spec, split.spec)
+whole = jax.device_put(rows := np.ones(8, np.float32), split)
+
+def on_the_current_mesh(x):
+    with jax.set_mesh(mesh):
+        return jax.checkpoint(meshcut.jit(lambda x: 2 * x, in_shardings=split.spec))(x)
+
+for call in (
+    jax.checkpoint(double),
+    jax.grad(jax.checkpoint(lambda x: double(x).sum())),
+    jax.linearize(double, whole)[1],
+    lambda x: jax.vjp(double, whole)[1](x)[0],
+    lambda x: jax.linear_transpose(double, whole)(x)[0],
+    on_the_current_mesh,
+    meshcut.jit(jax.grad(lambda x: double(x).sum()), mesh),
+):
+    try:
+        call(rows)
+        print(f"\\n= ran {call(whole).sum()}")
+    except meshcut.BadInput:
+        print(f"\\n= refused {call(whole).sum()}")
+"""
+
+
+def test_a_split_numpy_argument_is_refused_however_late_it_comes(tmp_path):
+    (tmp_path / "script.py").write_text(TRANSFORMING_ROWS)
     for output in outputs(start_two(tmp_path / "script.py")):
-        assert re.findall("^= (.*)", output, re.MULTILINE)[0] == "refused"
+        assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused 16.0"] * 6 + ["ran 16.0"]
 
 
 CALLING_ITS_OWN_PORT = """

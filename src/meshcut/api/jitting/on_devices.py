@@ -16,7 +16,7 @@ from typing import Any
 import jax
 
 from meshcut import jax_compat
-from meshcut.api.jitting import boundary
+from meshcut.api.jitting import boundary, host_arrays
 from meshcut.api.jitting.agreement import agreed
 from meshcut.api.jitting.calls import Call
 from meshcut.api.jitting.specialization import Definition, Specialization
@@ -103,7 +103,7 @@ class JitFunction:
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         if not jax_compat.jit_would_execute():
             if jax.distributed.is_initialized():
-                self._check_transformed(Call(self._definition.parameters, args, kwargs))
+                return self._nested_and_guarded(Call(self._definition.parameters, args, kwargs)), None
             return self._nested(*args, **kwargs), None
         call = Call(self._definition.parameters, args, kwargs)
         with self._lock:
@@ -116,17 +116,12 @@ class JitFunction:
         with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
             return specialization.run(call.leaves)
 
-    def _check_transformed(self, call: Call) -> None:
-        """Refuses a split NumPy argument under `jax.grad` or the like. Under an outer `jit` it is only a constant."""
+    def _nested_and_guarded(self, call: Call) -> Any:
+        """Makes a call under a transformation, and refuses a split NumPy argument, tangent or cotangent."""
         definition = self._definition
-        if not any(map(boundary.is_host_array, call.leaves)) or not jax_compat.jit_runs_at_once():
-            return
-        given = call.shardings_of_arguments(definition.in_shardings)
-        meshes = definition.mesh, *(getattr(each, "mesh", None) for each in jax.tree.leaves(given))
-        mesh = next((each for each in meshes if isinstance(each, jax.sharding.Mesh)), None)
-        if mesh is not None and mesh.is_multi_process:
-            shardings = boundary.spelled(call.arguments, given, mesh)
-            boundary.refuse_split_host_arrays(definition.name, call.leaves, shardings)
+        guarded = functools.partial(host_arrays.guarded, definition.name, mesh=definition.mesh)
+        arguments = guarded(call.arguments, call.shardings_of_arguments(definition.in_shardings))
+        return guarded(call.bind(self._nested)(*arguments), definition.out_shardings)
 
     def _uncompiled(self, /, *args: Any, **kwargs: Any) -> Any:
         """Calls the function as part of an outer one. As in JAX, the outermost `jit` partitions the whole program."""
