@@ -214,6 +214,20 @@ def test_a_run_starts_from_what_orbax_saved(tmp_path, options):
     assert_blocks_load(tmp_path / "3", checkpoint.Schema.of(MESH, leaves), state)
 
 
+@pytest.mark.parametrize("damage", ["draft", "item of a draft", "lost file"])
+def test_an_orbax_checkpoint_that_is_not_whole_is_refused_by_name(tmp_path, damage):
+    ocp = pytest.importorskip("orbax.checkpoint")
+    schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (64, 64), "float32", "data", "model")])
+    ocp.Checkpointer(ocp.PyTreeCheckpointHandler()).save(path := tmp_path / "0/default", state_at(schema, 1))
+    if damage == "lost file":
+        (named := max(path.glob("ocdbt.process_0/d/*"), key=os.path.getsize)).unlink()
+    else:
+        named = (path if damage == "draft" else path.parent).rename(tmp_path / "0.orbax-checkpoint-tmp-1")
+        path = named
+    with pytest.raises(BadInput, match=named.name):
+        checkpoint.check_weights(str(path), schema.leaves)
+
+
 @pytest.mark.parametrize("options", [{}, {"use_zarr3": True}, {"use_ocdbt": False}, {"use_compression": False}])
 def test_one_large_orbax_chunk_is_read_with_no_other_process_and_never_held_whole(tmp_path, monkeypatch, options):
     ocp = pytest.importorskip("orbax.checkpoint")
