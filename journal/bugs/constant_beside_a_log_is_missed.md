@@ -12,5 +12,11 @@ StableHLO in the same case.
 **Test.** `test_code_that_fills_containers_counts_by_what_it_computes`. It replaces the expected failure, which asked the same
 of a bare function. That cannot be traced, and nothing runs one but through a rule or a primitive.
 
-**Cost.** Such a rule is traced up to four times for each factor (not measured), and its programs have new hashes. A container
-that it reads only under some other split is not seen.
+**Cost.** Such a rule is traced up to four times for each factor (not measured), and its programs have new hashes.
+
+**Other splits, and accelerators.** A container that a rule read only under some other split was still missed, and so was a list in a lowering for
+accelerators. The plan's hash now has the rule's trace under the very strategy that runs, so a resume is refused for another `plan`. That is the
+right name: whatever a correct rule reads under only some splits can change no more than the rounding. A lowering for an accelerator counts by
+its StableHLO for that platform, which needs no device.
+The expected failure asked this of the fingerprint, which must not depend on the plan. `test_the_plans_hash_covers_…` asks it of the plan, with the same rule.
+Each such operation is traced once more for each plan that is built (not measured).

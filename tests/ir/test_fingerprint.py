@@ -400,25 +400,35 @@ def test_code_that_fills_containers_counts_by_what_it_computes(source, use):
         "mlir.register_lowering(own_p, lambda c, x: mlir.lower_fun(lambda x: x * f(), False)(c, x), platform='cuda')",
         "params['callback'] = f; mlir.register_lowering(own_p, "
         "lambda c, x, callback: mlir.lower_fun(lambda x: x * callback(), False)(c, x))",
-        pytest.param(
-            USES_OF_F["rule when split"].replace("> 1", "> 8"),
-            marks=pytest.mark.xfail(strict=True, reason="No such split is traced (README, Known issues)."),
-        ),
     ],
-    ids=["only for a GPU", "through a parameter", "only in many shards"],
+    ids=["only for a GPU", "through a parameter"],
 )
-def test_a_table_beside_a_log_counts_wherever_it_is_read(use):
+@pytest.mark.parametrize(("table", "key"), [("{'scale': ?}", "scale"), ("[?]", 0)], ids=["dict", "list"])
+def test_a_table_beside_a_log_counts_wherever_it_is_read(use, table, key):
     def fingerprint_with(number):
         (own_p := Primitive("own")).def_abstract_eval(lambda x, **_: x)
         names = {"__name__": "job", "meshcut": meshcut, "mlir": mlir, "own_p": own_p, "params": (params := {})}
         with mock.patch.dict(registry.RULES):
-            exec(f"C, LOG = {{'scale': {number}}}, []\ndef f(): LOG.append(0); return C['scale']\n{use}", names)
+            source = f"C, LOG = {table}, []\ndef f(): LOG.append(0); return C[{key!r}]\n{use}"
+            exec(source.replace("?", str(number)), names)
             value = Value(ArrayType((16,), np.dtype(np.float32)))
             primitive = own_p if "own_p" in use else lax.cos_p
             op = Op(primitive.name, [value], [value], params, primitive=primitive)
             return fingerprint(*registry.users_code_for(op))
 
     assert fingerprint_with(1) == fingerprint_with(1) != fingerprint_with(2)
+
+
+def test_the_plans_hash_covers_a_table_that_a_rule_reads_only_in_many_shards():
+    def hash_with(number):
+        names = {"__name__": "job", "meshcut": meshcut}
+        with mock.patch.dict(registry.RULES):
+            use = USES_OF_F["rule when split"].replace("> 1", "> 8")
+            exec(f"C, LOG = {{'scale': {number}}}, []\ndef f(): LOG.append(0); return C['scale']\n{use}", names)
+            split = meshcut.jit(lambda x: lax.cos(x), {"d": 16}, P("d"), P("d"))
+            return split.plan(jax.ShapeDtypeStruct((1 << 16,), np.float32)).plan_hash
+
+    assert hash_with(2) == hash_with(2) != hash_with(3)
 
 
 def test_what_jax_has_cached_on_a_type_is_no_part_of_it():

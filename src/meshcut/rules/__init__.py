@@ -23,6 +23,7 @@ from meshcut.rules.registry import (
     rule,
     rule_for,
     users_code_for,
+    users_code_under,
 )
 
 __all__ = [
@@ -43,4 +44,5 @@ __all__ = [
     "rule",
     "rule_for",
     "users_code_for",
+    "users_code_under",
 ]

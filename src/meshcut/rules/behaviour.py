@@ -1,6 +1,7 @@
 """Traces a user's rule or primitive, so that a fingerprint can cover what it computes, whichever data it reads.
 
 A fingerprint must not depend on the plan, so a rule is traced whole, and with each of its factors split in turn.
+The hash of a plan covers the one split that it really runs.
 """
 
 from functools import partial
@@ -28,11 +29,12 @@ def behaviour_of_rule(op: Op, rule: Rule | None) -> Any:
         for slot in range(len(rule.factors))
         for count in SHARD_COUNTS
     ]
-    traces = [_trace(op, rule, strategy) for strategy in (whole, *splits)] if rule.lower else []
+    traces = [trace_of_rule(op, rule, strategy) for strategy in (whole, *splits)] if rule.lower else []
     return [(port.dims, port.partial, port.reduce_op) for port in rule.ports], traces
 
 
-def _trace(op: Op, rule: Rule, strategy: Strategy) -> Any:
+def trace_of_rule(op: Op, rule: Rule, strategy: Strategy) -> Any:
+    """Returns the jaxpr of what each device runs under one strategy, and its transfers."""
     transfers: list[Transfer] = []
 
     def transfer(movement: Transfer, block: jax.Array) -> jax.Array:
@@ -52,12 +54,12 @@ def _trace(op: Op, rule: Rule, strategy: Strategy) -> Any:
         return None
 
 
-def behaviour_of_primitive(op: Op) -> str | None:
-    """Returns the StableHLO of an operation on the host, or None if it has none there."""
+def behaviour_of_primitive(op: Op, platform: str = "cpu") -> str | None:
+    """Returns the StableHLO of an operation on a platform, or None if it has none there."""
     try:
         with applied(op.context):
             bind = partial(op.primitive.bind, **op.primitive.get_bind_params(op.params))
             traced = jax.jit(bind).trace(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands))
-            return traced.lower(lowering_platforms=("cpu",)).as_text()
-    except Exception:  # The primitive is the user's, and may lack a lowering, or have one only for accelerators.
+            return traced.lower(lowering_platforms=(platform,)).as_text()
+    except Exception:  # The primitive is the user's, and may lack a lowering, or have one that needs the device.
         return None

@@ -18,9 +18,9 @@ from meshcut.ir import Op, Value
 from meshcut.ir.fingerprint import fingerprint, without_containers
 from meshcut.ir.settings import applied
 from meshcut.jax_compat import accelerator_lowerings_of, lowering_of
-from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule
+from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule, trace_of_rule
 from meshcut.rules.context import with_wide_terms
-from meshcut.rules.factors import Dim, Factor, Rule, factors_of
+from meshcut.rules.factors import Dim, Factor, Rule, Strategy, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
 from meshcut.sharding import ReduceOp
 
@@ -104,10 +104,20 @@ def users_code_for(op: Op) -> list[Any]:
         parts = op.primitive.impl, lowering_of(op.primitive)
         bare = without_containers((parts, callbacks))
         code += [bare, behaviour_of_primitive(op)] if bare else parts
-        code += accelerator_lowerings_of(op.primitive)
+        for platform, lowering in accelerator_lowerings_of(op.primitive).items():
+            bare = without_containers((lowering, callbacks))
+            code += [bare, text] if bare and (text := behaviour_of_primitive(op, platform)) else [lowering]
         if definition := implementation(op):
             code.append(jax.make_jaxpr(definition)(*(jax.ShapeDtypeStruct(*each.type) for each in op.operands)))
     return code
+
+
+def users_code_under(op: Op, rule: Rule, strategy: Strategy) -> list[Any]:
+    """Returns what a user's rule computes under one strategy, if `users_code_for` may have missed some of that."""
+    if not rule.lower or op.name not in RULES or has_built_in_rule(op.name):
+        return []
+    is_traced = without_containers((RULES[op.name], tuple(filter(callable, op.params.values()))))
+    return [trace_of_rule(op, rule, strategy)] if is_traced else []
 
 
 def rule_for(op: Op) -> Rule | None:

@@ -23,7 +23,7 @@ import numpy as np
 from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import fingerprint
-from meshcut.rules import Rule, Strategy
+from meshcut.rules import Rule, Strategy, users_code_under
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer, Window
 
 TypedTransfer = tuple[Transfer, Any]
@@ -318,10 +318,9 @@ def program_hash(program: Program) -> str:
         match instruction:
             case Constant():
                 return instruction.results[0].value.constant
-            case Compute(stream=QueueStream(slabs=slabs)):
-                return instruction.op, hash_of(instruction.strategy), slabs
-            case Compute():
-                return instruction.op, hash_of(instruction.strategy)
+            case Compute(op=op, rule=rule, strategy=strategy, stream=stream):
+                slabs = [stream.slabs] if stream else []
+                return op, hash_of(strategy), *slabs, *users_code_under(op, rule, strategy)
             case Control():
                 return instruction.op.attributes, [describe_body(body) for body in instruction.bodies]
             case Stream():
