@@ -15,4 +15,10 @@ skips only the very object that cannot be pickled. Scripts count by their stamps
 **Cost.** Each call from Python hashes the arrays that the job's modules hold in memory. After a reuse, the caller's own jitted functions
 compile again. Neither was measured.
 
-**What failed.** Python has no audit event for `os.path.exists`, so a file that has appeared since is a known issue.
+**Files that were not there.** Python has no audit event for `os.path.exists`, so a file that appeared later was still missed. While a call from
+Python runs a job file, `os.stat`, `os.lstat` and `os.access` are now wrapped, and failed opens and imports are noted (`frontend/lookups.py`). The import is not used again if one of
+those paths has appeared or gone, or a file whose size it asked for has changed.
+`test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared` has four ways to look. Comparing the listing of the working
+directory instead would have ended every sweep that makes its run directories there. What a library in C looks for, or a database answers, cannot be seen from Python, as with
+[data](own_data_is_not_watched.md). Only running the code again could show it, and that is what such code does not allow. An expected failure shows it. Never
+using an import again would [end every such sweep](module_that_registers_once_fails_again.md) at its second call.

@@ -189,10 +189,36 @@ def test_such_a_module_may_be_edited_between_calls(tmp_path):
     assert result.stdout.split() == ["1", "5"]
 
 
-@pytest.mark.xfail(strict=True, reason="Python tells nobody of a test for a file (README, Known issues).")
-def test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared(tmp_path):
-    library = f"import os; config = layers.config; config.size += os.path.exists('wider')\n{ONLY_ONCE}"
-    assert sweep(tmp_path, "size(), open('wider', 'w'), size()", library=library).stdout.split() != ["1", "1"]
+IN_C = pytest.mark.xfail(strict=True, reason="Python is not told what C code looks for (README, Known issues).")
+
+
+@pytest.mark.parametrize(
+    "lookup",
+    [
+        "os.path.exists('wider.py')",
+        "os.path.getsize('size.txt')",
+        "open('wider')",
+        "import wider",
+        pytest.param("import ctypes; ctypes.CDLL(None).access(b'wider', 0)", marks=IN_C),
+    ],
+    ids=["test", "size", "open", "import", "in C"],
+)
+def test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared(tmp_path, lookup):
+    library = f"import contextlib, os\nwith contextlib.suppress(OSError, ImportError): {lookup}\n{ONLY_ONCE}"
+    (tmp_path / "size.txt").write_text("1")
+    script = "size(), size(), [open(name, 'w') for name in ('wider', 'wider.py', 'size.txt')], size()"
+    result = sweep(tmp_path, script, library=library)
+    assert result.stdout.split() == ["1", "1"] and "start a new one" in result.stderr, result.stderr
+
+
+def test_such_a_module_may_name_a_folder_that_is_made_later_and_a_log_that_grows(tmp_path):
+    (tmp_path / "log").touch()
+    library = "import os, pathlib; pathlib.Path('runs').resolve(); assert pathlib.Path('log').exists()\n"
+    library += f"assert os.stat in os.supports_fd\n{ONLY_ONCE}"
+    result = sweep(
+        tmp_path, "import os; size(), os.mkdir('runs'), open('log', 'a').write('1'), size()", library=library
+    )
+    assert result.stdout.split() == ["1", "1"], result.stderr
 
 
 def test_code_that_uses_gin_may_be_edited_between_calls_and_imported_by_the_caller(tmp_path):

@@ -33,6 +33,8 @@ class OpenedFiles:
     """What it has written from the start, or moved into place."""
     code: dict[str, Stamp] = field(default_factory=dict)
     """The same for files of code, which are not among those read."""
+    missing: set[str] = field(default_factory=set)
+    """What it tried to read, and was not there."""
 
     def add(self, other: "OpenedFiles") -> None:
         """Takes in another record."""
@@ -40,6 +42,7 @@ class OpenedFiles:
         self.written |= other.written
         self.made |= other.made
         self.code = other.code | self.code
+        self.missing |= other.missing
 
 
 _recordings: list[OpenedFiles] = []
@@ -88,7 +91,10 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
 
 def _note_code(path: str) -> None:
     for opened in [] if installed_path(path) else list(_recordings):
-        opened.code.setdefault(path, stamp_of(path))
+        try:
+            opened.code.setdefault(path, stamp_of(path))
+        except FileNotFoundError:
+            opened.missing.add(path)
 
 
 def _note(path: str, flags: int) -> None:
@@ -100,9 +106,11 @@ def _note(path: str, flags: int) -> None:
             opened.made.add(path)
         if access == os.O_WRONLY or flags & os.O_CREAT:
             opened.written.add(path)
-        with contextlib.suppress(OSError):
+        try:
             if access != os.O_WRONLY and stat.S_IFMT(os.stat(path).st_mode) in (stat.S_IFREG, stat.S_IFDIR):
                 opened.read.setdefault(path, stamp_of(path))
+        except OSError:
+            opened.missing.add(path)
 
 
 def _held_files() -> set[tuple[str, int]]:

@@ -19,6 +19,7 @@ import numpy as np
 import xxhash
 
 from meshcut.corpus import Stamp, stamp_of
+from meshcut.frontend.lookups import Lookups
 from meshcut.frontend.opened_files import OpenedFiles
 from meshcut.ir.graph import installed_path
 
@@ -30,15 +31,23 @@ class ImportSnapshot:
     """The state of the user's modules that running a job file has made, before any `build` could change it."""
 
     def __init__(
-        self, key: object, job: types.ModuleType, loaded_before: Mapping[str, Any], opened: OpenedFiles
+        self,
+        key: object,
+        job: types.ModuleType,
+        loaded_before: Mapping[str, Any],
+        opened: OpenedFiles,
+        lookups: Lookups,
     ) -> None:
         self.key = key
         """The text that was run, and the device that it saw."""
         self.job, self.opened = job, opened
         own = {name: module for name, module in list(sys.modules.items()) if _is_users(name, module)}
         self._modules = {name: module for name, module in own.items() if loaded_before.get(name) is not module}
-        paths = [*opened.read.keys() - opened.written, *(str(module.__file__) for module in own.values())]
+        read = opened.read.keys() | set(filter(os.path.isfile, lookups.measured))
+        paths = [*read - opened.written, *(str(module.__file__) for module in own.values())]
         self._files = {path: _stamp_or_listing(path) for path in paths} | opened.code
+        lookups.paths |= opened.missing
+        self._lookups, self._found = lookups, lookups.found()
         self._surroundings = os.getcwd(), dict(os.environ)
         self._search_path = list(sys.path)
         namespaces = [vars(module) for module in (job, *self._modules.values())]
@@ -52,7 +61,7 @@ class ImportSnapshot:
     def restore(self) -> bool:
         """Puts the modules back, and returns whether they now are what a fresh import would make."""
         is_edited = any(_stamp_or_listing(path) != before for path, before in self._files.items())
-        if is_edited or self._surroundings != (os.getcwd(), dict(os.environ)):
+        if is_edited or self._lookups.found() != self._found or self._surroundings != (os.getcwd(), dict(os.environ)):
             return False
         for container, contents in self._contents:
             container.clear()
