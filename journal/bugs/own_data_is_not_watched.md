@@ -24,12 +24,17 @@ on one machine, unless it is given `--allow-change data`. `Commit.data` has thre
 Checking rows now and then would find a stale file only after steps on it were committed.
 
 **What remains, and why.** `batch` is arbitrary code. Suppose that a check does not evaluate row r of step n a second time.
-Then a source that differs only there, through something that Meshcut cannot observe (a database, the environment, a file
+Then a source that differs only there, through something that Meshcut cannot observe (a database, a variable whose name is computed, a file
 that C code opens and closes), gives that check the same observations as an honest one. So the only complete check loads every row
 on two machines, and all earlier batches at every resume. The first ends the promise that a machine loads only its rows, for
 every job. The second makes each resume as slow as all the loading so far, so that a long run under a time limit
 would never advance. Two expected failures, marked `NOTHING_SHOWS_IT`, show the case.
 
-Two more are known issues. Large corpora are compared only in part: their times of change would show an edit, but would also have every
-batch made again whenever the data is copied to a node. And checking another machine's rows breaks the promise that each loads only its
-own. Comparing the copies' contents would spare that only for the watched files, and `batch(0)` may have opened one of a million.
+An independent review went over this argument. It holds for what cannot be observed, but most of the environment can be. A variable whose
+name the job's source has in quotes now counts as its code does, which turned one expected failure into a plain test.
+[Large corpora](large_corpus_is_compared_by_size.md) are now watched whole. Making the earlier batches again at every resume, if that is quick, would
+add up to 10 s to each, and still leave every long run as it is.
+
+Checking another machine's rows breaks the promise that each loads only its own, and the same argument shows that no rule keeps both promises.
+A machine that loads only its rows is the only one to evaluate them. Comparing the copies' contents would vouch only for the watched files, and
+`batch(0)` may have opened one of a million. Of the two, the promise that costs only time gives way.

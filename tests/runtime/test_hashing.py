@@ -1,5 +1,6 @@
 """The hashes of batches, and the blocks that they are of."""
 
+import os
 import shutil
 import types
 from unittest import mock
@@ -78,16 +79,20 @@ def test_files_are_identified_with_their_series_and_without_logs_or_token_files(
     assert identify(original)[1] != contents
 
 
-@pytest.mark.xfail(strict=True, reason="Only so many files are read (README, Known issues).")
+@pytest.mark.parametrize("sets_the_time_back", [False, True])
 @pytest.mark.parametrize("limit", ["MOST_FILES", "MOST_HASHED_BYTES"])
-def test_an_edit_to_any_file_of_a_large_corpus_is_seen(tmp_path, monkeypatch, limit):
+def test_an_edit_to_any_file_of_a_large_corpus_is_seen(tmp_path, monkeypatch, limit, sets_the_time_back):
     monkeypatch.setattr(data_files, limit, 2)
     for part in "012":
-        (tmp_path / f"part-{part}.txt").write_text("a")
+        (last := tmp_path / f"part-{part}.txt").write_text("a")
     with recording_files(OpenedFiles()) as opened:
         (tmp_path / "part-0.txt").read_text()
-    before = data_files.hash_contents(opened, [])
-    (tmp_path / "part-2.txt").write_text("b")
+    before, status = data_files.hash_contents(opened, []), last.stat()
+    assert data_files.hash_contents(opened, []) == before
+    while last.stat().st_ctime_ns == status.st_ctime_ns:  # The kernel's clock for files is coarse.
+        last.write_text("b")
+    if sets_the_time_back:
+        os.utime(last, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert data_files.hash_contents(opened, []) != before
 
 

@@ -44,6 +44,7 @@ def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
         "file_a_row": lambda n: Rows((4,), "int32", lambda row: int((folder / f"row{4 * n + row}").read_text())),
         "no_file": lambda n: Rows((4,), "int32", lambda row: (n, row, folder.name) == (3, 2, "stale")),
         "by_setting": lambda n: table[n] + (n == 1) * int(os.environ.get("SHIFT", shift)),
+        "by_proxy": lambda n: table[n] + (n == 1) * int(os.environ.get("proxy_shift".upper(), 0)),
         "noted": lambda n: Rows((4,), "int32", lambda row: noted(n, row) or table[n, row]),
         "generator": lambda n: generator.integers(0, 1000, 4),
         "rounds": lambda n: table[n] + np.float32(1e-6 * ("PJRT_NPROC" in os.environ)),
@@ -185,11 +186,13 @@ def test_a_machine_with_a_copy_of_the_data_loads_only_its_rows(tmp_path, start):
     assert len({line.split()[1] for line in (tmp_path / "copy/log").read_text().splitlines() if line[0] == "2"}) == 2
 
 
-@NOTHING_SHOWS_IT
-def test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file(start, monkeypatch):
-    start(steps=3, kind="by_setting").result()
-    monkeypatch.setenv("SHIFT", "1")
-    assert start(kind="by_setting").wait() == 2
+@pytest.mark.parametrize(
+    ("kind", "variable"), [("by_setting", "SHIFT"), pytest.param("by_proxy", "PROXY_SHIFT", marks=NOTHING_SHOWS_IT)]
+)
+def test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file(start, monkeypatch, kind, variable):
+    start(steps=3, kind=kind).result()
+    monkeypatch.setenv(variable, "1")
+    assert start(kind=kind).wait() == 2
 
 
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])

@@ -22,17 +22,21 @@ from meshcut.frontend.opened_files import OpenedFiles
 
 MOST_FILES = 4096
 MOST_HASHED_BYTES = 16 << 30
-"""The smallest files are hashed up to these two totals, and the others count by their sizes."""
+"""The smallest files are hashed up to these two totals. The others count by their times, which a copy changes too."""
 
 
 def hash_stamps(opened: OpenedFiles, sources: Iterable[Source]) -> int | None:
     """Returns a hash that is equal on machines which read the very same files, and not copies. None means no files."""
-    stamps = sorted(_data_files(opened, sources).values())
+    stamps = sorted(_data_files(opened, sources, most_of_series=MOST_FILES).values())
     return xxhash.xxh3_64_intdigest(repr(stamps).encode()) if stamps else None
 
 
 def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
-    """Returns a hash of what is in the files, wherever they are. It leaves out those that the job has written."""
+    """Returns a hash that changes with the contents of any of the files. It leaves out those that the job has written.
+
+    Reading a large corpus would put off the first step for hours. Times show every edit, since nobody can set back that
+    of the last change. The inode is left out, because some file systems number theirs anew at each mount.
+    """
     files = _data_files(opened, sources)
     paths = [path for path in files if path not in opened.written and os.path.isfile(path)]
     hasher, total_bytes = xxhash.xxh3_64(), 0
@@ -41,7 +45,7 @@ def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
         total_bytes += size
         is_hashed = count < MOST_FILES and total_bytes <= MOST_HASHED_BYTES
         with contextlib.suppress(OSError):
-            hasher.update(repr((name, size, is_hashed and hash_file(path))).encode())
+            hasher.update(repr((name, size, hash_file(path) if is_hashed else files[path][2:])).encode())
     return hasher.intdigest()
 
 
@@ -55,12 +59,12 @@ def hash_scripts(opened: OpenedFiles) -> list[str]:
     return sorted(hashes)
 
 
-def _data_files(opened: OpenedFiles, sources: Iterable[Source]) -> dict[str, Stamp]:
+def _data_files(opened: OpenedFiles, sources: Iterable[Source], most_of_series: int | None = None) -> dict[str, Stamp]:
     hashed = {os.path.abspath(path) for source in sources for path in source.hashed_files}
     hashed |= set(map(os.path.dirname, hashed))
     hashed |= set(map(os.path.realpath, hashed))
     files = {path: stamp for path, stamp in opened.read.items() if path not in hashed}
-    for path in itertools.islice(_series_with(sorted(files)), MOST_FILES):
+    for path in itertools.islice(_series_with(sorted(files)), most_of_series):
         with contextlib.suppress(OSError):
             files.setdefault(path, stamp_of(path))
     return files

@@ -16,6 +16,7 @@ import importlib.machinery
 import importlib.util
 import json
 import os
+import re
 import site
 import sys
 import sysconfig
@@ -95,14 +96,22 @@ class JobCode(msgspec.Struct, frozen=True):
 
     @property
     def hash(self) -> str:
-        """A hash of the files that the job imported or that lie in its folder, whatever else a command has imported."""
+        """A hash of the job's own files."""
+        return hashlib.blake2b(msgspec.msgpack.encode(self._own_texts()), digest_size=8).hexdigest()
+
+    def variables_named_in(self, environment: Mapping[str, str]) -> list[tuple[str, str]]:
+        """Returns the environment variables whose names the job's own files have in quotes, and so may read."""
+        quoted = {name for text in self._own_texts() for name in re.findall(rb"""(?<=["'])\w+(?=["'])""", text)}
+        return sorted((name, value) for name, value in environment.items() if os.fsencode(name) in quoted)
+
+    def _own_texts(self) -> list[bytes]:
+        """Returns the files that the job imported or that lie in its folder, whatever else a command has imported."""
         folder = Path(self.job_file.path).parent
-        texts = [self.job_file.text] + [
+        return [self.job_file.text] + [
             file.text
             for name, file in sorted(self.modules.items())
             if name not in self.imported_earlier or Path(file.path).is_relative_to(folder)
         ]
-        return hashlib.blake2b(msgspec.msgpack.encode(texts), digest_size=8).hexdigest()
 
     def agrees_with(self, other: "JobCode") -> bool:
         """Returns whether the two have the same text for every file that both include."""

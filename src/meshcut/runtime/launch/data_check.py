@@ -94,7 +94,7 @@ class DataCheck:
         """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
         committed = dict(self._start.commit.data) if self._start else {}
         if code:
-            parts = code.hash, sorted(source.settings.items()), self._scripts
+            parts = code.hash, sorted(source.settings.items()), self._scripts, *code.variables_named_in(os.environ)
             self.origin[CODE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
             if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
                 self.origin[LATER_FILES] = committed[LATER_FILES]
@@ -144,7 +144,7 @@ def remake_history(
             break
         check_the_rest()
         remaining_s = elapsed_s / count * (len(steps) - count)
-        work = f"file that the job reads has changed, so its {len(steps):,} earlier batches"
+        work = f"file that the job reads has changed, or been copied anew, so its {len(steps):,} earlier batches"
         if remaining_s > _slurm_time_limit_s():
             raise _CannotRemake(
                 f"a {work} must be compared. That takes {remaining_s:,.0f} s, over the job's time limit"

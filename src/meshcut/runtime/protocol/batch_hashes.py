@@ -38,7 +38,7 @@ COPY: Subject = ("origin", "copy")
 """Which copy of the job's files a machine reads. Machines may differ in this, and it is in no total."""
 FILES: Subject = ("origin", "files")
 CODE: Subject = ("origin", "code")
-"""The job's files, and its source and settings. If they have changed, a resume makes earlier batches again."""
+"""The job's files, and its source, settings and environment. After a change a resume makes earlier batches again."""
 LATER_FILES: Subject = ("origin", "later files")
 """The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
 
