@@ -33,10 +33,11 @@ def guarded(name: str, tree: Any, shardings: Any, mesh: jax.sharding.Mesh | None
     if mesh is None or not mesh.is_multi_process or jax.config.values["jax_disable_jit"]:
         return tree
     leaves, structure = jax.tree.flatten(tree)
-    return structure.unflatten(
+    checked = [
         global_array_p.bind(leaf, function=name) if sharding and not sharding.is_fully_replicated else leaf
         for leaf, sharding in zip(leaves, spelled(tree, shardings, mesh), strict=True)
-    )
+    ]
+    return jax.tree.unflatten(structure, checked)
 
 
 def _refuse_host_array(leaf: Any, *, function: str) -> Any:
