@@ -17,7 +17,9 @@ import psutil
 import pytest
 
 from meshcut.runtime import TrainResult, read_events
+from meshcut.runtime.launch import slurm_watcher
 from meshcut.runtime.launch.slurm_job import SETTLE_S
+from meshcut.runtime.launch.slurm_node import EXIT_PATIENCE_S
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, eventually
@@ -60,6 +62,11 @@ class Site(contextlib.ExitStack):
     def refusal(self, *more, **options):
         return meshcut(*self.arguments(*more, **options), exit_code=2, environment=self.slurm.environment)
 
+    def running_first(self, code):
+        """Returns the variable with which every Python process of a job runs this code as it starts."""
+        (self.directory / "sitecustomize.py").write_text(code)
+        return {"PYTHONPATH": os.pathsep.join([str(self.directory), os.getenv("PYTHONPATH", "")])}
+
     def edited_job(self, name, under_slurm):
         (path := self.directory / f"{name}.py").write_text(
             f"{JOB.read_text()}\nif 'SLURM_JOB_ID' in os.environ: {under_slurm}"
@@ -68,10 +75,22 @@ class Site(contextlib.ExitStack):
 
 
 class Job:
-    def __init__(self, site, *more, name="run", job=JOB, **variables):
+    def __init__(self, site, *more, name="run", job=JOB, watched=False, **variables):
+        """Unless it is `watched`, the job must do without its watcher, as after a restart of the login node."""
         self.site, self.slurm, self.name = site, site.slurm, name
         arguments = site.arguments(*more, name=name, job=job)
         self.id = meshcut_json(*arguments, environment=self.slurm.environment | variables)["job"]
+        if not watched:
+            for watcher in self.watchers():
+                with contextlib.suppress(psutil.Error):
+                    watcher.kill()
+
+    def watchers(self):
+        found = []
+        for process in self.slurm.processes():
+            with contextlib.suppress(psutil.Error):
+                found += [process] * (slurm_watcher.__name__ in process.cmdline())
+        return found
 
     def field(self, name):
         return self.slurm.field(self.id, name)
@@ -230,12 +249,12 @@ def the_coordinators_exit_long_after_the_agents(site):
 
 def it_is_preempted_again_and_again_while_it_starts(site):
     slurm, starting = site.start(1), site.directory / "starting"
-    (site.directory / "sitecustomize.py").write_text(
+    variables = site.running_first(
         "import os, time\n"
         f"if 'SLURM_STEP_ID' in os.environ and not os.path.exists({str(site.directory / 'hurry')!r}):\n"
         f"    open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
     )
-    job = Job(site, *ONE_NODE, PYTHONPATH=os.pathsep.join([str(site.directory), os.getenv("PYTHONPATH", "")]))
+    job = Job(site, *ONE_NODE, **variables)
     for _ in range(5):  # As many allocations that had ended by themselves would end the job.
         job.until(starting.exists)
         starting.unlink()
@@ -359,8 +378,72 @@ def a_node_that_the_job_had_asked_for_is_lost(site):
     eventually(lambda: slurm.run("squeue", "--noheader") == "")
 
 
+def lose_a_holder_of_a_waiting_job(site, watched):
+    slurm, job = site.start(3, local_disks=True), Job(site, *ONE_NODE, watched=watched)
+    job.await_commit()
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+    with job.requeued():
+        slurm.run("scontrol", "requeue", job.id)
+    job.until(lambda: job.field("State") == "PENDING" and job.field("ReqNodes"))
+    slurm.power_off("cpu1")
+    slurm.mark_down("cpu1")
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
+    return job
+
+
+def a_holder_is_lost_while_the_job_waits(site):
+    job = lose_a_holder_of_a_waiting_job(site, watched=True)
+    job.until(lambda: job.field("State") == "RUNNING")
+    job.finish()
+
+
+def cancel_a_job_that_has_lost_a_node(site, watched):
+    """The queue stands still, so its errand cannot run."""
+    slurm, job = site.start(2, local_disks=True), Job(site, *ONE_NODE, watched=watched)
+    job.await_commit()
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+    with job.requeued():
+        slurm.power_off("cpu1")
+        slurm.mark_down("cpu1")
+    job.until(lambda: job.field("State") == "PENDING")
+    slurm.run("scancel", job.id)
+    job.await_end("CANCELLED")
+    return job
+
+
+def it_is_cancelled_while_its_errand_waits(site):
+    job = cancel_a_job_that_has_lost_a_node(site, watched=True)
+    eventually(lambda: not job.watchers() or time.sleep(0.3))
+    assert site.slurm.run("squeue", "--noheader") == ""
+
+
+def the_first_node_is_lost_before_any_step_has_started(site):
+    slurm, starting = site.start(3), site.directory / "starting"
+    variables = site.running_first(
+        f"import os, time\nif 'SLURM_JOB_ID' in os.environ: open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
+    )
+    job = Job(site, *THREE_NODES, watched=True, **variables)
+    job.until(starting.exists)
+    with job.requeued():
+        slurm.power_off("cpu0")
+        slurm.mark_down("cpu0")
+
+
+def the_command_hangs_as_it_exits(site):
+    site.start(1)
+    variables = site.running_first(
+        "import subprocess\n"  # For a node's program, a quarter of an hour is a second.
+        "wait = subprocess.Popen.wait\n"
+        f"subprocess.Popen.wait = lambda self, timeout=None: wait(self, 1 if timeout == {EXIT_PATIENCE_S} else timeout)"
+    )
+    hangs = site.edited_job("hangs", "import atexit, sys; 'train' in sys.argv and atexit.register(time.sleep, 10**6)")
+    job = Job(site, *ONE_NODE, job=hangs, **variables)
+    job.finish()
+    assert job.field("RestartCnt") == "0" and "has not exited" in job.output
+
+
 def everything_happens_to_a_shared_directory(site, local_disks=False):
-    slurm, job = site.start(5, local_disks), Job(site, *THREE_NODES)
+    slurm, job = site.start(5, local_disks), Job(site, *THREE_NODES, watched=True)
     job.await_commit()
     with job.requeued():
         slurm.preempt(job.nodes)
@@ -396,6 +479,12 @@ GROUPS = {
         the_first_node_is_lost_before_any_command_has_started,
         the_script_is_killed,
         the_coordinators_exit_long_after_the_agents,
+        the_command_hangs_as_it_exits,
+    ],
+    "watcher": [
+        a_holder_is_lost_while_the_job_waits,
+        it_is_cancelled_while_its_errand_waits,
+        the_first_node_is_lost_before_any_step_has_started,
     ],
     "two allocations": [
         the_last_allocation_is_still_alive,
@@ -439,33 +528,17 @@ class StillQueued(Exception):
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
-def test_a_waiting_job_does_without_a_holder_that_is_lost(tmp_path):
+def test_with_no_watcher_a_waiting_job_does_without_a_holder_that_is_lost(tmp_path):
     with Site(tmp_path, None) as site:
-        slurm, job = site.start(3, local_disks=True), Job(site, *ONE_NODE)
-        job.await_commit()
-        slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
-        with job.requeued():
-            slurm.run("scontrol", "requeue", job.id)
-        job.until(lambda: job.field("State") == "PENDING" and job.field("ReqNodes"))
-        slurm.power_off("cpu1")
-        slurm.mark_down("cpu1")
-        slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
+        job = lose_a_holder_of_a_waiting_job(site, watched=False)
         job.until(lambda: job.field("State") == "RUNNING" or "ReqNodeNotAvail" in job.field("Reason"))
         if job.field("State") != "RUNNING":
             raise StillQueued
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
-def test_scancel_leaves_no_errand_in_a_queue_that_stands_still(tmp_path):
+def test_with_no_watcher_scancel_leaves_no_errand(tmp_path):
     with Site(tmp_path, None) as site:
-        slurm, job = site.start(2, local_disks=True), Job(site, *ONE_NODE)
-        job.await_commit()
-        slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
-        with job.requeued():
-            slurm.power_off("cpu1")
-            slurm.mark_down("cpu1")
-        job.until(lambda: job.field("State") == "PENDING")
-        slurm.run("scancel", job.id)
-        job.await_end("CANCELLED")
-        if "meshcut-nodes-for" in slurm.run("squeue", "--noheader", "--format=%j"):
+        cancel_a_job_that_has_lost_a_node(site, watched=False)
+        if "meshcut-nodes-for" in site.slurm.run("squeue", "--noheader", "--format=%j"):
             raise StillQueued

@@ -20,6 +20,7 @@ from meshcut.permissions import is_open_to_strangers, make_own_directory, no_fol
 from meshcut.runtime.launch import slurm
 from meshcut.runtime.launch.allocation import SubmittedRun
 from meshcut.runtime.launch.holders import Holders, describe_wait
+from meshcut.runtime.launch.slurm_watcher import Watcher
 from meshcut.sharding import Mesh
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
@@ -109,6 +110,7 @@ def submit(
         raise BadInput(f"Cannot create {run_dir}: {error.strerror}. Choose another --run-dir.") from None
     with no_refusals():
         job = slurm.submit(_write_files(request, script))
+    Watcher(run, job, request.nodes, follows_shards=bool(run.etcd) and not request.named_nodes).start()
     text = f"Submitted Slurm job {job}. Follow it with: meshcut status {run_dir}"
     print(json.dumps(plan | {"job": job}) if as_json else text)
 

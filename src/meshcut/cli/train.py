@@ -153,7 +153,7 @@ def train(
     with Monitor(run, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
-    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir, from_step))
+    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir, from_step), flush=True)
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
 

@@ -82,6 +82,11 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         latest = self.open_log().latest
         return latest.step if latest else None
 
+    def is_done(self) -> bool:
+        """Returns whether the log has `--steps`."""
+        step = self.committed_step()
+        return step is not None and step >= self.steps
+
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""
         return (self.given_copies or (Policy.of(self.open_log().run) or Policy()).copies) if self.etcd else 1
@@ -184,8 +189,8 @@ class Allocation(msgspec.Struct):
             else:
                 say(f"the run is not finished, and goes back to the queue: {why}.")
             has_asked = True
-            with contextlib.suppress(MeshcutError):  # `Incomplete` leaves a job alone that has just been cancelled.
-                slurm.ask_slurm("scontrol", "requeue", *["Incomplete"] * state.is_running, self.job)
+            with contextlib.suppress(MeshcutError):
+                slurm.requeue(self.job, state)
         return has_asked
 
     def require_holders(self) -> None:
@@ -197,7 +202,7 @@ class Allocation(msgspec.Struct):
         if self.follows_shards and not self.try_to_require_holders():
             command = [sys.executable, "-P", "-m", __name__, msgspec.json.encode(self).decode()]
             try:
-                slurm.submit_errand(f"meshcut-nodes-for-{self.job}", command)
+                slurm.submit_errand(self.job, command)
             except MeshcutError as error:
                 say(f"{error}\nIf the job waits for a node that is down, cancel it and submit it again.")
 
@@ -214,7 +219,7 @@ class Allocation(msgspec.Struct):
         if holders:
             say(describe_wait(holders, cluster))
         with contextlib.suppress(MeshcutError):
-            slurm.ask_slurm("scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(holders)}")
+            slurm.require_nodes(self.job, holders)
             return True
         return False
 

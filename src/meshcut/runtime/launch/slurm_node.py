@@ -39,6 +39,8 @@ COORDINATORS = 2
 """How many of the allocation's first nodes run `meshcut train`."""
 COORDINATOR_PORTS = range(20000, 32000)
 """These are below the ephemeral ports, so a dead coordinator's is not given to another of the job's processes."""
+EXIT_PATIENCE_S = 900.0
+"""A command that has finished the run gets at least this long to exit, since the job's own code may upload things."""
 _TAIL_BYTES = 1 << 26
 
 
@@ -97,7 +99,7 @@ class _Node:
         self._allocation.record_at = orders.record_at
         process = self._start(orders.arguments, listener)
         start_helper("successor", lambda: self._watch_for_successor(process))
-        code = process.wait()
+        code = self._await_exit(process)
         _tell_script(Report(code, self._was_stopped, self._result() if code == 0 else ""))
         self._may_leave.wait()
 
@@ -128,6 +130,19 @@ class _Node:
             self._process.terminate()
         return self._process
 
+    def _await_exit(self, process: subprocess.Popen) -> int:
+        """Returns the command's exit code. One that has finished the run and then hangs is killed, and counts as 0."""
+        had_finished = False
+        while True:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                return process.wait(EXIT_PATIENCE_S)
+            if had_finished:
+                say(f"the run is finished, but its command has not exited in {EXIT_PATIENCE_S:.0f} s, and is killed.")
+                process.kill()
+                return 0
+            with contextlib.suppress(MeshcutError):
+                had_finished = bool(self._result()) and self._allocation.run.is_done()
+
     def _on_signal(self, number: int, _: object) -> None:
         """Takes the warning, a preemption, or the allocation's end. Only Slurm's controller can say which it is."""
         self._was_stopped = True
@@ -144,10 +159,10 @@ class _Node:
 
     def _result(self) -> str:
         """Finds the command's JSON. The job's own code may print anything before it or after it."""
-        self._output.seek(max(os.fstat(self._output.fileno()).st_size - _TAIL_BYTES, 0))
-        for line in reversed(
-            re.findall(r'\{"fits": .*\}$', self._output.read().decode(errors="replace"), re.MULTILINE)
-        ):
+        file = self._output.fileno()  # Its offset is the command's too, so it must not be moved.
+        size = os.fstat(file).st_size
+        tail = os.pread(file, min(size, _TAIL_BYTES), max(size - _TAIL_BYTES, 0)).decode(errors="replace")
+        for line in reversed(re.findall(r'\{"fits": .*\}$', tail, re.MULTILINE)):
             with contextlib.suppress(ValueError, TypeError):
                 TrainResult(**json.loads(line))
                 return line

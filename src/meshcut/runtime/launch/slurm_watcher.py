@@ -1,0 +1,77 @@
+"""Watches a Slurm job from the machine that submitted it, and does what none of the job's own processes is there to do.
+
+- While the job is pending, a node that it requires may fail. The watcher then asks for those with the other copies.
+- The first node may be lost before a job step has started. With `--no-kill`, only a request sends the job back.
+- Once the job has ended, its errand (see allocation.py) may still be queued. The watcher cancels that, and exits.
+
+A second Slurm job could not do this: one that may start while the first is pending cannot also be cancelled with it.
+Nothing else depends on the watcher, so a job goes on without it.
+"""
+
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import msgspec
+
+from meshcut.errors import MeshcutError
+from meshcut.runtime.launch import slurm
+from meshcut.runtime.launch.allocation import SubmittedRun, say
+from meshcut.runtime.launch.holders import Holders
+
+ASK_EVERY_S = 10.0
+CONTROLLER_PATIENCE_S = 24 * 3600.0
+"""It exits once Slurm has not answered for this long."""
+
+
+class Watcher(msgspec.Struct, frozen=True):
+    """What the watcher knows of its job."""
+
+    run: SubmittedRun
+    job: str
+    nodes: int
+    follows_shards: bool
+    """Whether the job's list of required nodes is Meshcut's to set."""
+
+    def start(self) -> None:
+        """Starts the watcher as a process that outlives this one and its terminal, if the job has a use for it."""
+        if self.nodes == 1:
+            return  # Slurm itself requeues a job that has lost its only node, and no other node has a copy.
+        command, quiet = [sys.executable, "-P", "-m", __name__, msgspec.json.encode(self).decode()], subprocess.DEVNULL
+        try:
+            subprocess.run(command, stdin=quiet, stdout=quiet, stderr=quiet, start_new_session=True, check=True)
+        except (OSError, subprocess.CalledProcessError):
+            say("the job is queued, but its watcher cannot start here. docs/slurm.md says what that is for.")
+
+    def watch(self) -> None:
+        """Returns when the job has ended. Whatever Slurm or the commit log refuses is tried again."""
+        answered_at, earlier = time.monotonic(), None
+        while time.monotonic() < answered_at + CONTROLLER_PATIENCE_S:
+            with contextlib.suppress(MeshcutError):
+                state, answered_at = slurm.job_state(self.job), time.monotonic()
+                if state is None or not (state.is_running or state.is_waiting):
+                    slurm.cancel_errands(self.job)
+                    return
+                if state.has_lost_its_script and state == earlier:  # The job's own nodes have had their turn.
+                    slurm.requeue(self.job, state)
+                if state.is_waiting and state.required_nodes and self.follows_shards:
+                    self._do_without_failed_nodes(slurm.host_names(state.required_nodes))
+                earlier = state
+            time.sleep(ASK_EVERY_S)
+
+    def _do_without_failed_nodes(self, required: list[str]) -> None:
+        """Chooses afresh if a required node is down. Then the job cannot start meanwhile, and shrink to the list."""
+        if all(map(slurm.cluster_nodes().get, required)):
+            return
+        holders = Holders(self.run.open_log(), slurm.cluster_nodes()).choose(self.nodes)
+        state = slurm.job_state(self.job)  # Reading the log may have taken long.
+        if set(holders) != set(required) and state and state.is_waiting:
+            slurm.require_nodes(self.job, holders)
+
+
+if __name__ == "__main__":
+    watcher = msgspec.json.decode(sys.argv[1], type=Watcher)
+    if not os.fork():  # The command ends its own children as it exits.
+        watcher.watch()
