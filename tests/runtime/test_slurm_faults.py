@@ -237,6 +237,13 @@ def the_script_is_killed(site):
     job.await_commit()
 
 
+def the_scripts_shell_is_killed(site):
+    slurm, job = site.start(1), Job(site, *ONE_NODE)
+    job.await_commit()
+    with job.requeued():
+        slurm.processes_on("cpu0", "slurm_script")[0].kill()
+
+
 def the_coordinators_exit_long_after_the_agents(site):
     """So it is with a job that uploads its metrics as Python exits."""
     site.start(3)
@@ -478,6 +485,7 @@ GROUPS = {
     "start and end": [
         the_first_node_is_lost_before_any_command_has_started,
         the_script_is_killed,
+        the_scripts_shell_is_killed,
         the_coordinators_exit_long_after_the_agents,
         the_command_hangs_as_it_exits,
     ],

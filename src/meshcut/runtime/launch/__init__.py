@@ -10,6 +10,7 @@ coordinator        starts the coordinator, and waits for the run's outcome
 reporter, result   pass events to observers, and sum them up
 slurm              writes a run's batch script, and talks to Slurm's commands
 slurm_job          is what that script runs, and slurm_node is what it runs on each node
+slurm_watcher      watches a submitted job from outside, for what none of its own processes is there to do
 allocation         counts a job's allocations, tells an older one to leave, and sends the job back to the queue
 holders            chooses the nodes that an allocation needs for the shards on their disks
 local_pool         runs compiled functions on worker processes, for `meshcut.jit` and `meshcut check`
