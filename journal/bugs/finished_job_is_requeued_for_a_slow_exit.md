@@ -8,4 +8,4 @@
 
 **Test.** `the_coordinators_exit_long_after_the_agents` in `tests/runtime/test_slurm_faults.py`.
 
-**Cost.** If both coordinators hang as they exit, the job keeps its nodes until its time limit.
+**Cost.** If both coordinators hang as they exit, the job keeps its nodes [for up to half an hour](finished_job_hangs_until_its_time_limit.md).

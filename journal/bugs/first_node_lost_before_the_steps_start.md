@@ -8,4 +8,4 @@
 
 **Test.** `the_first_node_is_lost_before_any_command_has_started` in `tests/runtime/test_slurm_faults.py`.
 
-**Cost.** None. The first seconds of an allocation, and the 35 s at most that it waits for a predecessor, are still unwatched.
+**Cost.** None. The first seconds of an allocation, and the 35 s at most that it waits for a predecessor, are left to [the watcher](waiting_job_needs_a_lost_node.md).

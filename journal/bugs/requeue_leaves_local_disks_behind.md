@@ -11,5 +11,4 @@ and an allocation that lacks a shard goes back to the queue for them.
 `a_node_that_the_job_had_asked_for_is_lost`, and
 `tests/runtime/test_holders.py`.
 
-**Cost.** The job waits for particular nodes. If one of them fails while the job is pending, it waits until that node is back
-or it is submitted again. That is a known issue: nothing of the job runs then, so a cure needs a job that polls for days.
+**Cost.** The job waits for particular nodes. If one of them fails while the job is pending, [a watcher](waiting_job_needs_a_lost_node.md) chooses afresh.

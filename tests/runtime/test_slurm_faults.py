@@ -424,16 +424,21 @@ def it_is_cancelled_while_its_errand_waits(site):
     assert site.slurm.run("squeue", "--noheader") == ""
 
 
-def the_first_node_is_lost_before_any_step_has_started(site):
+def lose_the_first_node_before_any_step_has_started(site, watched):
     slurm, starting = site.start(3), site.directory / "starting"
     variables = site.running_first(
         f"import os, time\nif 'SLURM_JOB_ID' in os.environ: open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
     )
-    job = Job(site, *THREE_NODES, watched=True, **variables)
+    job = Job(site, *THREE_NODES, watched=watched, **variables)
     job.until(starting.exists)
-    with job.requeued():
-        slurm.power_off("cpu0")
-        slurm.mark_down("cpu0")
+    slurm.power_off("cpu0")
+    slurm.mark_down("cpu0")
+    return job
+
+
+def the_first_node_is_lost_before_any_step_has_started(site):
+    job = lose_the_first_node_before_any_step_has_started(site, watched=True)
+    job.until(lambda: job.field("RestartCnt") != "0")
 
 
 def the_command_hangs_as_it_exits(site):
@@ -549,4 +554,13 @@ def test_with_no_watcher_scancel_leaves_no_errand(tmp_path):
     with Site(tmp_path, None) as site:
         cancel_a_job_that_has_lost_a_node(site, watched=False)
         if "meshcut-nodes-for" in site.slurm.run("squeue", "--noheader", "--format=%j"):
+            raise StillQueued
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
+def test_with_no_watcher_a_job_that_loses_its_first_node_at_once_is_requeued(tmp_path):
+    with Site(tmp_path, None) as site:
+        job = lose_the_first_node_before_any_step_has_started(site, watched=False)
+        is_watched = any(site.slurm.processes_on(node, "meshcut") for node in ("cpu1", "cpu2"))
+        if not is_watched and job.field("RestartCnt") == "0":
             raise StillQueued

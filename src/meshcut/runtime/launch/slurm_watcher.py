@@ -9,6 +9,7 @@ Nothing else depends on the watcher, so a job goes on without it.
 """
 
 import contextlib
+import functools
 import os
 import subprocess
 import sys
@@ -49,7 +50,7 @@ class Watcher(msgspec.Struct, frozen=True):
         """Returns when the job has ended. Whatever Slurm or the commit log refuses is tried again."""
         answered_at, earlier = time.monotonic(), None
         while time.monotonic() < answered_at + CONTROLLER_PATIENCE_S:
-            with contextlib.suppress(MeshcutError):
+            with contextlib.suppress(MeshcutError, OSError):
                 state, answered_at = slurm.job_state(self.job), time.monotonic()
                 if state is None or not (state.is_running or state.is_waiting):
                     slurm.cancel_errands(self.job)
@@ -57,18 +58,24 @@ class Watcher(msgspec.Struct, frozen=True):
                 if state.has_lost_its_script and state == earlier:  # The job's own nodes have had their turn.
                     slurm.requeue(self.job, state)
                 if state.is_waiting and state.required_nodes and self.follows_shards:
-                    self._do_without_failed_nodes(slurm.host_names(state.required_nodes))
+                    self._do_without_failed_nodes(slurm.host_names(state.required_nodes), state.restarts)
                 earlier = state
             time.sleep(ASK_EVERY_S)
 
-    def _do_without_failed_nodes(self, required: list[str]) -> None:
+    def _do_without_failed_nodes(self, required: list[str], restarts: int) -> None:
         """Chooses afresh if a required node is down. Then the job cannot start meanwhile, and shrink to the list."""
-        if all(map(slurm.cluster_nodes().get, required)):
+        if all(map((cluster := slurm.cluster_nodes()).get, required)):
             return
-        holders = Holders(self.run.open_log(), slurm.cluster_nodes()).choose(self.nodes)
+        holders = _choose(self, restarts, tuple(cluster.items()))
         state = slurm.job_state(self.job)  # Reading the log may have taken long.
-        if set(holders) != set(required) and state and state.is_waiting:
+        if set(holders) != set(required) and state and state.is_waiting and state.restarts == restarts:
             slurm.require_nodes(self.job, holders)
+
+
+@functools.lru_cache(maxsize=1)
+def _choose(watcher: Watcher, _restarts: int, cluster: tuple[tuple[str, bool], ...]) -> list[str]:
+    """Returns the nodes to ask for. The log stands still while the job waits, and a wait for repairs may take days."""
+    return Holders(watcher.run.open_log(), dict(cluster)).choose(watcher.nodes)
 
 
 if __name__ == "__main__":
