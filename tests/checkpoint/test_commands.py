@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ from safetensors.numpy import load_file
 
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint.etcd.client import EtcdCluster, refuse_if_open
+from meshcut.checkpoint.replication.copies import remember_address
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import flip_byte, meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
@@ -53,6 +55,21 @@ def background(*arguments):
             yield process.stdout.readline().decode().split()[-1]
         finally:
             process.kill()
+
+
+def test_serve_waits_for_the_port_of_an_agent_that_has_yet_to_exit(tmp_path):
+    (secret := tmp_path / "secret").write_text(32 * "ab")
+    secret.chmod(0o600)
+    with socket.create_server(("127.0.0.1", 0)) as agent:
+        remember_address(tmp_path, rpc.Address(*agent.getsockname()))
+        command = [sys.executable, "-m", "meshcut.cli", "serve", tmp_path, "--secret-file", secret]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as server:
+            try:
+                assert "Waiting" in server.stdout.readline()
+                agent.close()
+                assert "Serving" in server.stdout.readline()
+            finally:
+                server.kill()
 
 
 def test_export_and_status_of_a_run_that_is_then_damaged(tmp_path):

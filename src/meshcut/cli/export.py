@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import errno
 import signal
 import socket
 import sys
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -16,6 +18,10 @@ from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
+from meshcut.rpc.tcp import listen_on_first
+
+PORT_PATIENCE_S = 70.0
+"""Linux keeps the port of a closed connection for a minute."""
 
 
 def export(
@@ -57,6 +63,8 @@ def serve(
         raise BadInput(f"There is no directory {run_dir}. Name the one that this machine's agent used.")
     refuse_if_exposed(run_dir)
     secret, address = rpc.Secret.read(secret_file), rpc.Address.parse(listen) if listen else remembered_address(run_dir)
+    if not listen:
+        _await_port(address)
 
     async def serve_forever() -> None:
         service = await checkpoint.CopyService.start(checkpoint.Shards(run_dir), secret, socket.gethostname(), address)
@@ -65,3 +73,20 @@ def serve(
             await asyncio.Event().wait()
 
     asyncio.run(serve_forever())
+
+
+def _await_port(address: rpc.Address) -> None:
+    """Waits for the agent's port, which it may hold until it has exited, and any connection may have drawn since."""
+    if _is_taken(address):
+        typer.echo(f"meshcut: {address} is still in use. Waiting up to {PORT_PATIENCE_S:.0f} s for it.", err=True)
+    deadline = time.monotonic() + PORT_PATIENCE_S
+    while _is_taken(address) and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+
+def _is_taken(address: rpc.Address) -> bool:
+    try:
+        listen_on_first(address.host, [address.port], listen=lambda _: None).close()
+    except OSError as error:
+        return error.errno == errno.EADDRINUSE
+    return False
