@@ -13,6 +13,7 @@ them, and then code 2 would say falsely that nothing was changed. It lends them,
 The agent has no fault to fix. In four tries on a very busy machine it always exited with 2, as soon as its imports and the 3 s were over.
 The first takes as long as the machine's load makes it, no time is promised, and nothing is written meanwhile.
 
-**Test.** tests/runtime/test_wrong_directory.py has the agent's refusal, and the checker's `wrong-directory` allows it 30 s.
+**Test.** `test_a_standby_that_has_lent_its_workers_…` in tests/runtime/test_stopping.py shows that the leader could step only with
+the lent workers, before the difference could be known. tests/runtime/test_wrong_directory.py has the agent's refusal, and the checker's `wrong-directory` allows it 30 s.
 
 **Cost.** None.

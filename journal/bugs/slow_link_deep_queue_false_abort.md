@@ -20,6 +20,7 @@ in `tests/rpc/test_tcp.py`.
 timeout never rose, in one run on each engine. Speed was not measured.
 
 **What failed.** The change to leases alone passed on the native engine, and only put the abort off on the jax engine. There the
-margin is still thin: in three runs the least time left of a lease was 0.8 to 2 s. A deeper queue cannot be cured: while nothing
-that a machine has sent in the last 10 s has arrived, it looks exactly like one that was cut off. The test's case of 5 s each way
-shows that, and is expected to fail.
+margin is still thin: in three runs the least time left of a lease was 0.8 to 2 s. A queue of 10 s in one direction cannot be cured: while nothing
+that a machine has sent in that time has arrived, it looks exactly like one that was cut off. That proves nothing for a round trip of 6
+to 20 s. There a lease would have to rest on an estimate of the other side's clock, and [the one attempt](../slow-links.md#the-false-aborts-that-remained)
+made another abort take 12.3 s. The test's case of 5 s each way shows what remains, and is expected to fail.

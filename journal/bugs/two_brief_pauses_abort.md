@@ -19,7 +19,12 @@ real one always has.
 **Cost.** `Lease` has a new field. A machine that is paused while it is cut off aborts after up to 9 s, and not 5. The native
 transport's own deadline is the limit, so a worker whose control thread is held up sends until then.
 
-**What failed.** A longer chain cannot be cured. Suppose that a machine and the leader are never awake together for 10 s. The
-other machines then hear exactly what they would if that machine had died at the start, and must abort within 10 s of it. The
-limit is 9 s, to leave a second for a busy machine to report, and the last signs of life are already up to 2 s old when a pause
-begins. `test_a_chain_of_brief_pauses_only_delays` shows it, and is expected to fail.
+**What failed.** A longer chain still aborts. A sign of life is an answered message, so it needs the machine and the leader to be awake
+in turn, and it is up to 2 s old when a pause begins. The limit is 9 s, to leave a second for a busy machine to report.
+`test_a_chain_of_brief_pauses_only_delays` shows it, and is expected to fail.
+
+We first wrote that no cure is possible, because the others hear just what they would from a dead machine. That is false: between its
+pauses the machine sends statuses, which wait for the leader, and its workers talk to their peers. Only 10 s in which nothing that a
+machine sends arrives anywhere cannot be told from a cut. A cure would need the leader to send assignments unasked, so that a waking
+machine can date its status, and a worker that wakes past its limit to wait for news before it aborts. The second changes the native
+transport's own deadline, and has not been tried.

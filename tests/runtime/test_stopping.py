@@ -13,11 +13,22 @@ if "STUCK" in os.environ and "train" in sys.argv:
     time.sleep(3600)
 build = runpy.run_path({job!r})["build"]
 """
+SLOW_AND_DIFFERENT = """
+import os, runpy, sys, time
+rate = "0.05"
+if "AWAITS" in os.environ and "train" in sys.argv:
+    while not os.path.exists(os.environ["AWAITS"]):
+        time.sleep(0.05)
+    rate = "0.5"
+def build(mesh, hurry):
+    return runpy.run_path({job!r})["build"](mesh, hurry, rate)
+"""
 
 
-def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hurry):
+def two_coordinators(tmp_path, hurry, source: str):
+    """Returns a function that starts either of two commands, each of which has half of the mesh's workers."""
     job, first = tmp_path / "stuck.py", free_ports(2)
-    job.write_text(STUCK_COMPILING.format(job=str(JOB)))
+    job.write_text(source.format(job=str(JOB)))
     addresses = [f"127.0.0.1:{first + index}" for index in (0, 1)]
 
     def coordinator(index, *prefix):
@@ -25,6 +36,20 @@ def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hur
         common = ("--secret-file", tmp_path / "secret", "--workers", 2, "--set", f"hurry={hurry}")
         return train(tmp_path / "run", *place, *common, "--commit-every", 10**6, job=job, prefix=prefix)
 
+    return coordinator
+
+
+def test_a_standby_that_has_lent_its_workers_and_then_differs_does_not_claim_that_nothing_was_changed(tmp_path, hurry):
+    coordinator, traced = two_coordinators(tmp_path, hurry, SLOW_AND_DIFFERENT), tmp_path / "traced"
+    with coordinator(0) as leader, coordinator(1, "env", f"AWAITS={traced}") as standby:
+        leader.await_event("step")
+        traced.touch()
+        assert "program" in standby.refusal(exit_code=1)
+        assert len(leader.events("leading")) == 1 and leader.process.poll() is None
+
+
+def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hurry):
+    coordinator = two_coordinators(tmp_path, hurry, STUCK_COMPILING)
     with coordinator(0) as leader, coordinator(1, "env", "STUCK=1") as standby:
         leader.await_event("step")
         standby.process.terminate()
