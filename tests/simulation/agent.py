@@ -105,7 +105,10 @@ class AgentProcess(Process):
                 self.world.record(name, fields)
             case s.FetchProgram() if self.machine.blocked_stage != "fetch":
                 address = self.copies.location if self.copies else None
-                fetched = s.ProgramFetched(self.world.PROGRAM, BATCHES_AHEAD, self.world.setup.last_step, address)
+                setup = self.world.setup
+                fetched = s.ProgramFetched(
+                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s
+                )
                 self.later(FETCH_S, self.feed, fetched)
             case s.Quit(finish):
                 for child in list(self.children.values()) if finish else ():

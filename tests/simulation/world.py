@@ -57,6 +57,7 @@ class Setup:
     drift: float = 0.0
     """The greatest relative error in the rate of a machine's clock."""
     stall_limit_s: float = m.STALL_LIMIT_S
+    step_deadline_s: float = m.STEP_DEADLINE_S
     links: ExpectedLinks | None = None
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
