@@ -12,4 +12,4 @@ machines, it waits twice as long each time that it is replaced.
 `tests/simulation/test_phases.py`.
 
 **Cost.** A takeover waits for the last agent's lease, and not for the majority's, which is up to a heartbeat later. After nine
-defeats in a row a coordinator may wait up to 21 minutes, even if its rival has died meanwhile.
+defeats in a row a coordinator may wait up to 21 minutes, [unless its rival dies](deposed_coordinator_sleeps_through_its_rivals_death.md).

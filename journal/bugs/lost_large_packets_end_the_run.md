@@ -14,5 +14,4 @@ tests/rpc/test_links.py, and the checker's `lost-large-packets` on both engines.
 
 **Cost.** Heartbeats and statuses have two more fields. No system call was added. Speed was not measured.
 
-**What failed.** While other links still deliver, the loss cannot be told from an overload. The 6.5 s count from when they have
-finished what they were sending.
+**What failed.** Any delivery on another link put the abort off. [Now only a congested one does](pause_hides_lost_large_packets.md).

@@ -1,19 +1,22 @@
-# A brief pause put off the abort for lost large packets
+# Other links' traffic put off the abort for lost large packets
 
 **How it showed.** The [independent check](../promise-checks.md) dropped the large packets to one machine, and then paused every worker
 twice for under 4 s. In 3 of 20 tries, on both engines, the abort came after 10.7 to 11.0 s (P42).
 
-**Cause.** [That fault](lost_large_packets_end_the_run.md) is declared once the mesh has delivered nothing for 6.5 s. A delivery was
-dated at the sample that found it, so bytes that came just before a pause were dated at its end.
+**Cause.** [That fault](lost_large_packets_end_the_run.md) was declared once the whole mesh had delivered nothing for 6.5 s, since an
+overload can starve one connection while others deliver. So any byte on a healthy link started the count again, such as those that
+workers send on waking. And after a pause an idle link seems silent until its next probe, which put the verdict off by up to 1.6 s more.
 
-**Fix.** Received bytes take the kernel's date. It has none for acknowledged bytes, so after a pause the sender leaves them to the receiver.
+**Fix.** A queue that starves one link is full, so the links that get through it wait there or lose packets too. Only such a delivery
+now counts as an excuse. A link whose data has gone unanswered for 7.5 s, the limit for a silent one, fails whatever else seems silent,
+if there has been no excuse for 4 s, which is the longest time between two resends. Only new bytes that are acknowledged are an answer,
+unless the peer has no room.
 
-**Test.** `test_data_that_came_just_before_a_pause_…` in `tests/rpc/test_links.py`.
+**Test.** `test_lost_data_aborts_in_time_although_…` and `test_lost_data_is_not_excused_…` in tests/simulation/test_outages.py, and
+`test_data_that_arrives_freely_…` and `test_a_link_is_congested_…` in tests/rpc/test_links.py.
 
-**Cost.** None known. No system call was added, and no format changed.
+**Cost.** A field of `Traffic` has another meaning. No system call was added. Speed was not measured.
 
-**What failed.** The fix is partial. With the same seed, 1 of the 20 tries still took 10.9 s. We infer, but have not traced, that this
-pause began in the middle of a step, so that other links really did deliver when it ended. While they do, an unanswered link looks like
-one that an overload starves. `test_lost_data_aborts_in_time_although_…` in `tests/simulation/test_outages.py` shows that, and is
-expected to fail. A shorter idle time for a link that has long been unanswered might cure it. It was not tried, because behind a deep
-queue a resend may take 4 s, and that would risk false aborts.
+**What failed.** Dating deliveries by the kernel's clock, the first fix, left 1 try in 20 at 10.9 s. And the abort is still late if other
+links stay congested for over 5 s after the loss begins. That case of the first test is expected to fail. To judge a link with no regard
+to the others would abort healthy steps: at 10 Mbit/s one has been [starved for 14 s](../slow-links.md#windows-instead-of-pacing).

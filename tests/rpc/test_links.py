@@ -17,7 +17,7 @@ from meshcut.rpc.links import LibraryLinks, Link, LinkAges, LinkMonitor, ProbeLi
 from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, keep_alive, limits_backoff, tcp_info, tune_for_collectives
 from meshcut.target import Target
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
-from tests.rpc.test_tcp import connected_pair
+from tests.rpc.test_tcp import NEW, connected_pair
 
 SAMPLE_S = 0.25
 
@@ -165,13 +165,18 @@ def test_a_dial_of_a_library_that_is_never_answered_is_a_cut(host):
         monitor.stop()
 
 
+def lose_large_packets(sock: socket.socket) -> None:
+    """In classic BPF: load the length, and keep the packet unless that is over 1,000."""
+    code = [(0x80, 0, 0, 0), (0x25, 0, 1, 1000), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFF)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in code))
+    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
+
+
 @pytest.mark.parametrize("loses_large_packets", [True, False])
 def test_data_that_is_lost_goes_unanswered_but_data_that_is_not_read_does_not(ends, loses_large_packets):
     near, far = ends
-    if loses_large_packets:  # In classic BPF: load the length, and keep the packet unless that is over 1,000.
-        code = [(0x80, 0, 0, 0), (0x25, 0, 1, 1000), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFF)]
-        program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in code))
-        far.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
+    if loses_large_packets:
+        lose_large_packets(far.socket)
     ages, silences = LinkAges([near]), []
     for _ in range(16):
         with contextlib.suppress(BlockingIOError):
@@ -179,7 +184,32 @@ def test_data_that_is_lost_goes_unanswered_but_data_that_is_not_read_does_not(en
         time.sleep(SAMPLE_S)
         silences.append(ages.sample().seconds)
     assert max(silences) < 2.5
-    assert (ages.traffic.unanswered_s > 3 and ages.traffic.idle_s > 3) == loses_large_packets
+    assert (ages.traffic.unanswered_s > 3 and ages.traffic.calm_s > 3) == loses_large_packets
+
+
+def test_data_that_arrives_freely_the_other_way_neither_answers_nor_excuses_lost_data(ends):
+    near, far = ends
+    lose_large_packets(far.socket)
+    near.socket.sendall(bytes(5000))
+    ages = LinkAges(ends)
+    for _ in range(12):
+        ages.sample()
+        near.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        far.socket.sendall(b"data")
+        near.socket.recv(4)
+        time.sleep(SAMPLE_S)
+    assert ages.traffic.unanswered_s > 2.5 and ages.traffic.calm_s > 2.5
+
+
+@pytest.mark.parametrize("sign", [{"resent_segments": 1}, {"round_trip_us": 50_000}], ids=["loss", "queue"])
+def test_a_link_is_congested_when_it_delivers_what_it_resent_or_what_waited(ends, monkeypatch, sign):
+    link, info = ends[0], NEW._replace(state=ESTABLISHED, unacked_segments=1, **sign)
+    monkeypatch.setattr("meshcut.rpc.tcp.tcp_info", lambda _: info)
+    link.sample(began := time.monotonic())
+    assert link.congested_at < began
+    info = info._replace(acked_bytes=1)
+    link.sample(time.monotonic())
+    assert link.congested_at > began
 
 
 def test_data_that_came_just_before_a_pause_is_not_dated_at_its_end(ends):
@@ -190,7 +220,7 @@ def test_data_that_came_just_before_a_pause_is_not_dated_at_its_end(ends):
     far.socket.recv(4)
     time.sleep(2)
     ages.sample()
-    assert ages.traffic.idle_s > 1.9
+    assert ages.traffic.calm_s > 1.9
 
 
 def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_the_whole_mesh():

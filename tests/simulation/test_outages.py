@@ -20,7 +20,7 @@ def fail_while(world: Scripted, is_faulty, fault: m.Fault) -> None:
         world.run(0.01)
 
 
-@pytest.mark.parametrize("cause", [m.Cause.LINK, m.Cause.HANG, m.Cause.DIVERGENCE])
+@pytest.mark.parametrize("cause", [m.Cause.LINK, m.Cause.HANG, m.Cause.DEADLINE, m.Cause.DIVERGENCE])
 @pytest.mark.parametrize("faulty", ["host0", "host3"])
 def test_the_spare_is_tried_for_each_machine_before_the_run_gives_up(cause, faulty):
     world = running(hosts=5, slots=1)
@@ -35,6 +35,21 @@ def test_a_fault_that_no_spare_cures_still_ends_the_run():
     assert "failed 7 times" in world.outcome(0).error  # Twice as it was, and once without each machine.
 
 
+def test_a_missed_deadline_that_recurs_first_moves_the_machine_that_the_others_waited_for():
+    world = running(ranks=12, hosts=13, slots=1, step_deadline_s=20.0, last_step=10**6)
+    world.machines["host11"].slowness = 1e6
+    world.run(70)
+    assert [event["cause"] for event in world.events("failure")] == ["deadline"] * 2
+    assert "host11" not in {worker.machine.name for worker in world.running_workers()}
+    assert_goes_on(world)
+
+
+def test_a_step_that_is_too_long_everywhere_is_not_tried_without_each_machine_of_a_large_mesh():
+    world = Scripted(ranks=12, hosts=13, slots=1, step_deadline_s=20.0, step_s=1e6)
+    world.run(400)
+    assert "failed 10 times" in world.outcome(0).error and "raise --step-deadline" in world.outcome(0).error
+
+
 def test_two_machines_that_are_wrongly_blamed_for_a_link_do_not_take_turns_for_ever():
     world = running(hosts=5, slots=1)
 
@@ -46,7 +61,7 @@ def test_two_machines_that_are_wrongly_blamed_for_a_link_do_not_take_turns_for_e
 
 
 def lose_data(world: Scripted, monkeypatch, others_deliver_s: float) -> float:
-    """From now on, which it returns, rank 0's data for rank 3 goes unanswered. Other links deliver for a while."""
+    """From now on, which it returns, rank 0's data for rank 3 goes unanswered. Others are congested a while."""
     began, tell = world.kernel.now, ChildProcess.tell
 
     def tell_of_traffic(child: ChildProcess, message: m.FromChild) -> None:
@@ -62,13 +77,20 @@ def lose_data(world: Scripted, monkeypatch, others_deliver_s: float) -> float:
     return began
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_lost_data_aborts_in_time_although_other_links_go_on_for_a_while(monkeypatch):
+@pytest.mark.parametrize("while_s", [4, pytest.param(7, marks=pytest.mark.xfail(reason="a known issue", strict=True))])
+def test_lost_data_aborts_in_time_although_other_links_go_on_for_a_while(monkeypatch, while_s):
     world = Scripted(step_s=40.0)
     world.run(3)
-    began = lose_data(world, monkeypatch, others_deliver_s=4)
+    began = lose_data(world, monkeypatch, others_deliver_s=while_s)
     world.run(15)
     assert aborted_ranks(world, began + 10) == [0, 1, 2, 3]
+
+
+def test_lost_data_is_not_excused_by_another_link_that_seems_silent_after_a_pause():
+    silent, lost = m.Fault(m.Cause.LINK, "silent"), m.Fault(m.Cause.LINK, "lost")
+    stall = m.Stall(1, 0.0, 0.0, silent, traffic=Traffic(7.0, 7.0, 3), unanswered_link=lost)
+    assert stall.failed_link(m.Timing()) is None
+    assert replace(stall, traffic=Traffic(7.5, 7.5, 3)).failed_link(m.Timing()) is lost
 
 
 @pytest.mark.parametrize("others_are_idle", [True, False])

@@ -191,11 +191,31 @@ def test_coordinators_that_see_nothing_of_each_others_mesh_let_each_other_commit
     assert len(world.commits) >= 3
 
 
-@pytest.mark.parametrize(
-    "is_healed",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="a known issue", strict=True))],
-    ids=["in sight", "out of sight"],
-)
+def test_coordinators_that_see_nothing_of_each_others_mesh_commit_although_the_log_is_slower_than_their_heartbeats():
+    world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=100.0, commit_every=2, disk_s=4.0, stall_limit_s=600)
+    cut(world, "coordinator0", "host1")
+    cut(world, "coordinator1", "host0")
+    world.run(4000)
+    assert len(world.commits) >= 3
+
+
+def test_takeovers_that_the_agents_witness_put_no_heartbeats_in_the_log():
+    world = running(num_coordinators=2, commit_every=10, last_step=10**6)
+    for host in world.coordinator_hosts:
+        host.coordinator.pause()
+        world.run(15)
+        host.coordinator.wake()
+        world.run(15)
+    assert len(world.events("stepped_down")) == 2
+    for machine in world.machines.values():
+        machine.slowness = 1e4
+    world.run(5)
+    entries = world.backend().last()
+    world.run(30)
+    assert world.backend().last() == entries
+
+
+@pytest.mark.parametrize("is_healed", [True, False], ids=["in sight", "out of sight"])
 def test_a_coordinator_that_was_often_replaced_takes_over_at_once_when_its_rival_dies(is_healed):
     world = Scripted(ranks=2, hosts=2, num_coordinators=2, step_s=1.0, slowness=10, commit_every=2, last_step=10**6)
     cut(world, "coordinator0", "host1")
