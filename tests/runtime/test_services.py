@@ -18,14 +18,23 @@ from meshcut.checkpoint import open_log
 from meshcut.checkpoint.shards import shard_file
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
-from meshcut.runtime.config import ADMISSION, AgentSetup, CoordinatorSetup, FetchProgram, Hello, PackedProgram, Welcome
+from meshcut.runtime.config import (
+    ADMISSION,
+    AgentSetup,
+    CoordinatorSetup,
+    EventLines,
+    FetchProgram,
+    Hello,
+    PackedProgram,
+    Welcome,
+)
 from meshcut.runtime.launch.run_record import claim_directory
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Status, Timing
+from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, StandingBy, Status, Timing
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
@@ -240,6 +249,32 @@ def lead(run_dir, requests, others=()) -> list[tuple]:
 
     released = threading.Event()
     return asyncio.run(scenario())
+
+
+def test_a_standby_that_restarts_gets_the_history_again_however_much_it_had_acknowledged(tmp_path):
+    async def scenario() -> None:
+        secret, connections = rpc.Secret.generate(), asyncio.Queue()
+
+        async def stand_by(channel: rpc.Channel) -> None:
+            for _ in range(1000):
+                channel.send(StandingBy())
+            await channel.receive()
+            connections.put_nowait(channel)
+
+        welcome = Welcome(start_run(tmp_path, small_schema()).identity)
+        config = CoordinatorConfig("program", (0,), 10, num_coordinators=2)
+        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), welcome)
+        standby = await rpc.listen(rpc.Address(), secret, EventLines, stand_by)
+        with open_listener(rpc.Address()) as listener, contextlib.closing(standby):
+            service = CoordinatorService(setup, listener)
+            service.spawn(service._mirror_to(standby.address))
+            try:
+                async with asyncio.timeout(30):
+                    assert await connections.get() is not await connections.get()
+            finally:
+                await service.close()
+
+    asyncio.run(scenario())
 
 
 EMPTY_COMMIT = s.WriteCommit(1, (shard_file.NO_FILE,) * 4, "digest")
