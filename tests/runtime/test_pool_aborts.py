@@ -275,6 +275,25 @@ def test_on_gloo_damage_is_found_before_the_end_of_its_message(in_workers):
         workers.call([x])
 
 
+IN_FRAGMENTS = f"""{DAMAGE_AND_THEN_STALL}
+import time
+
+def forward(source, target):
+    target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    for _ in range(8):
+        target.sendall(source.recv(1))
+        time.sleep(0.1)
+    while data := source.recv(1 << 16):
+        target.sendall(data)
+"""
+
+
+def test_gloo_connects_although_a_connections_first_bytes_arrive_one_by_one(in_workers):
+    in_workers(IN_FRAGMENTS)
+    with loaded("jax", bundle_of("jax", jnp.sum)) as workers:
+        assert workers.call([X]) == [X.sum()]
+
+
 AS_NCCL_ON_A_SLOW_LINK = f"""{DAMAGE_AND_THEN_STALL}
 import time
 gloo_client._gloo.found_damage = lambda: False

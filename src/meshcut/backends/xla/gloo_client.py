@@ -18,11 +18,14 @@ from meshcut.errors import BadInput
 from meshcut.jax_compat import XLA_LIBRARY, jaxlib_core, xla_client
 from meshcut.rpc import Address
 from meshcut.rpc.gate import pass_gate, start_gate
+from meshcut.rpc.tcp import readable
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
 from meshcut.threads import thread_named
 
 WAKEUP_NS = 250_000_000
 """How often a thread wakes while it waits in a collective."""
+SEQUENCE_NUMBER_BYTES = 8
+"""Gloo's dialer first sends a number. The other end reads it in one call, and drops the connection if that is short."""
 
 
 class GlooClient(CpuClient):
@@ -62,6 +65,9 @@ def _guarded_collectives(group: Group) -> Any:
 
     async def hand_over(connection: socket.socket) -> None:
         with connection:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, SEQUENCE_NUMBER_BYTES)
+            await readable(connection)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             connection.setblocking(True)  # As `accept` would return it.
             socket.send_fds(to_gloo, [b"c"], [connection.fileno()])
 
