@@ -10,4 +10,4 @@
 
 **Cost.** Both wire formats changed, so all workers of a run need this version. Natively there are 8 more bytes and two more system calls for each 256 KiB. On Gloo each frame costs 16 bytes, two system calls and an XXH3 at both ends, on top of the program's own checksums, which GPUs need and which keep damage out of results. Not measured.
 
-**What failed.** Cutting the jax engine's transfers into compared pieces was not built: it needs a collective of the whole mesh for each piece. NCCL's bytes never pass the host, so on GPUs the comparison is still placed by predicted time.
+**What failed.** Cutting the jax engine's transfers into compared pieces was not built: it needs a collective of the whole mesh for each piece. NCCL's bytes never pass the host, so GPUs [compare at each report instead](flipped_bit_on_gpus_found_late.md).

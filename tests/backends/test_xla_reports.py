@@ -23,6 +23,7 @@ from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
+from meshcut.spmd import Compute
 from meshcut.target import Target
 from tests.support.transfers import assert_delivered, draw_terms, source_blocks
 
@@ -106,6 +107,20 @@ def test_straight_code_reports_by_its_predicted_time():
     small, large = (jax.ShapeDtypeStruct((size, size), jnp.bfloat16) for size in (256, 1 << 16))
     assert len(points_of(chain(9), small)) == 1
     assert len(points_of(chain(9), large)) >= 8
+
+
+def test_a_gpu_compares_checksums_before_every_report_that_follows_a_message():
+    """Otherwise reports would keep a slow step alive for as long as it took to reach the next comparison."""
+
+    def roll_then_multiply(x, w):
+        x = lax.with_sharding_constraint(jnp.roll(x, len(x) // 2, 0), P("x"))
+        return lax.with_sharding_constraint(x @ w, P("x")) @ w
+
+    large = jax.ShapeDtypeStruct((1 << 16, 1 << 16), jnp.bfloat16)
+    program = compiled_for(H100, roll_then_multiply, large, large, specs=(P("x"), P())).program
+    points = Reports(collectives_for(program.mesh, H100, "cuda"), H100, "cuda").points(program)
+    first_matmul = next(each for each in points if isinstance(each, Compute) and each.op.name == "dot_general")
+    assert points[first_matmul].compares
 
 
 def test_only_an_operation_that_is_predicted_to_be_long_may_be_given_longer():

@@ -5,7 +5,9 @@ idle either way, and the bytes bypass its sockets. So the module counts, and cop
 of a loop and after every `REPORT_S` of predicted work. A call is stalled for as long as that count stands still.
 
 The same report says whether the devices have found damaged messages. They learn that by comparing checksums, which
-costs a collective, so a short call does it only at its end, and a long one after every `COMPARE_S`.
+costs a collective. An accelerator does so before every report that follows a message. So however wrong the prediction
+is, damage is either reported or holds the count still. CPUs compare only after every `COMPARE_S`, since Gloo's frames
+show damage as it arrives.
 """
 
 import math
@@ -27,7 +29,7 @@ from meshcut.target import Target, WorkKind
 REPORT_S = 0.25
 """The predicted time between reports. A device may be 25 times as slow before it looks stalled."""
 COMPARE_S = 4.0
-"""The predicted time for which a message may go unchecked."""
+"""The predicted time for which a message between CPUs may go without a comparison."""
 LONG_OPERATION_S = 0.6
 """An operation cannot report. One that is predicted to take longer looks like a stall on a device 10 times as slow."""
 LAUNCH_S = 2e-6
@@ -88,11 +90,11 @@ class Reports:
             whole_s = self._seconds(instruction)
             reports_itself = _reports_itself(instruction, whole_s)
             own_s = 0.0 if reports_itself else whole_s
-            compares = unchecked_s is not None and unchecked_s + whole_s > COMPARE_S
-            is_long_loop = reports_itself and whole_s > COMPARE_S
             is_long_operation = isinstance(instruction, Compute) and own_s > LONG_OPERATION_S
             may_overrun = not reports_itself and (_is_irregular(instruction) or is_long_operation)
             is_due = unreported_s + whole_s > REPORT_S or (may_overrun and reporter is None)
+            always_compares = self._target.accelerator is not None
+            compares = unchecked_s is not None and (is_due if always_compares else unchecked_s + whole_s > COMPARE_S)
             if position == 0:
                 points[instruction] = Point(compares_first, whole_s > REPORT_S)
             elif compares or (is_due and instruction.operands):
@@ -105,6 +107,7 @@ class Reports:
             if unchecked_s is not None or communicates(instruction):
                 unchecked_s = (unchecked_s or 0.0) + whole_s
             if reports_itself:
+                is_long_loop = always_compares or whole_s > COMPARE_S
                 # The devices compare at each decision of a `while` or a branch anyway.
                 each_trip = is_long_loop and communicates(instruction) and not needs_agreement(instruction)
                 bodies = bodies_of(instruction)
