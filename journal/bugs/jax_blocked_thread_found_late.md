@@ -6,7 +6,7 @@
 
 **Fix.** jaxlib's import of `pthread_cond_timedwait` is rebound, and Gloo's wait returns every 0.25 s, which a condition variable may always do. Before that sleep, and before `epoll_wait` on Gloo's own thread, a thread notes when it is due to wake (`native/gloo/waits.h`). One that is overdue and not runnable counts as paused, so a lack of cores is no fault. Also, a call of a function that has run before counts as computing until its first report.
 
-**Test.** `test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found`, for the thread in the collective and for Gloo's own.
+**Test.** `test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found`, for the thread in the collective and for Gloo's own. The script can no longer show the bug, and exits with 2: it slows one machine by giving it another batch, which the comparison of batches now refuses. The test sets up the same wait on a pool of workers, where nothing compares arguments, by giving one rank another count of trips. [The promise check](../promise-checks.md) has since struck a whole run in the same way.
 
 **Cost.** Four wake-ups a second while a collective waits, and nothing is sent. It needs glibc 2.30, since older ones can wait only by the wall clock.
 

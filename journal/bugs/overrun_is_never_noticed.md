@@ -20,8 +20,8 @@ silently now ends.
 
 **What failed.** The pool cannot own blocks from `malloc` and `new`, because one library frees what another allocated, so the ledger only
 admits them. It cannot answer a refusal with an error either, since XLA aborts on `bad_alloc`: the thread stays parked until its worker is
-replaced. Its limit is `process_bytes` and not `peak_bytes`, as a kernel may reserve what it never touches. On GPUs only XLA's pool is
-enforced, which stays a known issue: there was no device to measure the rest on.
+replaced. Its limit is `process_bytes` and not `peak_bytes`, as a kernel may reserve what it never touches. GPU workers have
+[their own entry](gpu_workers_host_memory_is_not_checked.md).
 
 The script can now exit with 2, "could not be made to grow". It reads `VmHWM` only after it has inflated the worker, which the
 overrun has ended by then. A copy that reads it after each MiB exits with 1 before this fix, and with 0 after it.

@@ -48,6 +48,8 @@ struct Direction {
 };
 struct Connection {
   Direction out, in;
+  // What Gloo has yet to write of its current message.
+  size_t message_left = 0;
 };
 
 struct Connections {
@@ -58,6 +60,7 @@ struct Connections {
 // It is never destroyed, because Gloo's thread may still run when the process exits.
 Connections& connections = *new Connections;
 std::atomic<bool> is_damaged = false;
+std::atomic<uint64_t> sent_payload_bytes = 0;
 
 std::shared_ptr<Connection> find(int socket) {
   std::shared_lock lock(connections.mutex);
@@ -68,6 +71,10 @@ std::shared_ptr<Connection> find(int socket) {
 ssize_t framed_writev(int socket, const iovec* parts, int count) {
   const auto connection = find(socket);
   if (!connection) return writev(socket, parts, count);
+  if (connection->message_left == 0) {
+    for (const iovec& part : std::span(parts, count)) connection->message_left += part.iov_len;
+    if (count > 0) sent_payload_bytes += connection->message_left - parts[0].iov_len;
+  }
   Direction& out = connection->out;
   std::array<iovec, kMostParts> storage;
   const std::span frame = std::span(storage).first(std::min<size_t>(count, kMostParts));
@@ -86,7 +93,9 @@ ssize_t framed_writev(int socket, const iovec* parts, int count) {
   auto send_header = [&](void* rest, size_t size) { return send(socket, rest, size, MSG_MORE | MSG_NOSIGNAL); };
   if (const ssize_t result = out.move_header(send_header); result <= 0) return result;
   const ssize_t result = writev(socket, frame.data(), frame.size());
-  if (result > 0) out.bytes_left -= result;
+  if (result <= 0) return result;
+  out.bytes_left -= result;
+  connection->message_left -= result;
   return result;
 }
 
@@ -135,5 +144,7 @@ void begin(int socket) {
 }
 
 bool found_damage() { return is_damaged; }
+
+uint64_t payload_bytes() { return sent_payload_bytes; }
 
 }  // namespace meshcut::frames

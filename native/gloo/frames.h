@@ -5,6 +5,8 @@
 // both, and goes on with the same bytes after one.
 #pragma once
 
+#include <cstdint>
+
 namespace meshcut::frames {
 
 // Rebinds the imports of the library that holds Gloo.
@@ -13,5 +15,7 @@ void install(const char* library);
 void begin(int socket);
 // Returns whether any frame has failed to match its checksum.
 bool found_damage();
+// Returns the size of all the messages that Gloo has begun to send, without its headers or ours.
+uint64_t payload_bytes();
 
 }  // namespace meshcut::frames

@@ -116,6 +116,7 @@ NB_MODULE(_gloo, module) {
   module.def("set_hash_functions", meshcut::set_hash_functions);
   module.def("frame_connections", meshcut::frames::install);
   module.def("found_damage", meshcut::frames::found_damage);
+  module.def("payload_bytes", meshcut::frames::payload_bytes);
   module.def("watch_waits", meshcut::waits::install);
   module.def("sleeping_threads", meshcut::waits::sleeping_threads);
   module.def("overdue_threads", meshcut::waits::overdue_threads);

@@ -11,9 +11,9 @@ import pytest
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.accelerator.traffic import sent_bytes
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.tiled import TiledCollectives
+from meshcut.backends.xla.traffic import sent_bytes
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer
 from tests.support.partitioned import QUICK_COMPILE

@@ -2,15 +2,24 @@
 
 import os
 import sys
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
+import jax.numpy as jnp
+import numpy as np
 import pytest
+from jax.sharding import PartitionSpec as P
 
 from meshcut import rpc
+from meshcut.backends.accelerator import cuda
+from meshcut.compiler import Options, compile_function
+from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
+from tests.runtime.test_cluster import Lab
+from tests.support.needs import needs_namespaces
 from tests.support.without_compiler import PREFIX
 
 
@@ -50,15 +59,64 @@ def test_a_gpu_that_computes_slowly_is_named(tmp_path):
         assert "late" in str(run.events("slow"))
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_a_gpu_workers_memory_outside_the_pool_is_checked():
-    guard = MemoryGuard(Mock(target=Mock(accelerator="h100"), process_bytes=1 << 30), Mock())
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_a_gpu_workers_memory_outside_the_pool_is_checked(monkeypatch):
+    """NCCL has taken all of the GPU that the pool had left."""
+    monkeypatch.setattr(cuda, "free_bytes", lambda index: 0)
+    bundle = Mock(target=TARGETS["h100"], engine="jax", process_bytes=1 << 40, loaded_process_bytes=1 << 40)
+    guard = MemoryGuard(bundle, Mock())
     guard.start()
-    assert guard.overrun(1 << 40)
+    assert guard.overrun(0)
 
 
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_a_gpu_worker_that_resumes_does_not_compile_again(tmp_path):
+    patch = (
+        "from meshcut.backends.accelerator.loaded import AcceleratorFunctions as Loaded\n"
+        f"Loaded._compile = lambda *all, real=Loaded._compile: open({str(tmp_path / 'compiled')!r}, 'w') and real(*all)"
+    )
+    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", patch)
+    flags = "--target", "h100", "--stand-in"
+    for steps in (1, 2):
+        (tmp_path / "compiled").unlink(missing_ok=True)
+        with train(tmp_path / "run", *flags, mesh="data=1,model=1", prefix=prefix, steps=steps) as run:
+            run.result()
+    assert not (tmp_path / "compiled").exists()
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_the_jax_engine_counts_all_that_leaves_a_machine():
+    """Each device counts as a machine."""
+    bundle = compile_function(jnp.sum, [np.ones(9, np.float32)], {"a": 3}, [P("a")], None, Options(engine="jax")).bundle
+    assert bundle.machine_sent_bytes == bundle.sent_bytes
+
+
+SHUFFLING_JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+
+def build(mesh):
+    step = lambda x, salt: (x.T + salt, {})
+    return meshcut.Job(mesh, lambda key: jnp.zeros((3072, 3072), jnp.uint32), np.uint32, step, {"": P("d")})
+"""
+
+
+@needs_namespaces
+@pytest.mark.needs("tc")
 @pytest.mark.xfail(reason="a known issue", strict=False)
-def test_the_jax_engine_sends_what_was_planned(tmp_path):
-    with train(tmp_path, "--engine", "jax", steps=20) as run:
-        result = run.result()
-    assert result["measured_sent_bytes"] == result["sent_bytes"]
+def test_a_slow_link_behind_a_tiny_queue_only_delays(tmp_path):
+    (job := tmp_path / "job.py").write_text(SHUFFLING_JOB)
+    flags = "--commit-every", 10**6
+    with Lab(tmp_path, 3, 1, flags, "jax", job=job, mesh="d=6", steps=10**6) as lab:
+        for index, host in enumerate(lab.hosts.hosts):
+            host.run("ip link set eth0 mtu 60000")
+            lab.hosts.switch.run(f"ip link set port{index} mtu 60000")
+        run, _, _ = map(lab.start, range(3))
+        run.await_event("step")
+        lab.hosts.switch.run("""
+            tc qdisc add dev port2 root handle 1: tbf rate 10mbit burst 128kb latency 1s
+            tc qdisc add dev port2 parent 1:1 pfifo limit 2
+        """)
+        deadline = time.monotonic() + 30
+        eventually(lambda: run.events("abort") or time.monotonic() > deadline)
+        assert not run.events("abort")

@@ -8,8 +8,8 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.accelerator.traffic import sent_bytes
 from meshcut.backends.xla.build import lower
+from meshcut.backends.xla.traffic import sent_bytes
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function

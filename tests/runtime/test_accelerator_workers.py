@@ -59,6 +59,29 @@ def test_without_the_devices_it_is_refused_and_nothing_is_written(tmp_path, targ
     assert not files_of(tmp_path)
 
 
+def test_a_worker_whose_host_memory_is_over_its_estimate_takes_no_step(tmp_path):
+    with rehearse(tmp_path, prefix=("env", "MESHCUT_IDLE_MIB=0"), mesh="data=1,model=1", steps=2) as run:
+        assert "(by default 8192 with an accelerator). Raise that variable" in run.refusal(exit_code=1)
+        assert not run.events("step")
+
+
+def test_a_worker_that_outgrows_the_hosts_bound_ends_the_run_with_its_steps_committed(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "def inflate():\n"
+        "    from meshcut.backends.xla.runner import Runner\n"
+        "    def call(self, name, blocks, call=Runner.call):\n"
+        "        name == 'step' and self.view(blocks[0]) == 3 and b'x' * (700 << 20)\n"
+        "        return call(self, name, blocks)\n"
+        "    Runner.call = call\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and inflate())\n"
+    )
+    prefix = "env", "MESHCUT_IDLE_MIB=600", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with rehearse(tmp_path / "run", prefix=prefix, mesh="data=1,model=1") as run:
+        assert "A worker has held" in run.refusal(exit_code=1)
+        assert run.events("commit")[-1]["step"] == run.events("step")[-1]["step"] >= 4
+
+
 def blocking_on_signal(folder):
     """Returns a command's prefix under which a thread that gets SIGUSR1 sleeps for ever."""
     (folder / "sitecustomize.py").write_text(

@@ -39,7 +39,7 @@ def test_it_trains_as_the_native_engine_does(tmp_path, on_jax):
             on_jax["losses"][:20], [step["metrics"]["loss"] for step in run.events("step")], 1e-4
         )
     assert on_jax["measured_process_bytes"] <= on_jax["process_bytes"]
-    assert on_jax["measured_sent_bytes"] >= on_jax["sent_bytes"] > 0
+    assert on_jax["measured_sent_bytes"] == on_jax["sent_bytes"] > 0
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

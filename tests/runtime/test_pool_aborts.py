@@ -17,9 +17,12 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
+from meshcut.backends.accelerator import compiler
+from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import MeshcutError
+from meshcut.hardware import TARGETS
 from meshcut.runtime import LocalPool
 from meshcut.runtime.launch import local_pool, pool_hangs
 from meshcut.runtime.protocol.messages import Heartbeat, Timing
@@ -132,6 +135,21 @@ def test_the_plan_counts_the_bytes_with_which_workers_agree(function):
     bundle = bundle_of("native", function, scalars=1)
     with loaded("native", bundle) as workers:
         workers.call([X, np.int32(2)])
+        assert workers.sent_bytes == bundle.sent_bytes
+
+
+def test_the_jax_engine_counts_the_padding_and_the_checksums_that_it_sends():
+    def uneven(x):
+        x, _ = lax.scan(lambda x, _: (jnp.roll(x, 5, 0) + x.sum(0), None), x, length=3)
+        x, _ = lax.while_loop(
+            lambda carry: carry[1] < 2, lambda carry: (carry[0] + carry[0].max(), carry[1] + 1), (x, 0)
+        )
+        return lax.with_sharding_constraint(x, P(None, "a"))
+
+    x = np.ones((100, 70_001), jnp.bfloat16)
+    bundle = compile_function(uneven, [x], {"a": 3}, [P("a")], None, Options(engine="jax")).bundle
+    with loaded("jax", bundle) as workers:
+        workers.call([x])
         assert workers.sent_bytes == bundle.sent_bytes
 
 
@@ -306,6 +324,22 @@ def forward(source, target, passed=0):
         passed += len(data)
         time.sleep(len(data) / 350_000)
 """
+
+
+def test_on_gpus_damage_is_found_in_time_in_a_step_that_is_far_slower_than_predicted(in_workers, monkeypatch):
+    """The step is predicted to take under a second, and takes minutes."""
+    monkeypatch.setattr(compiler, "compiler_version", lambda target: "none 0")
+    monkeypatch.setattr(compiler, "compile_module", lambda *_, **__: compiler.Report(device_bytes=1 << 20))
+    in_workers(AS_NCCL_ON_A_SLOW_LINK)
+
+    def swaps(x):
+        return lax.fori_loop(0, 600, lambda _, x: lax.with_sharding_constraint(x[::-1], P("a")), x)
+
+    x, options = np.zeros((2, 1 << 15), np.int32), Options(target=TARGETS["h100"], cache=False)
+    compiled = compile_function(swaps, [x], {"a": 2}, [P("a")], None, options)
+    bundle = with_stand_ins(compiled.bundle, {"call": compiled.main.device_function})
+    with loaded("jax", bundle) as workers, fails_in_time("damaged on the way"):
+        workers.call([x])
 
 
 @pytest.mark.xfail(reason="a known issue", strict=False)

@@ -154,11 +154,11 @@ def check_assumptions(service: Address, pipe) -> None:
     pipe.send(True)
     caller.submit(call).result()
 
-    sent_before, waiting = progress.sent_bytes(), caller.submit(call)
+    sent_before, waiting = progress.moved_bytes()[0], caller.submit(call)
     eventually(stalls_for(1, progress), patience_s=60)  # Waiting in a collective does not look like computing.
     pipe.send(True)
     waiting.result()
-    eventually(lambda: progress.sent_bytes() - sent_before >= MESSAGE_BYTES, patience_s=60)
+    eventually(lambda: progress.moved_bytes()[0] - sent_before >= MESSAGE_BYTES, patience_s=60)
 
     pipe.send(False)
     lost_peer = caller.submit(call).exception()

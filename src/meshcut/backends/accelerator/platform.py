@@ -14,10 +14,12 @@ from jax.extend.mlir import ir
 from jax.sharding import NamedSharding
 
 from meshcut.backends import lowering, mlir
-from meshcut.backends.accelerator import compiler, traffic
+from meshcut.backends.accelerator import compiler
 from meshcut.backends.executable import Bundle, Executable
+from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.backends.xla import traffic
 from meshcut.errors import BadInput
 from meshcut.target import Target
 from meshcut.threads import in_background
@@ -28,6 +30,8 @@ ARRAY_ALIGNMENT_BYTES = 4 << 10
 """The most that a small array can lose to a GPU's alignment, or to a TPU's tile."""
 HOST_RUNTIME_BYTES = 8 << 30
 """The estimate for a worker's own process with the accelerator's runtime and compiler loaded. It is not measured."""
+MODULE_COPIES = 4
+"""The estimate for how often a worker holds a module's text, which is large if it has constants, while it compiles."""
 
 
 class AcceleratorPlatform:
@@ -47,7 +51,7 @@ class AcceleratorPlatform:
         }
 
     def compiler_identity(self) -> object:
-        return self.detect_numerics()
+        return self.detect_numerics(), idle_bytes(HOST_RUNTIME_BYTES)
 
     def warm_up(self, numerics: Numerics, builds: int) -> None:
         """Does nothing, because these compilers are too large to start before they are needed."""
@@ -91,10 +95,11 @@ class AcceleratorPlatform:
         return in_background(certify, "mc-compile")
 
     def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
-        """Bounds the device's memory. `process_bytes` is then the host's, and is only an estimate.
+        """Bounds the device's memory. `process_bytes` is then the host's, which is an estimate that workers check.
 
         Saving and restoring copy blocks straight to and from the host, where the snapshot is kept. On the device they
         need only the state, which is part of every function's figure, and room to change one block's layout.
+        On their way they pass through XLA's pinned buffers, which can grow to a second copy of the state.
         """
         executables = functions.values()
         state = functions["init"].outputs if "init" in functions else ()
@@ -103,7 +108,8 @@ class AcceleratorPlatform:
         arrays = max(len(each.inputs) + len(each.outputs) for each in executables)
         resident = sum(each.embedded_bytes for each in executables) + held.batches + arrays * ARRAY_ALIGNMENT_BYTES
         peak_bytes = math.ceil((running + resident) * (1 + HEADROOM))
-        return MemoryBounds(peak_bytes, HOST_RUNTIME_BYTES + held.total, HOST_RUNTIME_BYTES)
+        loaded_bytes = idle_bytes(HOST_RUNTIME_BYTES) + sum(len(each.code) for each in executables) * MODULE_COPIES
+        return MemoryBounds(peak_bytes, loaded_bytes + held.total + held.snapshot, loaded_bytes)
 
     def prepare_worker(self) -> None:
         """Does nothing, because the device's allocator is set up through its client."""

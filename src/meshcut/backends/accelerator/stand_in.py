@@ -1,7 +1,7 @@
 """Turns a certified bundle into one that CPUs can run in place of accelerators, for `meshcut train --stand-in`.
 
-The plan, the figures and the workers' code stay as they are. Each module is lowered again, only because XLA's CPU
-runtime needs its collectives chained in one order (xla/ordering.py), and has other kernels.
+The plan, the device's figures and the workers' code stay as they are. Each module is lowered again, only because XLA's
+CPU runtime needs its collectives chained in one order (xla/ordering.py), and has other kernels.
 """
 
 from collections.abc import Mapping
@@ -27,7 +27,9 @@ def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> B
         greeting, described = lower_greeting(lowered, functions[name], platform)
         blank = Executable(b"", described.inputs, described.outputs, donated=0, collectives=(), peak_bytes=0)
         executables[name] = replace(_with_code(executable, lowered), greeting=_with_code(blank, greeting))
-    return replace(bundle, functions=executables, numerics=bundle.numerics | {"device": "cpu"})
+    # The arrays are now in the host's memory, where XLA widens 16-bit floats.
+    process_bytes, numerics = bundle.process_bytes + 2 * bundle.peak_bytes, bundle.numerics | {"device": "cpu"}
+    return replace(bundle, functions=executables, process_bytes=process_bytes, numerics=numerics)
 
 
 def _with_code(executable: Executable, lowered: Lowered) -> Executable:

@@ -1,16 +1,18 @@
 """The `Platform` for CPUs with Meshcut's own kernels, allocator and pinned numerics."""
 
 from collections.abc import Mapping
+from concurrent.futures import Future
 
 import msgspec
 from jax.extend.mlir import ir
 
 from meshcut import _kernels
+from meshcut.backends import mlir
 from meshcut.backends.cpu import determinism, extensions, hlo, kernels, patches
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.compiler import Code
 from meshcut.backends.host.platform import HostPlatform
-from meshcut.backends.interface import HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
+from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 
 
 class PinnedCpuPlatform(HostPlatform):
@@ -46,6 +48,12 @@ class PinnedCpuPlatform(HostPlatform):
 
     def rewrite(self, module: ir.Module) -> None:
         hlo.rewrite(module)
+
+    def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
+        """Drops the source lines first. They would be shipped and loaded with the code, where nothing reads them."""
+        with lowered.module.context:
+            mlir.run_pass(lowered.module, "strip-debuginfo")
+        return super().compile(lowered, function, numerics)
 
     def compiler_environment(self, numerics: Numerics) -> dict[str, str]:
         return determinism.compiler_environment(numerics)

@@ -76,9 +76,9 @@ def worker_bounds(executables: Collection[Executable], held_bytes: int) -> Memor
     return MemoryBounds(peak_bytes, process_bytes, process_bytes - peak_bytes + loaded)
 
 
-def idle_bytes() -> int:
+def idle_bytes(usual_bytes: int = IDLE_BYTES) -> int:
     """Returns the estimate for a worker with nothing loaded, which `MESHCUT_IDLE_MIB` overrides."""
-    given = os.environ.get("MESHCUT_IDLE_MIB", str(IDLE_BYTES // MIB))
+    given = os.environ.get("MESHCUT_IDLE_MIB", str(usual_bytes // MIB))
     if not given.isdecimal():
         raise BadInput(f"MESHCUT_IDLE_MIB is {given!r}. Set it to a whole number of MiB, such as 200.")
     return int(given) * MIB

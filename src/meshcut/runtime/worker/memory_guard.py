@@ -30,8 +30,8 @@ class IdleMemoryTooLarge(MeshcutError):
 class MemoryGuard:
     """Watches the memory of a worker that runs one bundle. Its findings are messages for the user.
 
-    If an allocation is refused, `on_refusal` gets the fault, and the thread that asked never goes on. A worker that
-    drives an accelerator is not watched: its bound is on the device's memory, and XLA's pool enforces it.
+    If an allocation is refused, `on_refusal` gets the fault, and the thread that asked never goes on. With an
+    accelerator only the host's high-water mark is watched, since XLA's pool enforces the bound on the device's memory.
     """
 
     def __init__(self, bundle: Bundle, on_refusal: Callable[[Fault], None]) -> None:
@@ -42,10 +42,10 @@ class MemoryGuard:
     def start(self) -> None:
         """Begins to watch, unless it has. Call it once the code is loaded and the threads of connecting exist."""
         bundle, self._has_started = self._bundle, True
-        if self._is_watching or bundle.target.accelerator or not bundle.loaded_process_bytes:
+        if self._is_watching or not bundle.loaded_process_bytes:
             return
         self._check_idle_memory()
-        if backend_for(bundle.engine).platform.limit_memory(bundle.process_bytes, self._refuse):
+        if backend_for(bundle.engine, bundle.target).platform.limit_memory(bundle.process_bytes, self._refuse):
             # Without the platform's help XLA would abort at this limit, which nobody could tell from any other crash.
             growth_bytes = max(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES, self._room_bytes() * 5 // 4)
             self._backstop_bytes = limit_bytes = processes.memory_bytes("VmData") + growth_bytes
@@ -103,8 +103,11 @@ class MemoryGuard:
         return (
             f"A worker {what}, and its bound is {describe_bytes(self._bundle.process_bytes)}.\n"
             "Meshcut has miscounted, so please report this with the job. If the machines have room, raise "
-            f"MESHCUT_IDLE_MIB (by default 136, or 160 from JAX 0.11 on) by at least {excess_mib + 16} to go on."
+            f"MESHCUT_IDLE_MIB (by default {self._usual_idle_mib()}) by at least {excess_mib + 16} to go on."
         )
+
+    def _usual_idle_mib(self) -> str:
+        return "8192 with an accelerator" if self._bundle.target.accelerator else "136, or 160 from JAX 0.11 on"
 
     def _check_idle_memory(self) -> None:
         """Raises if this worker, which has loaded the bundle and holds no state, has no room left for `peak_bytes`.
@@ -120,6 +123,6 @@ class MemoryGuard:
                 f"A worker holds {describe_bytes(resident_bytes)} before its first step, "
                 f"{describe_bytes(excess_bytes)} more than was estimated, so it could exceed its bound of "
                 f"{describe_bytes(bundle.process_bytes)}.\n"
-                "Meshcut assumes that Python and JAX take 136 MiB (160 from JAX 0.11 on), or MESHCUT_IDLE_MIB if set. "
+                f"Meshcut assumes that Python and JAX take MESHCUT_IDLE_MIB (by default {self._usual_idle_mib()}). "
                 f"Raise that variable by at least {(excess_bytes >> 20) + 16} and run the command again."
             )

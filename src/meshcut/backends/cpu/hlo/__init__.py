@@ -31,6 +31,4 @@ def rewrite(module: ir.Module) -> None:
         bf16.move_as_integers(module)
         lowering.keep_slices_apart(module)
         mlir.merge_equal(module)
-        # Source lines would be shipped and loaded with the code, and nothing reads them.
-        mlir.run_pass(module, "strip-debuginfo")
         postconditions.check(module)

@@ -64,14 +64,14 @@ class GlooProgress:
         was_starved, self._was_starved = self._was_starved, self._is_starved(threads, in_gloo)
         return 0.0 if was_starved or self._was_starved else self._idle_s
 
-    def sent_bytes(self) -> int:
-        """Returns the bytes that Gloo has sent so far, including its headers."""
-        return sum(counters.acked_bytes for counters in self._connections())
+    def moved_bytes(self) -> tuple[int, int]:
+        """Returns the bytes that Gloo has sent so far, and those that it has received, including its headers."""
+        counters = list(self._connections())
+        return sum(each.acked_bytes for each in counters), sum(each.received_bytes for each in counters)
 
     def _has_progressed(self, threads: list[ThreadState], position: object) -> bool:
         """Returns whether the worker has begun a call, reported, moved a byte or computed since it last did so."""
-        moved_bytes = sum(counters.acked_bytes + counters.received_bytes for counters in self._connections())
-        counts_before, self._counts = self._counts, (position, moved_bytes)
+        counts_before, self._counts = self._counts, (position, self.moved_bytes())
         computed_s = sum(self._cpu_s_since_progress(thread) for thread in threads if self._computes(thread))
         if self._counts == counts_before and computed_s < TIME_SLICE_S:
             return False

@@ -22,12 +22,12 @@ _PASSES_OVER_DATA = {
 }
 
 
-def sent_bytes(module: ir.Module, mesh: Mesh) -> int:
-    """Returns what the busiest device sends in one call. The module's calls must have been inlined.
+def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False) -> int:
+    """Returns what the busiest device sends in one call.
 
     A branch counts as its costliest case, and a `while` as the trips that the plan assumes for it.
     """
-    axis_sizes = axes.stacked(mesh).mesh.shape
+    axis_sizes, functions = axes.stacked(mesh).mesh.shape, ir.SymbolTable(module.operation)
 
     def in_region(region: ir.Region) -> np.ndarray:
         total = np.zeros(mesh.size)
@@ -37,6 +37,10 @@ def sent_bytes(module: ir.Module, mesh: Mesh) -> int:
         return total
 
     def in_operation(op: ir.Operation) -> np.ndarray | float:
+        if op.name == "func.call":
+            return in_operation(functions[ir.FlatSymbolRefAttr(op.attributes["callee"]).value].operation)
+        if op.name == "stablehlo.all_reduce" and over_gloo:
+            return _gloo_ring_passes(mesh.size) * mlir.size_bytes(op.operands[0])
         if op.name in _PASSES_OVER_DATA:
             group = replica_group_size(op.attributes["replica_groups"], axis_sizes)
             larger = max(sum(map(mlir.size_bytes, values)) for values in (op.operands, op.results))
@@ -50,6 +54,14 @@ def sent_bytes(module: ir.Module, mesh: Mesh) -> int:
         return _trips(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
 
     return round(float(np.max(in_operation(mlir.main(module)))))
+
+
+def _gloo_ring_passes(devices: int) -> np.ndarray:
+    """Returns how often each device sends the two words that compare checksums, which are Gloo's only all-reduce.
+
+    They are too few to be split. So they go round the ring to rank 0, and from there round it again to rank 1.
+    """
+    return 2 - (np.arange(devices) < 2) if devices > 1 else np.zeros(1)
 
 
 def _pairs(permute: ir.Operation) -> np.ndarray:

@@ -1,0 +1,13 @@
+# The jax engine sent more than `sent_bytes` (partly open)
+
+**How it showed.** `measured_sent_bytes` was 5 to 8% over `sent_bytes` for the decoder, and over twice as much for tiny arrays.
+
+**Cause.** Neither figure was the payload. `sent_bytes` came from the native engine's geometry, but JAX's collectives also carry padding, and the checksums are compared in one. `measured_sent_bytes` was TCP's count, with Gloo's headers and our frames, where the native engine counts only payload.
+
+**Fix.** `sent_bytes` is counted from the module's own collectives, as it was for accelerators (`backends/xla/traffic.py`). The worker counts the payload of each message that Gloo writes (`native/gloo/frames.cc`). The two share no code.
+
+**Test.** `test_the_jax_engine_counts_the_padding_and_the_checksums_that_it_sends`, and the engine's first test now demands equality. The figures were also equal for every fuzzed program with static control flow that was tried.
+
+**Cost.** One more walk over the module when planning; not measured. Nothing less is sent, and headers still travel, as on the native engine.
+
+**What failed.** XLA drops a comparison whose terms are constants, as before a counted `while` that starts a program, so the figure can be 16 bytes too high for each. `machine_sent_bytes` and the report's list of transfers still come from the geometry. `test_the_jax_engine_counts_all_that_leaves_a_machine` is expected to fail.
