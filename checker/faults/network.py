@@ -1,6 +1,7 @@
 """Links that are cut, slow or flip a bit, and strangers at the ports."""
 
 import contextlib
+import os
 import socket
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -14,6 +15,8 @@ from checker.lab.network import behind_a_queue, cut_off, dropping, on_ports, sen
 from checker.processes import send_signal
 
 LOADED_LINK_S = 60.0
+LOADED_KBIT_S = int(os.environ.get("CHECKER_LOADED_KBIT_S", 50_000))
+"""The speed of a link that is kept full. A test of a known issue lowers it."""
 SMALL_BYTES = 1000
 IN_FLIGHT_S = 3.0
 """The saves that were under way when a fault began have been committed by then."""
@@ -184,7 +187,7 @@ def bloated_link(cluster: Cluster):
 def _loaded_link(cluster: Cluster, queue_packets: int):
     machine = any_machine(cluster)
     strike = Strike([machine], lasts=False, details={"spare": True})
-    with behind_a_queue(machine, 50_000, queue_packets):
+    with behind_a_queue(machine, LOADED_KBIT_S, queue_packets):
         time.sleep(LOADED_LINK_S)
         cluster.await_commits(1)
         yield strike

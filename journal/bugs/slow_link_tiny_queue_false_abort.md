@@ -6,7 +6,7 @@
 
 **Fix.** None.
 
-**Test.** `test_a_slow_link_behind_a_tiny_queue_only_delays` is expected to fail.
+**Test.** `test_a_slow_link_behind_a_tiny_queue_only_delays` runs that scenario, and is expected to fail. It takes many minutes, so it runs only with `--runxfail`. Eleven smaller set-ups, with six or twelve workers and queues of one to twelve packets, aborted nothing.
 
 **Cost.** None.
 

@@ -2,7 +2,6 @@
 
 import os
 import sys
-import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -11,6 +10,10 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from checker import report
+from checker.campaign import run_campaign
+from checker.schedule import draw_scenarios
+from checker.system import System
 from meshcut import rpc
 from meshcut.backends.accelerator import cuda
 from meshcut.compiler import Options, compile_function
@@ -18,8 +21,7 @@ from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
-from tests.runtime.test_cluster import Lab
-from tests.support.needs import needs_namespaces
+from tests.support.needs import needs_checker
 from tests.support.without_compiler import PREFIX
 
 
@@ -91,32 +93,11 @@ def test_the_jax_engine_counts_all_that_leaves_a_machine():
     assert bundle.machine_sent_bytes == bundle.sent_bytes
 
 
-SHUFFLING_JOB = """
-import jax.numpy as jnp, numpy as np, meshcut
-from jax.sharding import PartitionSpec as P
-
-def build(mesh):
-    step = lambda x, salt: (x.T + salt, {})
-    return meshcut.Job(mesh, lambda key: jnp.zeros((3072, 3072), jnp.uint32), np.uint32, step, {"": P("d")})
-"""
-
-
-@needs_namespaces
-@pytest.mark.needs("tc")
-@pytest.mark.xfail(reason="a known issue", strict=False)
-def test_a_slow_link_behind_a_tiny_queue_only_delays(tmp_path):
-    (job := tmp_path / "job.py").write_text(SHUFFLING_JOB)
-    flags = "--commit-every", 10**6
-    with Lab(tmp_path, 3, 1, flags, "jax", job=job, mesh="d=6", steps=10**6) as lab:
-        for index, host in enumerate(lab.hosts.hosts):
-            host.run("ip link set eth0 mtu 60000")
-            lab.hosts.switch.run(f"ip link set port{index} mtu 60000")
-        run, _, _ = map(lab.start, range(3))
-        run.await_event("step")
-        lab.hosts.switch.run("""
-            tc qdisc add dev port2 root handle 1: tbf rate 10mbit burst 128kb latency 1s
-            tc qdisc add dev port2 parent 1:1 pfifo limit 2
-        """)
-        deadline = time.monotonic() + 30
-        eventually(lambda: run.events("abort") or time.monotonic() > deadline)
-        assert not run.events("abort")
+@needs_checker
+@pytest.mark.timeout(1200)
+@pytest.mark.xfail(reason="a known issue, which takes many minutes to show: give --runxfail", run=False)
+def test_a_slow_link_behind_a_tiny_queue_only_delays(tmp_path, monkeypatch):
+    monkeypatch.setenv("CHECKER_LOADED_KBIT_S", "10000")
+    scenarios = draw_scenarios(rounds=1, seed=0, only=["overflowing-link"], layouts=None, engine="jax")
+    verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, 1)
+    assert not verdict.violations, report.violations(verdict)
