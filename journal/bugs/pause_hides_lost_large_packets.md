@@ -13,7 +13,8 @@ if there has been no excuse for 4 s, which is the longest time between two resen
 unless the peer has no room.
 
 **Test.** `test_lost_data_aborts_in_time_although_…` and `test_lost_data_is_not_excused_…` in tests/simulation/test_outages.py, and
-`test_data_that_arrives_freely_…` and `test_a_link_is_congested_…` in tests/rpc/test_links.py.
+`test_data_that_arrives_freely_…` and `test_a_link_is_congested_…` in tests/rpc/test_links.py. Ten new tries of the check's fault all
+aborted in time. Fourteen spells of 10 Mbit/s, behind queues of 12 to 100,000 packets and on both engines, aborted nothing.
 
 **Cost.** A field of `Traffic` has another meaning. No system call was added. Speed was not measured.
 

@@ -24,3 +24,6 @@ margin is still thin: in three runs the least time left of a lease was 0.8 to 2 
 that a machine has sent in that time has arrived, it looks exactly like one that was cut off. That proves nothing for a round trip of 6
 to 20 s. There a lease would have to rest on an estimate of the other side's clock, and [the one attempt](../slow-links.md#the-false-aborts-that-remained)
 made another abort take 12.3 s. The test's case of 5 s each way shows what remains, and is expected to fail.
+
+On a machine with several times as many busy processes as cores, that margin is not enough. A lease ran out in 3 of 6 later runs of
+the script, one of them at 9876dfb, 8 to 15 s after the link slowed.
