@@ -905,3 +905,50 @@ keeps a healthy machine from its leader throughout, which is a known issue.
 
 The unchanged check, with seed 270131, ran beside the reproductions of all known bugs. It broke no promise in 19 scenarios with 81 faults. The slowest abort took 8.5 s.
 The added faults were not run again.
+
+## A third independent check
+
+The earlier limits, timing and workloads are unchanged. Every run is listed, and none was repeated until it passed. [promises.md](promises.md) has the verdicts.
+
+| Run | Commit | Seed | Scenarios | Faults | Steps | Exports | Worst abort | Flagged |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| 16 | 9876dfb | 270216 | all 19, unchanged | 81 | 4,464 | 342 | 7.6 s | none, but see the third bug |
+| 17 | 9876dfb | 270217 | 35 that were added before | 140 | 6,410 | 704 | 10.6 s | **P42**; by its own mistake P15 |
+| 18 | 9876dfb | 270218 | 20 new ones | 54 | 6,377 | 420 | 5.1 s | **P56**, twice; by its own mistakes P47 and P57 |
+| 19 | 9876dfb | 270220 | 2 that kill a starting command's processes | 2 | 635 | 40 | none | **P56**, in 14 tries of 20 |
+| 20 | 71c9b60 | 270220 | 16 new or mended ones, with those 2 and the one that first showed it | 39 | 5,045 | 301 | 7.3 s | by its own mistake P15 |
+| 21 | 71c9b60 | 270216 | `dead-disks`, unchanged | 2 | 438 | 13 | none | none |
+| 22 | 9876dfb | 270222 | 2 that restart the standby | 6 | 1,629 | 108 | none | **P61**, in 6 tries of 6 |
+| 23 | 481265a | 270222 | the same 2, and `decay` mended | 10 | 1,503 | 53 | 5.0 s | none |
+| 24 | 481265a | 270224 | all 19, unchanged, nine at a time | 81 | 4,421 | 295 | 7.5 s | none |
+
+**No run had a wrong bit or lost a commit.** Floats were within 2.3e-7. The runs shared 32 cores with other work, at loads of up to about 200. A process beside them never overslept by
+half a second, so the flags are not the machine's.
+
+| Broken | What the record showed | Standing |
+|---|---|---|
+| P56 | A process of a `train` that was starting was killed, and the command ended with a traceback. | New, and [fixed](bugs/service_killed_while_its_command_starts.md). With run 19's seed, none of 40 tries failed in run 20 |
+| P55, P56 | The run was stopped while the standby was cut off. The standby never ended. | New, and [open](bugs/cut_off_standby_misses_the_stop.md) |
+| P61 | A standby that had restarted got no events for 76 s. The judge saw only a slow recovery, within its limit. Run 21 did not show it again, and run 22 did every time. | New, and [fixed](bugs/restarted_standby_gets_no_history.md). Run 23 has run 22's seed |
+| P42 | Large packets were lost behind brief pauses, and one abort took 10.6 s. | [Known](bugs/pause_hides_lost_large_packets.md), and narrowed since. This fault was not run again here |
+
+The new scenarios have, most of them on both engines:
+
+- three faults at a time, on any machines and members of etcd: pauses, kills, cuts and losses of power, each with its own start and length;
+- five members of etcd, of which two miss commits and two lose them, and an etcd that starts after the run;
+- a link that damages every large packet, a cut between the coordinators, a cut of the port for copies, and 11 kills of a fork server;
+- floods of silent connections at every port, with kills meanwhile, and a search for the secret in all packets, command lines and logs;
+- the smallest range of ports through seven faults, with a count of open files, and restarts of the only coordinator;
+- killed loaders, a batch that raises, and a job file that is edited while each kind of process is replaced;
+- one or two machines that run for a quarter of the time;
+- a stop, or the last step, in the middle of another fault, and an agent that is told to leave while nothing can be committed.
+
+**Mistakes in the added part.** Each was mended, and the scenario run again.
+
+- `decay` inflated a worker while one `train` was still starting. That command came after the run's end, and rightly waited to resume it (runs 17 and 20). It now waits for that command first.
+- The count of open files began before the cluster was started (run 18).
+- An agent was expected to end while its own disk was frozen (run 18). Its machine left the mesh at the stall limit, but the kernel ends no process in that wait, so the command ended only after the thaw.
+  Another machine's disk is now frozen.
+
+Runs 19 and 22 were made after their fixes were written, on the older commit, to see the faults fail. **Not checked:** real GPUs, Slurm, jumps of the clock, decay that only the scrub finds, and any job but one.
+Nothing that was changed after 481265a has been through this check.
