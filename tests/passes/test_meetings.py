@@ -10,6 +10,7 @@ import pytest
 from jax import lax
 from jax.extend.core import Primitive
 from jax.interpreters import mlir
+from jax.lax import optimization_barrier as barrier
 
 import meshcut
 from meshcut.backends.xla.virtual import VirtualMesh
@@ -324,19 +325,46 @@ def test_the_users_own_copies_meet_exactly_in_a_step_that_makes_no_decision(stac
 @pytest.mark.parametrize("stack", [scanned, unrolled])
 @pytest.mark.parametrize("place", ["when_saved", "when_read"])
 def test_what_a_backward_pass_computes_again_behind_the_users_barrier_is_a_copy(stack, place):
-    layer = with_saved_maximum(lambda h, maximum: h == maximum, **{place: lax.optimization_barrier})
+    layer = with_saved_maximum(lambda h, maximum: h == maximum, **{place: barrier})
     assert_as_unfused(jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean()), [])
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-@pytest.mark.parametrize("case", ["barrier", "table"])
+def table_like(h):
+    return jnp.arange(h.size, dtype=h.dtype).reshape(h.shape)
+
+
+def in_a_scan(function, h):
+    return lax.scan(lambda carry, row: (jnp.sin(carry + row), function(carry * 1.3 + row)), h[0], h)[1]
+
+
+TWICE = {
+    "barrier": lambda h: (jnp.sin(h), jnp.sin(barrier(h))),
+    "barriers at other places": lambda h: (jnp.sin(barrier(h * 1.3) + h), jnp.sin(barrier(barrier(h)) * 1.3 + h)),
+    "barrier around a constant": lambda h: (h / 3, h / barrier(np.float32(3))),
+    "barrier before a scan": lambda h: (in_a_scan(jnp.sin, h), in_a_scan(jnp.sin, barrier(h))),
+    "barrier in a scan": lambda h: (in_a_scan(jnp.sin, h), in_a_scan(lambda row: jnp.sin(barrier(row)), h)),
+    "table": lambda h: (jnp.sin(table_like(h)), jnp.sin(table_like(h))),
+}
+
+
+@pytest.mark.parametrize("case", TWICE)
 def test_what_the_forward_pass_computes_twice_meets_itself_exactly(case):
     def function(weights, x):
-        inputs = x @ weights[0] if case == "barrier" else jnp.arange(x.size, dtype=x.dtype).reshape(x.shape)
-        again = lax.optimization_barrier(inputs) if case == "barrier" else inputs
-        return x * is_near(jnp.sin(inputs) - jnp.sin(again).max(-1, keepdims=True))
+        first, again = TWICE[case](x @ weights[0])
+        return x * is_near(first - again.max(-1, keepdims=True))
 
     assert_as_unfused(function, [])
+
+
+def test_work_beside_a_barrier_does_not_undo_the_rounding_that_it_forces(monkeypatch):
+    def function(x):
+        plain, rounded = (x + 1.5 * 2**23) - 1.5 * 2**23, barrier(x + 1.5 * 2**23) - 1.5 * 2**23
+        return rounded, plain * rounded
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    x = draw(8, 8) * 40
+    rounded, _ = meshcut.jit(function, jax.sharding.Mesh(jax.devices()[:2], ("x",)), jax.P("x"))(x)
+    np.testing.assert_array_equal(rounded, x.round())
 
 
 def test_a_guard_reads_the_same_copy_of_a_table_that_each_layer_computes():

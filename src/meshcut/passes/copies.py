@@ -4,15 +4,19 @@ Inside scans, two values are the same if they are equal in the trips that handle
 scan's recomputation relates to the forward scan, whose carries it reads from a stack.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any
+
+from jax.lax import optimization_barrier_p
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
 from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
 from meshcut.passes.tracing import trace
 from meshcut.rules.ops.elementwise import MATERIALIZE
+from meshcut.rules.rounding import Arithmetic, arithmetic_of
 
 Context = tuple[Hashable, ...]
 """What stands for each loop and branch around some code. It is equal for code whose trips correspond."""
@@ -29,8 +33,53 @@ def mark_equal_operations(graph: Region) -> None:
         op.origin = origin
 
 
+def store_beside_barriers(graph: Region) -> None:
+    """Makes work that is done both with and without a user's barrier the same work, by storing its operand for both.
+
+        f(h) - f(barrier(h))    ->    f(materialize(h)) - f(barrier(h))
+
+    Either may then stand in for the other. Before, `(x + m) - m` could not, since the barrier forces a rounding.
+    """
+    while any(op.name == MATERIALIZE for op in graph.walk()) and (bypassed := _bypassed_barriers(graph)):
+        for region in graph.walk_regions():
+            ops: list[Op] = []
+            for op in region.ops:
+                for position in bypassed.get(op, ()):
+                    stored = Value(op.operands[position].type)
+                    ops.append(Op(MATERIALIZE, [op.operands[position]], [stored], {}, op.source, optimization_barrier_p))
+                    op.operands[position] = stored
+                ops.append(op)
+            region.ops = ops
+
+
+def _bypassed_barriers(graph: Region) -> dict[Op, list[int]]:
+    """Returns the positions at which each operation reads directly what a twin of it may read through a barrier."""
+    strict, loose = _ValueNumbering(graph), _ValueNumbering(graph, ignores_barriers=True)
+    stores = {op.results[0]: op.operands[0] for op in graph.walk() if op.name == MATERIALIZE}
+    barred = {loose.known[each] for each, operand in stores.items() if strict.known[each] != strict.known[operand]}
+    versions: dict[tuple[int, int], set[int]] = defaultdict(set)
+    """The values that twins read at each position."""
+    ops = [op for op in graph.walk() if op.primitive and op.name != MATERIALIZE]
+    for op in ops:
+        for position, operand in enumerate(op.operands):
+            versions[loose.origins[op][0], position].add(strict.known[operand])
+
+    def differing(op: Op) -> list[int]:
+        return [at for at in range(len(op.operands)) if op.regions or len(versions[loose.origins[op][0], at]) > 1]
+
+    if not any(differing(op) and arithmetic_of(op) is not Arithmetic.EXACT for op in ops):
+        return {}
+    found: dict[Op, list[int]] = defaultdict(list)
+    for op in (*ops, *(op for op in graph.walk() if op.regions)):
+        for position in differing(op):
+            if loose.known.get(operand := op.operands[position]) in barred and operand not in stores:
+                found[op].append(position)
+    return found
+
+
 class _ValueNumbering:
-    def __init__(self, graph: Region) -> None:
+    def __init__(self, graph: Region, ignores_barriers: bool = False) -> None:
+        self._ignores_barriers = ignores_barriers
         self._numbers: dict[Hashable, int] = {}
         self.known: dict[Value, int] = {}
         self.origins: dict[Op, tuple[int, Context]] = {}
@@ -61,9 +110,11 @@ class _ValueNumbering:
             elif isinstance(op, Cond):
                 self._visit_cond(op, context)
             else:
-                if op.name == MATERIALIZE and op.results[0] not in read_forward:
-                    self._see_through_barrier(op)
+                if op.name == MATERIALIZE and (self._ignores_barriers or op.results[0] not in read_forward):
+                    self._see_through_barrier(op, op.operands[0])
                 self._visit_primitive(op, context)
+                if op.name == MATERIALIZE:  # Storing it once more would change nothing.
+                    self._see_through_barrier(op, op.results[0])
         return tuple(map(self._of, region.results))
 
     def _visit_primitive(self, op: Op, context: Context) -> None:
@@ -76,13 +127,13 @@ class _ValueNumbering:
         if is_packing(op):
             self._see_through_packing(op)
 
-    def _see_through_barrier(self, store: Op) -> None:
+    def _see_through_barrier(self, store: Op, value: Value) -> None:
         """Gives a value's number to what a user's barrier hands to the backward pass, which recomputes from it.
 
         A barrier in the forward pass may be there to force a rounding, so it makes a new value, as do its repeats.
         """
-        operand = self._of(store.operands[0])
-        self._numbers.setdefault((self._number(operation_key(store), operand), 0), operand)
+        number = self._of(value)
+        self._numbers.setdefault((self._number(operation_key(store), number), 0), number)
 
     def _see_through_packing(self, last: Op) -> None:
         """Gives a mask's number to what unpacks it, so that the work after that is still known to be a repeat."""
