@@ -6,7 +6,7 @@ disturbs last bits. Each had a guarded root or logarithm of rounding noise, in u
 **Cause.** `decide_once` gives two equal computations one decision, wherever they are. But the search for meetings took only values in different loops or checkpoints for copies.
 So the first mask guarded the second value, and nothing noticed. The earlier fix for [guards](guarded_sqrt_gives_nan_under_cap.md) had been tested only with scans and Meshcut's own recomputation.
 
-**Fix.** Equal values are copies wherever they are. The one exception is a table that depends on no argument and leads to no decision.
+**Fix.** Equal values are copies wherever they are. The one exception, a table that depends on no argument and leads to no decision, was [narrowed later](forward_pass_computes_a_value_twice.md).
 
 **Test.** `test_a_guard_reads_the_same_copy_when_the_user_wrote_both_outside_any_loop` and `test_a_guard_reads_the_same_copy_of_a_table_that_each_layer_computes` in `tests/passes/test_meetings.py`.
 The five seeds are clean.

@@ -11,4 +11,4 @@ The gradient was 38% off, and a saved mask that guarded a root gave NaN. Both we
 
 **Cost.** Such a step saves the values that meet, as it would without the barrier. Not measured.
 
-**What failed.** Seeing through every barrier would let `(x + m) - m` stand in for `barrier(x + m) - m`. So what the forward pass computes on both sides of one is still two values, which is a known issue.
+**What failed.** Seeing through every barrier would let `(x + m) - m` stand in for `barrier(x + m) - m`. What the forward pass computes on both sides of one needed [another fix](forward_pass_computes_a_value_twice.md).

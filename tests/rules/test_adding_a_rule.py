@@ -65,3 +65,28 @@ def test_a_primitive_that_always_rounds_its_sum_is_split_only_in_other_ways(page
     a[0] = 2
     mesh = jax.make_mesh((2,), ("x",), devices=jax.devices()[:2])
     assert (meshcut.jit(product.bind, mesh, P("x"))(a, b) == 133).all()
+
+
+def only_in_bfloat16(a, b):
+    assert a.dtype == jnp.bfloat16, "this kernel takes only bfloat16"
+    return a.T @ b
+
+
+@pytest.mark.parametrize("lower", [None, lambda context, *blocks: context.apply(*blocks)], ids=["plain", "with lower"])
+def test_a_primitive_whose_lowering_rejects_float32_is_split_only_in_other_ways(page, lower):
+    product = page["define"]("narrow", lambda a, b: a.T @ b)
+    mlir.register_lowering(product, mlir.lower_fun(only_in_bfloat16, multiple_results=False))
+    meshcut.rule(product)(lambda op: meshcut.Rule.einsum(op, "ki,kj->ij", reduce_op=meshcut.ReduceOp.SUM, lower=lower))
+    a, b = np.ones((64, 4), jnp.bfloat16), np.repeat([101, -100], 32)[:, None].astype(jnp.bfloat16)
+    a[0] = 2
+    mesh = jax.make_mesh((2,), ("x",), devices=jax.devices()[:2])
+    assert (meshcut.jit(product.bind, mesh, P("x"))(a, b) == 133).all()
+
+
+@pytest.mark.parametrize(("on_gpus", "is_split"), [(lambda a, b: a.T @ b, True), (only_in_bfloat16, False)])
+def test_a_narrow_sum_is_split_if_the_lowerings_for_all_platforms_take_float32(page, on_gpus, is_split):
+    product = page["define"]("narrow", lambda a, b: a.T @ b)
+    mlir.register_lowering(product, mlir.lower_fun(on_gpus, multiple_results=False), platform="cuda")
+    meshcut.rule(product)(lambda op: meshcut.Rule.einsum(op, "ki,kj->ij", reduce_op=meshcut.ReduceOp.SUM))
+    rows = jax.ShapeDtypeStruct((1 << 16, 4), jnp.bfloat16)
+    assert (meshcut.jit(product.bind, {"x": 2}, P("x")).plan(rows, rows).sent_bytes < 1000) == is_split

@@ -46,7 +46,9 @@ def store_beside_barriers(graph: Region) -> None:
             for op in region.ops:
                 for position in bypassed.get(op, ()):
                     stored = Value(op.operands[position].type)
-                    ops.append(Op(MATERIALIZE, [op.operands[position]], [stored], {}, op.source, optimization_barrier_p))
+                    ops.append(
+                        Op(MATERIALIZE, [op.operands[position]], [stored], {}, op.source, optimization_barrier_p)
+                    )
                     op.operands[position] = stored
                 ops.append(op)
             region.ops = ops

@@ -1,7 +1,7 @@
-"""Traces a user's rule or primitive, so that a fingerprint can cover what it computes, whichever data it reads.
+"""Traces a user's rule or primitive, to learn what it computes and which types it takes.
 
-A fingerprint must not depend on the plan, so a rule is traced whole, and with each of its factors split in turn.
-The hash of a plan covers the one split that it really runs.
+A fingerprint covers such a trace, whichever data the code reads. It must not depend on the plan, so a rule is traced
+whole, and with each of its factors split in turn. The hash of a plan covers the one split that it really runs.
 """
 
 from functools import partial
@@ -9,9 +9,11 @@ from typing import Any
 
 import jax
 import jax.numpy as jnp
+from jax.extend.core import ClosedJaxpr, jaxpr_as_fun
 
 from meshcut.ir import Op
 from meshcut.ir.settings import applied
+from meshcut.jax_compat import accelerator_lowerings_of
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, Strategy
 from meshcut.sharding import Mesh, Transfer
@@ -23,7 +25,7 @@ def behaviour_of_rule(op: Op, rule: Rule | None) -> Any:
     """Returns how a rule splits an operation, and the jaxprs of its `lower`."""
     if rule is None:
         return None
-    whole: Strategy = ((),) * (len(rule.factors) + len(rule.linear))
+    whole = _unsplit(rule)
     splits = [
         (*whole[:slot], Mesh.of({"shards": count}).sub_axes, *whole[slot + 1 :])
         for slot in range(len(rule.factors))
@@ -31,6 +33,28 @@ def behaviour_of_rule(op: Op, rule: Rule | None) -> Any:
     ]
     traces = [trace_of_rule(op, rule, strategy) for strategy in (whole, *splits)] if rule.lower else []
     return [(port.dims, port.partial, port.reduce_op) for port in rule.ports], traces
+
+
+def rejects(wide: Op, op: Op, rule: Rule) -> bool:
+    """Returns whether a user's code fails for an operation in wider types, on a platform where its own types work."""
+    platforms = ("cpu", "cuda", "rocm", "tpu") if accelerator_lowerings_of(op.primitive) else ("cpu",)
+    narrow_code, wide_code = (trace_of_rule(each, rule, _unsplit(rule)) for each in (op, wide))
+    if not (narrow_code and wide_code):
+        return bool(narrow_code)
+    with applied(op.context):
+        return any(not _lowers(wide_code[0], each) and _lowers(narrow_code[0], each) for each in platforms)
+
+
+def _lowers(code: ClosedJaxpr, platform: str) -> bool:
+    try:
+        jax.jit(jaxpr_as_fun(code)).trace(*code.in_avals).lower(lowering_platforms=(platform,))
+    except Exception:  # The lowering is the user's, and may refuse these types in any way.
+        return False
+    return True
+
+
+def _unsplit(rule: Rule) -> Strategy:
+    return ((),) * (len(rule.factors) + len(rule.linear))
 
 
 def trace_of_rule(op: Op, rule: Rule, strategy: Strategy) -> Any:

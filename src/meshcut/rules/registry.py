@@ -18,7 +18,7 @@ from meshcut.ir import Op, Value
 from meshcut.ir.fingerprint import fingerprint, without_containers
 from meshcut.ir.settings import applied
 from meshcut.jax_compat import accelerator_lowerings_of, lowering_of
-from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule, trace_of_rule
+from meshcut.rules.behaviour import behaviour_of_primitive, behaviour_of_rule, rejects, trace_of_rule
 from meshcut.rules.context import with_wide_terms
 from meshcut.rules.factors import Dim, Factor, Rule, Strategy, factors_of
 from meshcut.rules.fallbacks import implementation, on_bits, widened
@@ -168,9 +168,11 @@ def _would_round_terms(op: Op, found: Rule) -> bool:
     """Returns whether a primitive must make float32 terms and cannot, as when its result is always bfloat16."""
     reduce_op = ReduceOp.SUM if found.linear else found.reduce_op
     terms = [result.type.as_terms(reduce_op) for result in op.results]
-    if found.lower or terms == [result.type for result in op.results]:
+    if terms == [result.type for result in op.results]:
         return False
     wide = with_wide_terms(op, found, terms)
+    if (is_rejected := rejects(wide, op, found)) or found.lower:
+        return is_rejected
     try:
         with applied(op.context):
             bind = partial(op.primitive.bind, **op.primitive.get_bind_params(wide.params))
