@@ -340,7 +340,7 @@ def in_a_scan(function, h):
 TWICE = {
     "barrier": lambda h: (jnp.sin(h), jnp.sin(barrier(h))),
     "barriers at other places": lambda h: (jnp.sin(barrier(h * 1.3) + h), jnp.sin(barrier(barrier(h)) * 1.3 + h)),
-    "barrier around a constant": lambda h: (h / 3, h / barrier(np.float32(3))),
+    "barrier around a constant": lambda h: (h * 1.3, h * barrier(np.float32(1.3))),
     "barrier before a scan": lambda h: (in_a_scan(jnp.sin, h), in_a_scan(jnp.sin, barrier(h))),
     "barrier in a scan": lambda h: (in_a_scan(jnp.sin, h), in_a_scan(lambda row: jnp.sin(barrier(row)), h)),
     "table": lambda h: (jnp.sin(table_like(h)), jnp.sin(table_like(h))),
