@@ -11,3 +11,4 @@ Tables are copies like any other value. They may only meet in a dense matmul, wh
 **Test.** `test_what_the_forward_pass_computes_twice_meets_itself_exactly` in `tests/passes/test_meetings.py`. `test_work_beside_a_barrier_does_not_undo_the_rounding_that_it_forces` guards against the simpler fix.
 
 **Cost.** Such a step stores one more array, or keeps a table for longer, and gets a new fingerprint. No golden plan changed. Not measured.
+`h / 3` and `h / barrier(3.0)` now tie as they do without `jax.jit`, under which the first becomes a product and they do not.

@@ -38,29 +38,29 @@ def store_beside_barriers(graph: Region) -> None:
 
         f(h) - f(barrier(h))    ->    f(materialize(h)) - f(barrier(h))
 
-    Either may then stand in for the other. Before, `(x + m) - m` could not, since the barrier forces a rounding.
+    Either may then stand in for the other. Otherwise `(x + m) - m` could undo the rounding that a barrier forces.
     """
     while any(op.name == MATERIALIZE for op in graph.walk()) and (bypassed := _bypassed_barriers(graph)):
         for region in graph.walk_regions():
             ops: list[Op] = []
             for op in region.ops:
                 for position in bypassed.get(op, ()):
-                    stored = Value(op.operands[position].type)
-                    ops.append(
-                        Op(MATERIALIZE, [op.operands[position]], [stored], {}, op.source, optimization_barrier_p)
-                    )
-                    op.operands[position] = stored
+                    value = op.operands[position]
+                    op.operands[position] = stored = Value(value.type)
+                    ops.append(Op(MATERIALIZE, [value], [stored], {}, op.source, optimization_barrier_p))
                 ops.append(op)
             region.ops = ops
 
 
 def _bypassed_barriers(graph: Region) -> dict[Op, list[int]]:
-    """Returns the positions at which each operation reads directly what a twin of it may read through a barrier."""
+    """Returns the positions at which each operation reads directly what a twin of it may read through a barrier.
+
+    Twins would be equal but for barriers. There is nothing to return unless some of them round.
+    """
     strict, loose = _ValueNumbering(graph), _ValueNumbering(graph, ignores_barriers=True)
     stores = {op.results[0]: op.operands[0] for op in graph.walk() if op.name == MATERIALIZE}
     barred = {loose.known[each] for each, operand in stores.items() if strict.known[each] != strict.known[operand]}
     versions: dict[tuple[int, int], set[int]] = defaultdict(set)
-    """The values that twins read at each position."""
     ops = [op for op in graph.walk() if op.primitive and op.name != MATERIALIZE]
     for op in ops:
         for position, operand in enumerate(op.operands):
