@@ -12,5 +12,4 @@ out no handshake while those are under half. This holds for the ports of coordin
 
 **Cost.** One more turn of the event loop for each connection; not measured.
 
-**What failed.** A flood that begins real handshakes still keeps new clients out while it lasts, and until the queue has drained, as [security](../../docs/security.md#what-is-left-open) says of floods.
-Those cannot be told from an honest client's without doing the work.
+**What failed.** A flood that began real handshakes still kept new clients out. [That has since been fixed](flood_of_handshakes_blocks_new_clients.md).

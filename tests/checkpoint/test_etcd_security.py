@@ -18,6 +18,7 @@ from meshcut.checkpoint.etcd.members import Members
 from meshcut.cli.etcd import etcd_settings
 from meshcut.errors import BadInput
 from meshcut.permissions import TRUSTED_VARIABLE, exposure
+from meshcut.rpc import server
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.checkpoint.support import meshcut
@@ -104,6 +105,20 @@ def test_idle_connections_do_not_keep_the_owner_out_of_etcd(tmp_path, offset, gr
         for _ in range(450):
             stack.enter_context(socket.create_connection(("127.0.0.1", port + offset), 10)).sendall(greeting)
         EtcdCluster(settings, retry_for_s=3).call("/kv/range", {"key": "AA=="})
+
+
+@pytest.mark.parametrize("credentials", ["secret", "certificates"])
+def test_the_owner_gets_through_to_etcd_while_all_other_handshakes_are_shed(tmp_path, monkeypatch, credentials):
+    rpc.Secret.read_or_create(tmp_path / "secret")
+    make_certificates(tmp_path / "certificates", [])
+    monkeypatch.setattr(server, "LONG_QUEUE", -1)
+    monkeypatch.setattr(server, "SHED_PER_HANDSHAKE", 10**9)
+    members = Members((me := rpc.Address("127.0.0.1", free_ports(2)),), tmp_path / credentials)
+    command = [*members.command(me, tmp_path / "etcd"), *proxy.LISTEN_FLAGS]
+    with proxy.proxying(me, members.tls) as sockets, contextlib.ExitStack() as stack:
+        stack.callback(stack.enter_context(subprocess.Popen(command, cwd=sockets.path)).kill)
+        settings = checkpoint.Etcd.of(members.endpoints, "run", members.credentials)
+        EtcdCluster(settings, retry_for_s=120).call("/kv/range", {"key": "AA=="})
 
 
 def test_the_directory_of_etcds_sockets_is_private_and_outlasts_neither_its_member_nor_a_killed_one(

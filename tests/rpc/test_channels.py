@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import ssl
@@ -161,6 +162,55 @@ def test_silent_strangers_are_given_no_handshake_and_push_none_out(monkeypatch):
             assert begin.call_count == 2 and not slow_reader.at_eof()
 
     asyncio.run(main())
+
+
+def test_a_flood_of_handshakes_is_shed_and_a_real_peer_in_its_midst_is_not(monkeypatch):
+    """The flood is queued before the server gets a turn. Serving it all would keep the peer waiting."""
+    hello = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        tls_context(rpc.Secret.generate(), server=False).wrap_bio(ssl.MemoryBIO(), hello).do_handshake()
+
+    async def main():
+        async with echo_server() as (address, _):
+            loop = asyncio.get_running_loop()
+            monkeypatch.setattr(loop, "connect_accepted_socket", begin := mock.Mock(wraps=loop.connect_accepted_socket))
+
+            def flood(greeting):
+                for _ in range(200):
+                    strangers.enter_context(socket.create_connection(address)).sendall(greeting)
+
+            with contextlib.ExitStack() as strangers:
+                flood(greeting := hello.read())
+                peer = asyncio.create_task(rpc.connect(address, SECRET, Note, timeout_s=60))
+                for _ in range(10):
+                    await asyncio.sleep(0)
+                flood(greeting)
+                await assert_echoes(await peer, Note("in the midst"))
+                assert begin.call_count < 50
+
+    asyncio.run(main())
+
+
+def test_a_failed_handshakes_buffers_are_freed_at_once():
+    """A process with a large heap may not collect cycles until thousands of them have piled up."""
+
+    def count_buffers():
+        return sum(type(each) is asyncio.sslproto.SSLProtocol for each in gc.get_objects())
+
+    async def main():
+        async with echo_server() as (address, _):
+            before = count_buffers()
+            for _ in range(40):
+                reader, writer = await asyncio.open_connection(*address)
+                writer.write(bytes(100))
+                await read_until_dropped(reader)
+            assert count_buffers() - before < 10
+
+    gc.disable()
+    try:
+        asyncio.run(main())
+    finally:
+        gc.enable()
 
 
 def test_a_silent_stranger_is_dropped_in_the_end(monkeypatch):

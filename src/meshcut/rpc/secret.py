@@ -83,6 +83,11 @@ class Secret(msgspec.Struct, frozen=True):
         """Returns a 32-byte key for one purpose. It reveals nothing of the secret or of other purposes' keys."""
         return _derive(self.key, purpose)
 
+    @property
+    def priority_token(self) -> str:
+        """What a client offers as an ALPN protocol, so that a server lets it go before a flood (see server.py)."""
+        return self.derive("priority token")[:16].hex()
+
     def __repr__(self) -> str:
         return "Secret(...)"
 
@@ -100,6 +105,8 @@ def tls_context(secret: Secret, *, server: bool) -> ssl.SSLContext:
     context.load_verify_locations(cadata=secret.certificate)
     if server:
         context.num_tickets = 0  # No resumption: every connection makes the full proof.
+    else:
+        context.set_alpn_protocols([secret.priority_token])
     # The ssl module loads keys only from paths. This one is in memory and vanishes when closed.
     with open(os.memfd_create("identity"), "w") as file:
         file.write(secret.private_key + secret.certificate)

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import struct
+import traceback
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -18,6 +20,11 @@ HANDSHAKE_TIMEOUT_S = 10.0
 MAX_UNPROVEN = 256
 """The most connections that are silent or in their handshake. One more drops the oldest of the commoner kind, so that
 idle strangers cannot lock real peers out."""
+LONG_QUEUE = 16
+"""With more connections than this waiting to be accepted, handshakes without the priority token are rationed."""
+SHED_PER_HANDSHAKE = 256
+"""One in this many connections then still gets one, since etcd's members cannot send the token to each other."""
+HELLO_BYTES = 4096
 
 Handler = Callable[[Channel], Awaitable[None]]
 StreamHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
@@ -27,18 +34,26 @@ class TlsServer:
     """Runs `handler` in a task of its own on each connection that has completed a handshake. The handler closes it.
 
     A connection is only a socket until it has sent something, since a handshake's buffers take time and memory.
+    A flood of handshakes would still fill the kernel's queue, so the server sheds them unless their first bytes hold
+    the priority token. That follows from the secret, but travels in the clear, so it proves nothing.
     """
 
-    def __init__(self, listener: socket.socket, tls: ssl.SSLContext, handler: StreamHandler, max_unproven: int) -> None:
+    def __init__(
+        self, listener: socket.socket, tls: ssl.SSLContext, token: str, handler: StreamHandler, max_unproven: int
+    ) -> None:
         self.address = Address(*listener.getsockname()[:2])
         self._listener = listener
         self._tls = tls
+        self._token = token.encode()
         self._max_unproven = max_unproven
         self._stream_handler = handler
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task] = set()
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
         self._handshakes: dict[socket.socket, asyncio.Task] = {}
+        self._with_token: set[socket.socket] = set()
+        self._since_handshake = 0
+        """How many connections have been accepted since the last handshake that was begun without the token."""
         self._watch()
 
     def close(self) -> None:
@@ -56,20 +71,32 @@ class TlsServer:
             self._loop.add_reader(self._listener, self._accept)
 
     def _accept(self) -> None:
-        """Accepts one connection in each turn of the event loop, so that a flood cannot starve the open channels."""
-        try:
-            sock, _ = self._listener.accept()
-        except (BlockingIOError, ConnectionError):
-            return
-        except OSError:  # Out of descriptors or memory. Spinning would not bring them back.
-            self._loop.remove_reader(self._listener)
-            self._loop.call_later(0.1, self._watch)
-            return
+        """Takes in one connection in each turn of the event loop, so that a flood cannot starve the open channels."""
+        for _ in range(SHED_PER_HANDSHAKE):
+            try:
+                sock, _ = self._listener.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError:  # Out of descriptors or memory. Spinning would not bring them back.
+                self._loop.remove_reader(self._listener)
+                self._loop.call_later(0.1, self._watch)
+                return
+            self._since_handshake += 1
+            if not self._sheds(_peek(sock)):
+                return self._take_in(sock)
+            sock.close()
+
+    def _sheds(self, hello: bytes) -> bool:
+        """Returns whether a connection that has sent this is to be closed with no handshake."""
+        is_rationed = bool(hello) and self._token not in hello and self._since_handshake < SHED_PER_HANDSHAKE
+        return is_rationed and _queue_length(self._listener) > LONG_QUEUE
+
+    def _take_in(self, sock: socket.socket) -> None:
         if len(self._silent) + len(self._handshakes) >= self._max_unproven:
             if len(self._silent) > len(self._handshakes):
                 self._drop_silent(next(iter(self._silent)))
             else:
-                self._handshakes.pop(next(iter(self._handshakes))).cancel()
+                self._handshakes.pop(min(self._handshakes, key=self._with_token.__contains__)).cancel()
         self._silent[sock] = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._drop_silent, sock)
         self._loop.add_reader(sock.fileno(), self._begin_handshake, sock)
 
@@ -84,18 +111,25 @@ class TlsServer:
         return timer.when()
 
     def _begin_handshake(self, sock: socket.socket) -> None:
-        if _has_hung_up(sock):
+        hello = _peek(sock)
+        if not hello or self._sheds(hello):
             self._drop_silent(sock)
             return
+        if self._token in hello:
+            self._with_token.add(sock)
+        else:
+            self._since_handshake = 0
         task = self._handshakes[sock] = self._loop.create_task(self._serve(sock, self._stop_waiting(sock)))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: self._with_token.discard(sock))
 
     async def _serve(self, sock: socket.socket, deadline: float) -> None:
         try:
             async with asyncio.timeout_at(deadline):
                 streams = await self._prove(sock)
-        except OSError:
+        except OSError as error:
+            _free_frames(error)
             return
         finally:
             self._handshakes.pop(sock, None)
@@ -120,7 +154,8 @@ class Server(TlsServer):
     def __init__(self, listener: socket.socket, secret: Secret, incoming: Any, handler: Handler) -> None:
         self._incoming = incoming
         self._handler = handler
-        super().__init__(listener, tls_context(secret, server=True), self._serve_channel, MAX_UNPROVEN)
+        tls = tls_context(secret, server=True)
+        super().__init__(listener, tls, secret.priority_token, self._serve_channel, MAX_UNPROVEN)
 
     async def _serve_channel(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(Channel(reader, writer, self._incoming)) as channel, contextlib.suppress(ChannelClosed):
@@ -138,9 +173,23 @@ async def listen(address: Address, secret: Secret, incoming: Any, handler: Handl
     return Server(listener, secret, incoming, handler)
 
 
-def _has_hung_up(sock: socket.socket) -> bool:
-    """Returns whether a readable connection has ended with nothing sent."""
+def _free_frames(error: BaseException | None) -> None:
+    """Breaks the reference cycles that would keep a failed handshake's buffers until the next full collection."""
+    while error:
+        traceback.clear_frames(error.__traceback__)
+        error.__traceback__, error = None, error.__context__
+
+
+def _peek(sock: socket.socket) -> bytes:
+    """Returns the first bytes of a connection without taking them. There are none if it is silent or has ended."""
     try:
-        return not sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
+        return sock.recv(HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+
+
+def _queue_length(listener: socket.socket) -> int:
+    """Returns how many connections are waiting to be accepted, which Linux reports as a listener's `tcpi_unacked`."""
+    with contextlib.suppress(OSError, struct.error):
+        return struct.unpack_from("24xI", listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 28))[0]
+    return 0

@@ -5,8 +5,10 @@ secret is all that machines must share, as for a job's own ports. etcd needs an 
 it cannot use the certificate of rpc/secret.py.
 """
 
+import contextlib
 import datetime
 import functools
+import hmac
 import ipaddress
 import os
 import ssl
@@ -31,6 +33,8 @@ class TlsFiles(NamedTuple):
     ca: str | None
     cert: str | None
     key: str | None
+    priority_token: str = ""
+    """What lets a client go before a flood (see rpc/server.py). It follows from the secret, or from the shared key."""
 
     def server_context(self) -> ssl.SSLContext:
         """Returns the context of a server that demands a certificate from this authority."""
@@ -43,7 +47,7 @@ class TlsFiles(NamedTuple):
 def tls_files(etcd: Etcd, hosts: Sequence[str] = ()) -> TlsFiles:
     """Returns the files that the settings name, or that follow from their secret. A member gives its `hosts`."""
     if etcd.secret_file is None:
-        return TlsFiles(etcd.ca_file, etcd.cert_file, etcd.key_file)
+        return TlsFiles(etcd.ca_file, etcd.cert_file, etcd.key_file, _token_of_key(etcd.key_file))
     return _files_in_memory(etcd.secret_file, tuple(hosts), os.readlink("/proc/self"))
 
 
@@ -71,15 +75,23 @@ def is_ip(host: str) -> bool:
     return True
 
 
+def _token_of_key(key_file: str | None) -> str:
+    with contextlib.suppress(OSError):  # Whoever uses the key says what is wrong with it.
+        if key_file:
+            return hmac.digest(Path(key_file).read_bytes(), b"meshcut priority token", "sha256")[:16].hex()
+    return ""
+
+
 @functools.cache
 def _files_in_memory(secret_file: str, hosts: tuple[str, ...], pid: str) -> TlsFiles:
     """Returns files that last as long as this process, whatever becomes of its disk. Only its user can open them."""
-    paths = []
-    for name, content in zip(TLS_FILE_NAMES, _issue(Secret.read(secret_file), hosts), strict=True):
+    secret, paths = Secret.read(secret_file), []
+    for name, content in zip(TLS_FILE_NAMES, _issue(secret, hosts), strict=True):
         descriptor = os.memfd_create(name)
         os.write(descriptor, content)
         paths.append(f"/proc/{pid}/fd/{descriptor}")
-    return TlsFiles(*paths)
+    ca, cert, key = paths
+    return TlsFiles(ca, cert, key, secret.priority_token)
 
 
 def _issue(secret: Secret, hosts: Sequence[str]) -> tuple[bytes, bytes, bytes]:

@@ -65,7 +65,7 @@ def proxying(address: Address, tls: TlsFiles) -> Iterator[SocketDirectory]:
         with contextlib.ExitStack() as servers:
             for listener, name in zip(listeners, _SOCKETS.values(), strict=True):
                 relay = functools.partial(_relay, f"/proc/self/fd/{directory}/{name}")  # A socket's path must be short.
-                servers.callback(TlsServer(listener, context, relay, max_unproven).close)
+                servers.callback(TlsServer(listener, context, tls.priority_token, relay, max_unproven).close)
             await asyncio.wrap_future(ended)
 
     with (
