@@ -32,6 +32,14 @@ A cluster that got runs from an earlier version while a member had never run sta
 `train` now waits for a founder that has never run, whatever the cluster holds. A member that is down or rejoining holds up nothing. It costs one more request when a command starts.
 The test is `test_a_cluster_with_an_earlier_versions_runs_waits_for_a_member_that_has_never_run`.
 
-**Still open.** The earlier version's commits stay exposed until that member is started, and `test_new_founds_nothing_while_the_only_member_with_an_earlier_versions_commit_is_down` is expected to fail.
-Nothing can be written to a member that has never run, so only a founding that needs every member would close it. That was weighed and not built:
-`etcd_deletes_the_last_copy_of_a_longer_log.py` relies on two members founding a cluster, as the documents promise. The displaced log is kept in `kept-TIME/`, and no shard is deleted.
+**Fourth fix.** The earlier version's commits could still be displaced. A second founding cannot be prevented, but it can be undone, since it takes no run until the member that it left out has joined.
+That member now does not join a cluster that has no runs and in which it has never run, if its own log has runs. Waiting members tell each other whether their log has runs, or is of a founding
+that is not complete. A member of the second kind stops when it hears of one of the first. Both clusters have the same ID, so Raft must never see both logs: every member waits, and the best log with runs rebuilds the cluster.
+Meanwhile `train` waits for the missing member. A machine that has seen the longer log deletes nothing by the empty one ([as before](shorter_log_goes_back_silently.md)).
+
+**Fourth test.** `test_a_second_founding_gives_way_to_the_only_member_with_a_commit` replaces the expected failure, which asked that two empty members do not found. It has the same faults,
+and asks that every member ends up with the commit. `test_no_log_of_a_second_founding_meets_the_first_in_raft` checks the decision. `test_the_only_copy_of_another_history_is_kept_although_the_new_log_is_longer`
+now puts a run into the second cluster, which would otherwise give way. Its assertion is the same.
+
+**Fourth cost.** Two optional fields in what waiting members tell each other. To found a cluster anew on purpose, every member's directory must be emptied.
+If a `train` of an earlier version writes to the second cluster, or one that is running does after two disks were lost, both clusters have runs. The first log then goes to `kept-TIME/`, as before.

@@ -10,7 +10,9 @@ from meshcut import checkpoint
 from meshcut.checkpoint.etcd import client, wal
 from meshcut.checkpoint.etcd.certificates import tls_files
 from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.etcd.data_dir import DataDir
 from meshcut.checkpoint.etcd.wal import log_end
+from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.cli.etcd import etcd_settings_with_standbys
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.trust import TRUST_VARIABLE
@@ -172,6 +174,29 @@ def test_the_entries_of_retired_commits_leave_etcd(cluster, tmp_path):
     for step in range(1, 101):
         log.commit(step, CHECKSUMS, keep=2)
     assert client.EtcdLog(cluster.settings())._from(0, count_only=True).count < 100
+
+
+def test_a_full_database_loses_no_commit_and_says_what_to_do(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshcut.checkpoint.etcd.members.QUOTA_BYTES", 1 << 20)
+    with TrialCluster(tmp_path) as cluster:
+        log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+        log.commit(1, CHECKSUMS, keep=None)
+        filler = EtcdCluster(cluster.settings(), retry_for_s=0)
+        while True:
+            try:
+                filler.call("/kv/put", {"key": "AA==", "value": "eHh4" * 50_000})
+            except LogUnavailable as error:
+                if "is full" in str(error):
+                    break
+        with pytest.raises(LogUnavailable, match=r"is full.*Export"):
+            log.commit(2, CHECKSUMS, keep=None)
+        assert steps(tmp_path, cluster.settings()) == [1]
+        cluster.kill(0, 1, 2)
+        for index in range(3):
+            DataDir(cluster.data_dir(index)).set_database_aside()
+        cluster.start_unchecked(0, 1, 2)
+        cluster.wait_for(0, 1, 2)
+        assert steps(tmp_path, cluster.settings()) == [1]
 
 
 def test_members_that_cannot_read_their_logs_say_so_and_keep_their_data(cluster):

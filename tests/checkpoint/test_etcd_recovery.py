@@ -364,12 +364,32 @@ def test_a_cluster_with_an_earlier_versions_runs_waits_for_a_member_that_has_nev
     log.await_founding()
 
 
-@pytest.mark.xfail(strict=True, reason="It looks just like the first start of two members out of three.")
-def test_new_founds_nothing_while_the_only_member_with_an_earlier_versions_commit_is_down(cluster, tmp_path):
+@pytest.mark.parametrize("founders_have_stopped", [False, True])
+def test_a_second_founding_gives_way_to_the_only_member_with_a_commit(cluster, tmp_path, founders_have_stopped):
+    """Nobody can tell it from the first start of two members out of three, until the third returns."""
     lose_a_disk_before_member_2_has_ever_run(cluster, tmp_path)
     cluster.kill(0)
-    with pytest.raises(InterruptedError):
-        start_member_1_beside_founder_2(cluster, interrupt)
+    with contextlib.ExitStack() as founders:
+        founders.enter_context(supervised(cluster, 1, 2, new=True))
+        cluster.wait_for(1, 2)
+        assert not client.holds_runs(EtcdCluster(cluster.settings(1, 2)))
+        if founders_have_stopped:
+            founders.close()
+        with supervised(cluster, 0, *[1, 2] * founders_have_stopped, new=True):
+            cluster.wait_for(0)
+            assert steps(tmp_path, cluster.settings(0)) == [1]
+            cluster.wait_for(1, 2)
+            assert [steps(tmp_path, cluster.settings(index)) for index in (1, 2)] == [[1]] * 2
+
+
+def test_no_log_of_a_second_founding_meets_the_first_in_raft(cluster, tmp_path):
+    """Both clusters have the same ID, and may have different entries with the same term and position."""
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    longer, shorter = wal.LogEnd(99, 99, 3, is_founding=True), wal.LogEnd(2, 4, 3, is_founding=True)
+    assert decide(cluster, shorter, None) is None
+    for other in (shorter, wal.NO_LOG, wal.GIVEN_UP):
+        assert "--force-new-cluster" in decide(cluster, longer, other)
 
 
 def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):
@@ -469,6 +489,8 @@ def test_the_only_copy_of_another_history_is_kept_although_the_new_log_is_longer
         if wal.log_end(cluster.data_dir(0)).term < end.term:
             cluster.kill(0, 1)
             cluster.start_unchecked(0, 1)
+    with mock.patch.object(client.EtcdLog, "await_founding"):  # A cluster with no run would give way.
+        client.EtcdLog(cluster.settings(0, 1, name="of an earlier version")).create(0, b"")
     cluster.start(2)
     cluster.wait_for(2)
     assert [wal.log_end(kept) for kept in data.finish_catching_up()] == [end]
