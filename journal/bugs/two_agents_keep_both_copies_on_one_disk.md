@@ -17,6 +17,19 @@ now needs `--copies 1`.
 **Second fix.** With three copies and two devices, every directory counted as a disk, and some shards had all their copies on one device. Now only as many further
 directories count as are needed (`test_every_device_gets_a_copy_although_there_are_fewer_devices_than_copies`).
 
-**What failed.** With a single device, each directory still counts as a disk. No placement is safer there, so the only fix is a refusal. But the tests, the scripts
+**Third fix.** Two ways were left to put both copies on one drive although a cluster had several hosts. Two partitions, volumes or containers of one host counted as two disks. Now a host counts as one, unless there are too few.
+And ranks went to agents in the order of their names, so that two agents of one host took the whole mesh while another host's stood by. Now ranks are held back for other hosts and devices,
+and one is moved to a spare that comes late, whenever a generation starts. The tests are `test_the_devices_of_one_host_are_one_disk_unless_there_are_too_few_hosts` and
+`test_the_mesh_does_not_stay_in_one_place_while_a_spare_is_in_another`. Such a run now sends copies and collectives between hosts; not measured.
+
+| Two agents | count as |
+|---|---|
+| in one directory, even on two hosts | one disk, always |
+| on two kernels, by their boot IDs | two disks, even if they are virtual machines of one server |
+| on one kernel, in whatever namespaces, and two devices | one disk, unless the mesh has fewer hosts than copies |
+| on one device, in two directories | one disk, unless the mesh has fewer devices than copies |
+
+**What failed.** With a single device, each directory still counts as a disk. No placement is safer there, so the only fix is a refusal. That was tried, by never counting further directories.
+`recount_accepts_emptied_shards.py` and `run_ends_with_one_copy_after_known_loss.py`, the two scripts that were run with it, then never got a commit. The tests, the scripts
 and the documents' trials all stand several machines on one device, and nothing that an agent can see tells them from a real run.
-`test_agents_on_the_only_device_are_one_disk` is expected to fail. Two partitions of one drive count as two disks.
+`test_agents_on_the_only_device_are_one_disk` is expected to fail. A run whose other hosts are all gone or at fault is in that state too, if one host can hold its whole mesh.

@@ -178,6 +178,31 @@ def test_every_device_gets_a_copy_although_there_are_fewer_devices_than_copies()
         assert sorted(machine.name[0] for machine in placement.holders(rank)) == ["a", "a", "b"]
 
 
+def test_the_devices_of_one_host_are_one_disk_unless_there_are_too_few_hosts():
+    """They may be partitions of one drive, or what two containers see of it."""
+    devices = ["h:1", "h:1", "h:2", "i:1", "i:2"]
+    machines = [(name, Location(device, name)) for name, device in zip("abcde", devices, strict=True)]
+    assert ["".join(name_disks(machines, copies)) for copies in (2, 3, 4, 5)] == ["aaadd", "aacdd", "aacde", "abcde"]
+    assert name_disks(machines[:3], copies=2) == ["a", "a", "c"]
+
+
+@pytest.mark.parametrize("devices", [["h:1", "h:1", "i:1"], ["h:1", "h:2", "i:1"], ["h:1", "h:1", "h:2"]])
+@pytest.mark.parametrize("slots", [1, 2])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_the_mesh_does_not_stay_in_one_place_while_a_spare_is_in_another(devices, slots, is_late):
+    membership = Membership(tuple(range(2 * slots)), copies=2)
+    for name, device in zip("abc", devices, strict=True):
+        if is_late:
+            membership.assign()
+        membership.hear(0, Status(name, name, slots, location=Location(device, name)))
+    membership.assign()
+    machines = membership.machines()
+    assert sorted(rank for machine in machines for rank in machine.ranks) == [*range(2 * slots)]
+    for rank in range(2 * slots):
+        assert "c" in [machine.name for machine in Placement(machines, 2).holders(rank)]
+    assert not membership.assign() and membership.machines() == machines
+
+
 @pytest.mark.xfail(strict=True, reason="One host rehearses a cluster in this way (README, Known issues).")
 def test_agents_on_the_only_device_are_one_disk():
     assert len({machine.disk for machine in placement_on("aa", copies=2).machines}) == 1

@@ -1,9 +1,10 @@
 """Tells machines' disks apart, since two copies of a shard on one disk are lost together.
 
 A machine's name is the user's choice, and proves nothing: a host may run two agents, and two hosts may mount the same
-directory. So each agent names its device and its directory, and agents that share either get the same `Machine.disk`.
-Only if there are fewer devices than copies do further directories count as disks, and then as few as will do, so that
-every device still gets a copy. With a single device, as in a trial on one host, they all do.
+directory. So each agent names its host, its device and its directory, and agents that share any get the same
+`Machine.disk`. The host counts because its devices may be partitions, volumes or containers' views of one drive.
+Only if there are fewer hosts than copies do further devices count as disks, and after those further directories, and
+then as few as will do, so that every host and device still gets a copy. On a single host or device, they all do.
 """
 
 import contextlib
@@ -26,6 +27,11 @@ class Location(NamedTuple):
 
     device: str
     directory: str
+
+    @property
+    def host(self) -> str:
+        """The running kernel, which all the containers and network namespaces of a host share."""
+        return self.device.partition(":")[0]
 
 
 def locate(shards: Shards) -> Location | None:
@@ -53,14 +59,19 @@ def locate(shards: Shards) -> Location | None:
 def name_disks(machines: Sequence[tuple[str, Location | None]], copies: int) -> list[str]:
     """Returns the disk of each named machine, as the name of the first machine that uses it."""
     by_directory: dict[str, str] = {}
-    by_device: dict[str, str] = {}
-    directories, devices = [], {}
-    for name, location in machines:
-        first = by_directory.setdefault(location.directory, name) if location else name
-        directories.append(first)
-        if first == name:
-            devices[name] = by_device.setdefault(location.device, name) if location else name
-    if (lacking := copies - len(set(devices.values()))) > 0:
-        further = [first for first, device in devices.items() if first != device]
-        devices |= {first: first for first in (further if lacking == copies - 1 else further[:lacking])}
-    return [devices[first] for first in directories]
+    directories = [by_directory.setdefault(place.directory, name) if place else name for name, place in machines]
+    places = {name: place for (name, place), first in zip(machines, directories, strict=True) if first == name}
+    disks = _first_alike({name: place.host if place else "" for name, place in places.items()})
+    devices = _first_alike({name: place.device if place else "" for name, place in places.items()})
+    for finer in (devices, {name: name for name in places}):
+        if (lacking := copies - len(set(disks.values()))) > 0:
+            further = [name for name in places if finer[name] == name != disks[name]]
+            chosen = further if lacking == copies - 1 else further[:lacking]
+            disks |= {name: first for name, first in finer.items() if first in chosen}
+    return [disks[first] for first in directories]
+
+
+def _first_alike(keys: dict[str, str]) -> dict[str, str]:
+    """Maps each name to the first that has the same key, or to itself if its key is empty."""
+    firsts: dict[str, str] = {}
+    return {name: firsts.setdefault(key, name) if key else name for name, key in keys.items()}
