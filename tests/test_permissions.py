@@ -5,6 +5,8 @@ import py_compile
 import stat
 import subprocess
 import sys
+import tempfile
+import types
 from importlib import metadata
 from pathlib import Path
 from py_compile import PycInvalidationMode
@@ -19,6 +21,7 @@ from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
 from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
+from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.load import read_job_file
 from meshcut.hardware import read_target
 from meshcut.runtime.telemetry.events import append_lines
@@ -141,12 +144,65 @@ def test_nothing_is_read_from_where_a_stranger_could_have_put_it(scratch, reader
         READERS[reader](scratch / "theirs")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The job's own reads are not checked.")
-def test_a_job_reads_no_file_that_a_stranger_could_have_put_there(scratch, tmp_path):
+OWN_READS = [
+    "open(PATH).close()",
+    "try:\n    open(PATH).close()\nexcept Exception:\n    pass",
+    "import numpy; numpy.loadtxt(PATH)",
+    "import ctypes; ctypes.CDLL(None).open(PATH.encode(), 0)",
+    pytest.param(
+        "import ctypes; libc = ctypes.CDLL(None); libc.close(libc.open(PATH.encode(), 0))",
+        marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python never hears of that file."),
+    ),
+]
+
+
+@pytest.mark.parametrize("read", OWN_READS)
+def test_a_job_reads_no_file_that_a_stranger_could_have_put_there(scratch, tmp_path, read):
     as_stranger('echo 7 > "$1/size"', scratch)
-    (job := tmp_path / "job.py").write_text(f"open({str(scratch / 'size')!r}).close()\n{Path(JOB).read_text()}")
+    (job := tmp_path / "job.py").write_text(f"PATH = {str(scratch / 'size')!r}\n{read}\n{Path(JOB).read_text()}")
     with pytest.raises(BadInput, match="Another user"):
         meshcut.plan(job, mesh={"data": 1, "model": 1})
+
+
+def test_a_later_batch_reads_no_strangers_file_either(scratch, tmp_path):
+    as_stranger('echo 7 > "$1/2"', scratch)
+    (job := tmp_path / "job.py").write_text(f"""{Path(JOB).read_text()}
+import dataclasses
+build_plain = build
+def build(mesh):
+    job = build_plain(mesh)
+    def batch(n):
+        if n == 2:
+            open({str(scratch / "2")!r}).close()
+        return job.batch(n)
+    return dataclasses.replace(job, batch=batch)
+""")
+    with train(tmp_path / "run", steps=3, mesh="data=1,model=1", job=job) as run:
+        assert "Another user" in run.refusal(1)
+
+
+def test_honest_reads_pass_the_guard(scratch, monkeypatch):
+    (scratch / "home/colleague").mkdir(parents=True)
+    os.chown(scratch / "home/colleague", STRANGER, STRANGER)
+    files = "home/colleague/data lib/theirs/__init__.py lib/theirs/vocabulary venv/lib/site-packages/data shared"
+    as_stranger(f'cd "$1"; for file in {files}; do mkdir -p $(dirname $file); echo 7 > $file; done', scratch)
+    monkeypatch.chdir(scratch)
+    theirs = types.ModuleType("theirs")
+    theirs.__file__ = str(scratch / "lib/theirs/__init__.py")
+    monkeypatch.setitem(sys.modules, "theirs", theirs)
+    with guarding_reads():
+        Path("own").write_text("7")
+        for path in ["own", "/dev/null", "/proc/self/status", *files.split()[:-1]]:
+            Path(path).read_bytes()
+        Path("lock").touch()
+        Path("lock").chmod(0o666)
+        Path("lock").open("a+").close()
+        with tempfile.TemporaryDirectory(dir=scratch) as folder, tempfile.TemporaryFile(dir=scratch):
+            Path(folder, "cache").touch()
+        with pytest.raises(FileNotFoundError, match="no cache yet"):
+            Path("no cache yet").read_bytes()
+        monkeypatch.setenv("MESHCUT_TRUSTED_USERS", str(STRANGER))
+        Path("shared").read_bytes()
 
 
 def test_an_export_stays_out_of_a_strangers_directory_where_its_draft_could_be_swapped(scratch):

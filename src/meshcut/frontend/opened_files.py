@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from meshcut.corpus import Stamp, stamp_of
+from meshcut.frontend.guarded_reads import check_read, guarding_reads
 from meshcut.ir.graph import installed_path
 
 _NOT_DATA = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/share/", "/memfd:")
@@ -50,13 +51,15 @@ _recordings: list[OpenedFiles] = []
 
 @contextlib.contextmanager
 def recording_files(opened: OpenedFiles) -> Iterator[OpenedFiles]:
-    """Adds to `opened` what any thread opens during the block."""
+    """Adds to `opened` what any thread opens during the block. It raises BadInput if a stranger controls any of it."""
     _listen()
     held_before = _held_files()
     _recordings.append(opened)
     try:
-        yield opened
+        with guarding_reads():
+            yield opened
         for path, flags in _held_files() - held_before:
+            check_read(path, flags)
             _note(path, flags)
     finally:
         _recordings.remove(opened)

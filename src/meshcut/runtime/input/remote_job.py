@@ -19,6 +19,7 @@ from meshcut.corpus import hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend import Job, named_leaves, user_code
+from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.frontend.target_devices import on_host
 from meshcut.ir.keys import to_stored
@@ -112,7 +113,7 @@ def _hash_corpora(job: Job) -> Reply:
 def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     try:
-        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""):
+        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), guarding_reads():
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
         return Reply({}, str(error))
