@@ -14,7 +14,7 @@
 that it cannot go on without its data. Devices, empty lock files and the files of installed or imported packages pass. The tests are `test_a_job_reads_no_file_that_a_stranger_could_have_put_there`,
 `test_a_later_batch_reads_no_strangers_file_either` and `test_honest_reads_pass_the_guard`.
 
-**Second cost.** Two `lstat` calls for each file that a job opens, and a walk along the path for each folder in each batch; not measured. A colleague's dataset or cache directly under a public directory, or one of mode 777,
+**Second cost.** Two `lstat` calls for each file that a job opens, and a walk along the path for each new folder; not measured. A colleague's dataset or cache directly under a public directory, or one of mode 777,
 now needs `MESHCUT_TRUSTED_USERS` for a job's own code too.
 
 **What failed.** A file that a library in C opens is checked only if it is still open when the job has been built. One that it has closed again raised no event, and that case of the test is expected to fail.

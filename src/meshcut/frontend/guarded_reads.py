@@ -29,7 +29,8 @@ def guarding_reads() -> Iterator[None]:
     The block raises it again if the job has caught it, since the job would otherwise go on without that data.
     """
     _listen()
-    _is_open.cache_clear()
+    if not _refusals:
+        _is_open.cache_clear()
     refused = _refusals.setdefault(block := object(), [])
     try:
         yield
