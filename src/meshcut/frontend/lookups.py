@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from types import FrameType, ModuleType
 from typing import Any
 
+from meshcut.frontend import guarded_reads
 from meshcut.ir.graph import installed_path
 
 _PROBES = ("stat", "lstat", "access")
@@ -91,11 +92,12 @@ def _callers(frame: FrameType | None) -> set[str]:
     """Returns the names of the frames up to the module that is being run, if a fresh import would run them again.
 
     An installed module runs only once, and what Python looks for in order to import is recorded as a module.
+    Nor does the check of a file's owner count.
     """
     names = set()
     while frame:
         names.add((code := frame.f_code).co_name)
-        if code.co_filename.startswith("<frozen importlib"):
+        if code.co_filename.startswith(("<frozen importlib", guarded_reads.__file__)):
             return set()
         if code.co_name == "<module>":
             return set() if installed_path(code.co_filename) else names
