@@ -17,3 +17,6 @@ certificate of its own. The other tests of etcd now use the secret too.
 **Cost.** The default has changed: existing clusters without TLS, and their runs, need `--trust-network`, and cannot be converted.
 `etcd.json` may have a key `secret_file`. The time for TLS was not measured. With a directory of certificates, each command first calls every member
 without one, and refuses an etcd that answers. That takes 2 s for each member that is silent.
+
+**The campaign with TLS.** `python -m checker campaign --layouts local,local-spare` ran once with the safe default, after the priority token and the fix to a second founding.
+It had 89 faults in 20 runs, the loss and return of etcd's members among them, and no violation.
