@@ -129,6 +129,18 @@ def test_more_room_means_fewer_trips():
     assert trips[0] == 2 < trips[1]
 
 
+@pytest.mark.parametrize(("rows", "is_tiled"), [(16, False), (64, True)])
+def test_no_loop_is_proposed_whose_own_buffers_would_outweigh_what_it_saves(rows, is_tiled):
+    def long_chain(x):
+        products = x[:, None] * x
+        for _ in range(100):
+            products = jnp.sin(products)
+        return products @ x
+
+    plain = as_written(long_chain, draw(rows))
+    assert any(propose_loops(plain, plain.least_bytes / 2)) == is_tiled
+
+
 def balanced_experts(params, x):
     def layer(x, w):
         gates = jax.nn.softmax(x @ w)

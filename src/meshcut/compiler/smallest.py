@@ -25,7 +25,7 @@ from meshcut.compiler.named_boundary import with_boundary_of
 from meshcut.compiler.options import round_down
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals import Proposer
-from meshcut.compiler.proposals.loops import propose_loops
+from meshcut.compiler.proposals.loops import BUFFER_BYTES, propose_loops
 from meshcut.compiler.proposals.microbatches import with_any_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
@@ -47,8 +47,6 @@ MOST_REPEATS = 3
 SLACK_BYTES = 16
 """What a smallest solution may leave unsaved for each operation. Saving the last kilobytes takes hundreds of
 collectives, whose code and buffers are larger still."""
-BUFFER_BYTES = 64
-"""The least that XLA allocates for a result."""
 LUCK = 0.5
 """XLA's own buffers are taken to differ between plans by at most this fraction of the smallest plan's estimate."""
 
