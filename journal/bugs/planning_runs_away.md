@@ -23,3 +23,10 @@ On 0.10.2 most of what is left is the first attempts, the smallest plans and the
 A profile on 0.12.2 shows nothing superlinear. Two thirds of the time go to over a dozen builds, and the rest to as many rounds of planning. The case is disturbed, which makes its code four
 times as long and XLA three times as slow. We tried counting that in `build_effort`, and ending the suggestions at a limit on effort. We undid both: the second suggestion does find a smaller plan
 for this very seed, so a large step would lose the promise that the suggested cap's plan does not fit the cap that was refused.
+
+**A second attempt.** A trace of seed 315001 on 0.12.2 showed no program that was built twice, but loops that could never pay: six of them had 347 operations and saved 2,340 bytes. The search
+proposed, applied and solved dozens of such variants, and built two, which needed 109 kB where the plain plan needs 41. The proposer now stops at a loop that holds under 64 bytes for each of its operations
+(`test_no_loop_is_proposed_…` in `tests/passes/test_tiling.py`), and works out a graph's live ranges once. On a very busy machine that took a quarter off the refusal on 0.10.2, and a third on 0.12.2.
+
+That leaves it at about the watchdog's limit there, so the test is still expected to fail. What remains is 12 builds of different programs: two first attempts, four smallest plans, and six for the suggested caps.
+Only the two for the second suggestion could go without breaking the promise under "Refusals", by quoting the first. That would save a sixth, which is too little for a steady test, and would refuse more steps that fit.

@@ -1,0 +1,24 @@
+# A cap is refused that the plan for a much larger cap would fit
+
+**How it showed.** `test_no_cap_is_refused_that_the_plan_for_a_much_…` shows it with a mocked builder. Planning the model of the fuzzer's seed 309042 under every round cap gave a real case on JAX 0.10.2:
+40,000 bytes were refused, with a suggestion of 43,600, and the plan for 60,000 needed 34,730.
+
+**Cause.** That case was not luck. The smallest plans leave out any tiling whose estimated saving was under 64 bytes for each added operation. Here the loops were estimated to save 3 kB, and saved 25.
+In general, only a build shows what a plan needs, and a refusal builds a limited number.
+
+**Fix.** None yet.
+
+**Test.** The mocked test, which is expected to fail. For the real case, give that seed's third case the shares 0.68 and 0.45 of its first.
+
+**Cost.** None.
+
+**What failed.** Deleting that filter, `_saves_more_than_its_code`, cures the real case: it fits 40,000 bytes, and its refusal suggests 33,500. We undid it, because the suggestion in
+`test_a_step_that_closes_over_a_table_…` rose to 41.9 MB, above what 16 microbatches need. Probably the extra variants use up `MOST_PLANS`. Building them only after all the others is untried.
+
+We also tried a last resort that would make the promise true by construction: the whole search for every round cap, from twice the uncapped peak downwards. For that seed, a program of
+200 instructions, it took 19 searches and 17 builds in place of 6, and over four times as long. Seed 315001 is at the limit for a runaway without it. It was not even enough, since the exact cap steers
+the search once a plan fits, so there are plans that no round cap gets.
+
+No rule can do it at a fixed effort and keep the plans as fast. The estimate is no bound in either direction: that seed's plans needed from 1.9 to 3.8 times theirs. So any plan that some cap gets, and
+that a refusal has not built, might have fitted. A refusal must therefore build every plan that any cap can get, and with at most K builds, all caps together can have only K plans. K is about a dozen
+for a small step and less for a large one, and a larger cap would then often buy no speed. Refusing every cap below the smallest plans, or reporting no peak below them, would only hide the plan that fits.
