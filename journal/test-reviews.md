@@ -120,3 +120,15 @@ Someone who wrote none of these changes read them, and planted bugs where readin
 | The mend of the founding beside an earlier version's commit | Sound. The old case is back under a longer name, line for line. |
 | The mend of `test_a_tighter_cap_costs_traffic_…` | Sound. Both counts are literals again. |
 | The plain spelling of a custom backward pass that scales again | Sound. With `Decisions.conflicts` emptied it gives NaNs and fails. It does not guard `find_meetings`, since an earlier rule resolves it. Its twin with two signs does, and fails without that. |
+
+## Four expected failures of the inputs that became plain tests
+
+Someone who wrote none of these changes compared each with the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| "Only in many shards" in `test_fingerprint.py` asks its question of the plan's hash, and no longer of the fingerprint | Sound. The rule is the same, and a fingerprint must not depend on the plan. It fails with `users_code_under` emptied. On five real workers the edit was refused as another `plan`, and the unedited job resumed. So the flag that excuses it is `--allow-change plan`. |
+| `test_an_edit_to_any_file_of_a_large_corpus_is_seen` | Stricter. It has the same edit and limits, also sets the time back, and requires an untouched corpus to keep its hash. Its loop waits only for the kernel's clock to tick. It had no honest copy, and so missed [a regression](bugs/requeue_onto_a_new_copy_is_refused.md). |
+| `test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared` | Stricter. Any output but "1 1" used to pass, even a crash. Now two calls must succeed, and the third be refused with its advice. The strict expected failure "in C" shows that making the files is not enough for that. |
+| `test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file` | As strict. The old case is unchanged, and a harder one is expected to fail. It holds only for a run whose batches take under 10 s, which now has an expected failure of its own. |
+| `test_a_split_numpy_argument_is_refused_however_late_it_comes` | Stricter. Its first case is the old one with another function, and each case must also give the right sum for a proper array. |

@@ -11,7 +11,7 @@ back the second. As before, a difference refuses nothing by itself: the earlier 
 
 **Cost.** Each command calls `stat` for every file of the series (not measured). A resume of such a corpus on another copy, as on another node's
 local disk, takes as long as loading all earlier batches. It says so, and names `--allow-change data`. If that is longer than a Slurm job's time limit it is
-refused, with the same advice. The first resume after this change does the same.
+refused, with the same advice. The first resume after this change does the same. [Local copies under Slurm](requeue_onto_a_new_copy_is_refused.md) have since been spared.
 
 **What lost.** Hashing every byte would spare copies, but would put off each new run's first step until terabytes had been read. The time of
 modification alone would spare `rsync -a`, but misses a new release of an archive whose times are all fixed.

@@ -83,6 +83,7 @@ def test_files_are_identified_with_their_series_and_without_logs_or_token_files(
 @pytest.mark.parametrize("limit", ["MOST_FILES", "MOST_HASHED_BYTES"])
 def test_an_edit_to_any_file_of_a_large_corpus_is_seen(tmp_path, monkeypatch, limit, sets_the_time_back):
     monkeypatch.setattr(data_files, limit, 2)
+    monkeypatch.delenv("SLURM_JOB_ID", raising=False)
     for part in "012":
         (last := tmp_path / f"part-{part}.txt").write_text("a")
     with recording_files(OpenedFiles()) as opened:
@@ -94,6 +95,25 @@ def test_an_edit_to_any_file_of_a_large_corpus_is_seen(tmp_path, monkeypatch, li
     if sets_the_time_back:
         os.utime(last, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert data_files.hash_contents(opened, []) != before
+
+
+def test_a_requeued_job_knows_another_nodes_copy_of_a_large_corpus_by_its_contents(tmp_path, monkeypatch):
+    def hash_of_copy(name, last):
+        (folder := tmp_path / name).mkdir()
+        for part, text in enumerate(["a", "a", last]):
+            (folder / f"part-{part}.txt").write_text(text)
+        os.utime(folder / "part-2.txt", (len(name), len(name)))
+        with recording_files(OpenedFiles()) as opened:
+            (folder / "part-0.txt").read_text()
+        return data_files.hash_contents(opened, [])
+
+    monkeypatch.setattr(data_files, "MOST_FILES", 2)
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    mount = types.SimpleNamespace(mountpoint=tmp_path, fstype="xfs")
+    monkeypatch.setattr("psutil.disk_partitions", lambda all: [mount])
+    assert hash_of_copy("first", "a") == hash_of_copy("second", "a") != hash_of_copy("stale", "b")
+    mount.fstype = "lustre"
+    assert hash_of_copy("shared", "a") != hash_of_copy("its twin", "a")
 
 
 @pytest.fixture
@@ -112,22 +132,22 @@ def slow_job(monkeypatch):
 
 
 def test_an_edit_to_the_code_delays_a_resume_only_briefly(slow_job):
-    assert data_check.remake_history(slow_job, range(1, 1001), False, print, mock.Mock()) == {}
+    assert data_check.remake_history(slow_job, range(1, 1001), "", print, mock.Mock()) == {}
     assert slow_job.seconds == data_check.QUICK_S
 
 
 def test_making_earlier_batches_again_is_not_silent_and_comes_after_other_refusals(slow_job):
     say = mock.Mock()
-    assert data_check.remake_history(slow_job, range(1, 1001), True, say, mock.Mock())
+    assert data_check.remake_history(slow_job, range(1, 1001), "file has changed", say, mock.Mock())
     assert say.call_count == 2 and "about 388 s more" in say.call_args[0][0]
     with pytest.raises(LookupError):
-        data_check.remake_history(slow_job, range(1, 1001), True, say, mock.Mock(side_effect=LookupError))
+        data_check.remake_history(slow_job, range(1, 1001), "file has changed", say, mock.Mock(side_effect=LookupError))
     assert slow_job.seconds == 999 + data_check.QUICK_S
 
 
 def test_earlier_batches_that_would_outlast_every_allocation_are_not_made(slow_job, monkeypatch):
     monkeypatch.setenv("SLURM_JOB_START_TIME", "1000")
     monkeypatch.setenv("SLURM_JOB_END_TIME", "1600")
-    assert data_check.remake_history(slow_job, range(1, 501), True, print, mock.Mock())
+    assert data_check.remake_history(slow_job, range(1, 501), "file has changed", print, mock.Mock())
     with pytest.raises(Exception, match="over the job's time limit"):
-        data_check.remake_history(slow_job, range(1, 1001), True, print, mock.Mock())
+        data_check.remake_history(slow_job, range(1, 1001), "file has changed", print, mock.Mock())

@@ -195,6 +195,40 @@ def test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file(start, mon
     assert start(kind=kind).wait() == 2
 
 
+LONG_RUN = """
+import os, numpy as np, meshcut
+from meshcut.runtime.launch import data_check
+
+data_check.QUICK_S = 0  # As if the batches so far had taken days to make.
+SKIPPED, LOG_EVERY, SCRATCH = {7}, 10, "/tmp/" + os.environ.get("NODE", "")
+
+def batch(n):
+    return np.int32(n * (n not in SKIPPED) * bool(SCRATCH) + (n == 1) * int(os.environ.get("SHIFT", 0)))
+
+def build(mesh):
+    return meshcut.Job(mesh, lambda key: np.int32(0), batch, lambda total, x: (total + x, {}), {}, {})
+"""
+
+
+def test_a_long_run_notices_an_edit_to_its_batch_and_is_not_held_up_by_any_other(tmp_path, start, monkeypatch):
+    (tmp_path / "job.py").write_text(LONG_RUN)
+    start(steps=3, mesh="data=1").result()
+    (tmp_path / "job.py").write_text(LONG_RUN.replace("{7}", "{1}"))
+    assert "at least one of batch(0) to batch(2)" in start(mesh="data=1").refusal()
+    (tmp_path / "job.py").write_text(LONG_RUN.replace("10", "20"))
+    monkeypatch.setenv("NODE", "other")
+    run = start(mesh="data=1")
+    assert run.result()["committed_step"] == 6 and "made again" not in run.errors
+
+
+@pytest.mark.xfail(strict=True, reason="A variable may differ on each node (README, Known issues).")
+def test_a_long_run_notices_a_variable_that_changes_its_earlier_batches(tmp_path, start, monkeypatch):
+    (tmp_path / "job.py").write_text(LONG_RUN)
+    start(steps=3, mesh="data=1").result()
+    monkeypatch.setenv("SHIFT", "1")
+    assert start(mesh="data=1").wait() == 2
+
+
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])
 def test_a_resume_is_not_refused_for_the_commands_own_rounding_or_for_what_the_mesh_changes(start, kind, mesh):
     start(steps=2, kind=kind).result()

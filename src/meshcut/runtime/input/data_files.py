@@ -15,6 +15,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
+import psutil
 import xxhash
 
 from meshcut.corpus import Source, Stamp, hash_file, stamp_of
@@ -23,6 +24,7 @@ from meshcut.frontend.opened_files import OpenedFiles
 MOST_FILES = 4096
 MOST_HASHED_BYTES = 16 << 30
 """The smallest files are hashed up to these two totals. The others count by their times, which a copy changes too."""
+_LOCAL_FILE_SYSTEMS = {"ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay"}
 
 
 def hash_stamps(opened: OpenedFiles, sources: Iterable[Source]) -> int | None:
@@ -36,15 +38,18 @@ def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
 
     Reading a large corpus would put off the first step for hours. Times show every edit, since nobody can set back that
     of the last change. The inode is left out, because some file systems number theirs anew at each mount.
+    But a Slurm job that is requeued gets another node's copy, with other times. So there all local files are read.
     """
     files = _data_files(opened, sources)
     paths = [path for path in files if path not in opened.written and os.path.isfile(path)]
+    local = _local_devices() if "SLURM_JOB_ID" in os.environ else set()
     hasher, total_bytes = xxhash.xxh3_64(), 0
     by_size = sorted((files[path][1], os.path.basename(path), path) for path in paths)
     for count, (size, name, path) in enumerate(by_size):
         total_bytes += size
         is_hashed = count < MOST_FILES and total_bytes <= MOST_HASHED_BYTES
         with contextlib.suppress(OSError):
+            is_hashed = is_hashed or (bool(local) and os.stat(path).st_dev in local)
             hasher.update(repr((name, size, hash_file(path) if is_hashed else files[path][2:])).encode())
     return hasher.intdigest()
 
@@ -57,6 +62,15 @@ def hash_scripts(opened: OpenedFiles) -> list[str]:
         with contextlib.suppress(OSError):
             hashes.append(hash_file(path))
     return sorted(hashes)
+
+
+def _local_devices() -> set[int]:
+    """Returns the device numbers of the file systems that only this machine has."""
+    devices = set()
+    for mount in (each for each in psutil.disk_partitions(all=True) if each.fstype in _LOCAL_FILE_SYSTEMS):
+        with contextlib.suppress(OSError):
+            devices.add(os.stat(mount.mountpoint).st_dev)
+    return devices
 
 
 def _data_files(opened: OpenedFiles, sources: Iterable[Source], most_of_series: int | None = None) -> dict[str, Stamp]:

@@ -4,7 +4,8 @@ The commit's hashes were made by batch loaders, whose libraries are set up to ro
 command's may round differently. So a difference that it finds counts only if a process like theirs finds it too.
 
 Only making every earlier batch again can show that none has changed, which may take as long as the run's loading did.
-So that is done if a file that the job reads has changed, or if its code may have and it is quick.
+So that is done if a file that the job reads has changed, or the code that `batch` can reach. After any other change to
+the job's code or environment it is done if it is quick.
 """
 
 import contextlib
@@ -24,17 +25,29 @@ from meshcut.frontend import Job
 from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input import data_files, hashing, rehash
+from meshcut.runtime.input.batch_code import hash_batch_code
 from meshcut.runtime.input.data_sample import DataSample
 from meshcut.runtime.input.job_code import JobCode
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
-from meshcut.runtime.protocol.batch_hashes import CODE, FILES, LATER_FILES, History, Totals, find_change
+from meshcut.runtime.protocol.batch_hashes import (
+    BATCH_CODE,
+    CODE,
+    FILES,
+    LATER_FILES,
+    SOURCE,
+    History,
+    Totals,
+    find_change,
+)
 from meshcut.sharding import Mesh
 
 QUICK_S = 10.0
-"""An edit to the code is far more often harmless than one to the data, so it may delay a resume only by this much."""
+"""An edit that `batch` does not seem to reach is nearly always harmless, so it may delay a resume only by this much."""
 REPORT_EVERY_S = 600.0
+_FILE_CHANGED = "file that the job reads has changed, or been copied anew"
+_BATCH_EDITED = "function or a constant that the job's `batch` uses has changed"
 
 
 class DataCheck:
@@ -56,6 +69,8 @@ class DataCheck:
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         self.sample: DataSample = {}
+        self._batch_code = hash_batch_code(job.batch)
+        self._compared_code = self._batch_code if compared is job else hash_batch_code(compared.batch)
         with recording_sources() as made_on_demand, recording_files(opened):
             self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
@@ -93,9 +108,11 @@ class DataCheck:
     ) -> str | None:
         """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
         committed = dict(self._start.commit.data) if self._start else {}
+        self.origin |= {SOURCE: self._batch_code.instructions, BATCH_CODE: self._batch_code.with_values}
         if code:
-            parts = code.hash, sorted(source.settings.items()), self._scripts, *code.variables_named_in(os.environ)
-            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
+            parts = code.hash, sorted(source.settings.items()), self._scripts
+            self.origin[SOURCE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
+            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((*parts, *code.variables_named_in(os.environ))).encode())
             if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
                 self.origin[LATER_FILES] = committed[LATER_FILES]
             elif self._may_have_made_a_cache:
@@ -116,23 +133,26 @@ class DataCheck:
         has_same_code = CODE in committed and committed[CODE] == self.origin.get(CODE)
         if (change := confirmed(self._change, None)) or not history or (has_same_files and has_same_code):
             return change
+        now = {SOURCE: self.origin[SOURCE], BATCH_CODE: self._compared_code.with_values}
+        is_edited = all(committed.get(subject, value) != value for subject, value in now.items())
+        cause = _FILE_CHANGED if not has_same_files else _BATCH_EDITED if is_edited else ""
         steps = range(history.first, commit.step + 1)
         try:
-            totals = remake_history(self._compared, steps, not has_same_files, say, check_the_rest)
+            totals = remake_history(self._compared, steps, cause, say, check_the_rest)
         except _CannotRemake as error:
             return str(error)
         return confirmed(_compare(commit, totals), history.first)
 
 
 def remake_history(
-    job: Job, steps: range, is_required: bool, say: Callable[[str], None], check_the_rest: Callable[[], None]
+    job: Job, steps: range, cause: str, say: Callable[[str], None], check_the_rest: Callable[[], None]
 ) -> Totals:
-    """Makes the batches of these steps again, and returns their history, or nothing if that is slow and not required.
+    """Makes the batches of these steps again, and returns their history, or nothing if that is slow and has no cause.
 
-    It goes by the time that they really take, since the first may come from a cache.
+    `cause` says what has changed. It goes by the time that they really take, since the first may come from a cache.
     """
     expected_s = len(steps) * min(_seconds_to_make(job, steps[0]) for _ in range(2))
-    if expected_s > QUICK_S and not is_required:
+    if expected_s > QUICK_S and not cause:
         return {}
     began_at, report_after_s = time.monotonic(), QUICK_S
     for count, history in enumerate(_remade(job, steps), 1):
@@ -140,11 +160,11 @@ def remake_history(
             return history.totals
         if (elapsed_s := time.monotonic() - began_at) < report_after_s:
             continue
-        if not is_required:
+        if not cause:
             break
         check_the_rest()
         remaining_s = elapsed_s / count * (len(steps) - count)
-        work = f"file that the job reads has changed, or been copied anew, so its {len(steps):,} earlier batches"
+        work = f"{cause}, so its {len(steps):,} earlier batches"
         if remaining_s > _slurm_time_limit_s():
             raise _CannotRemake(
                 f"a {work} must be compared. That takes {remaining_s:,.0f} s, over the job's time limit"

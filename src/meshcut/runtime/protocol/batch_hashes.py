@@ -39,6 +39,9 @@ COPY: Subject = ("origin", "copy")
 FILES: Subject = ("origin", "files")
 CODE: Subject = ("origin", "code")
 """The job's files, and its source, settings and environment. After a change a resume makes earlier batches again."""
+SOURCE: Subject = ("origin", "source")
+BATCH_CODE: Subject = ("origin", "batch code")
+"""`CODE` without the environment, and what `batch` can reach. If both have changed, it does so however slow that is."""
 LATER_FILES: Subject = ("origin", "later files")
 """The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
 
