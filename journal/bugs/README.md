@@ -161,6 +161,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 
 ## Found along the way
 
+- [A cap is refused that the plan for a much larger cap would fit](a_larger_caps_plan_fits_a_refused_cap.md)
 - [A resume missed an edit to a primitive's lowering for GPUs](accelerator_lowering_is_no_part_of_the_program.md)
 - [The model fuzzer called a right refusal false](as_written_was_judged_falsely_refused.md)
 - [A background thread that blocked during long arithmetic was found late](background_thread_found_late.md)
@@ -172,6 +173,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Two coordinators that each reached a mesh took turns for ever](coordinators_take_turns_for_ever.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
 - [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
+- [A standby that was cut off as the run was stopped never ended (open)](cut_off_standby_misses_the_stop.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
 - [A coordinator that had often been replaced left a leaderless mesh idle for up to 21 minutes](deposed_coordinator_sleeps_through_its_rivals_death.md)
 - [Under `jax.grad`, a split NumPy argument was not refused](differentiated_numpy_argument_is_split.md)
@@ -186,17 +188,27 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Every failed allocation was called a miscount](failed_allocation_always_called_a_miscount.md)
 - [A fingerprint depended on what the process had traced before](fingerprint_follows_a_cache_of_jaxs.md)
 - [The fingerprint of a rule missed lists, properties and class attributes](fingerprint_misses_lists_and_properties.md)
+- [A finished Slurm job kept its nodes if its command hung as it exited](finished_job_hangs_until_its_time_limit.md)
 - [A finished job went back to the queue if its coordinators were slow to exit](finished_job_is_requeued_for_a_slow_exit.md)
 - [A job whose first node was lost while it waited for the commit log never went back to the queue](first_node_lost_before_the_steps_start.md)
+- [On GPUs a flipped bit was found late in a step that ran slower than predicted (partly open)](flipped_bit_on_gpus_found_late.md)
+- [A flood of TLS handshakes kept new clients out, long after it had ended](flood_of_handshakes_blocks_new_clients.md)
+- [What the forward pass computed twice did not always meet itself exactly](forward_pass_computes_a_value_twice.md)
+- [Gloo deadlocked while connecting if a connection's first bytes came in pieces](gloo_drops_a_fragmented_connection.md)
 - [On the jax engine, a peer that was 30 s late for its first collective aborted the step](gloo_gives_up_on_a_late_peer.md)
+- [GPU workers compile again in every recovery (open)](gpu_workers_compile_in_every_recovery.md)
+- [A GPU worker's memory outside XLA's pool was not checked (partly open)](gpu_workers_host_memory_is_not_checked.md)
 - [A guard of one copy was applied to another that the user wrote beside it](guard_shared_between_copies_side_by_side.md)
 - [Healing hid a change to an older commit's data](header_check_renews_a_stamp.md)
 - [Idle connections keep new clients out of etcd](idle_connections_fill_etcd.md)
 - [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
+- [The jax engine sent more than `sent_bytes` (partly open)](jax_engine_sends_more_than_sent_bytes.md)
 - [`meshcut.jit` kept a bystander waiting, and dropped rows through `lower`](jit_bystander_waits_and_lower_drops_rows.md)
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
 - [A job with no file resumed on another corpus](job_object_resumes_on_another_corpus.md)
 - [A job ended for good when its script's process was killed](killed_script_ends_the_job.md)
+- [A Slurm job ended for good if its script's shell was killed](killed_shell_ends_the_job.md)
+- [A resume missed an edit to a file of a large corpus](large_corpus_is_compared_by_size.md)
 - [Two refusals that come late](late_refusals.md)
 - [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
 - [In a sweep, a library kept the first call's settings](library_keeps_the_old_copy_of_a_module.md)
@@ -205,6 +217,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [On a GPU, one operation of over 6.5 s is taken for a hang (open)](long_operation_on_a_gpu.md)
 - [Many equal values were merged slowly](many_equal_values_are_merged_slowly.md)
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
+- [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
@@ -216,25 +229,35 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A standby ended with 1 when the run ended while it compiled](overtaken_standby_exits_1.md)
 - [The user's own copies met with other last bits in a step that makes no decision](own_copies_meet_in_a_step_with_no_decision.md)
 - [A stale or edited file behind a user's own data went unnoticed](own_data_is_not_watched.md)
-- [A brief pause put off the abort for lost large packets](pause_hides_lost_large_packets.md)
+- [The ports of a user's own `jax.distributed.initialize` take no secret (open)](own_jax_distributed_takes_no_secret.md)
+- [Other links' traffic put off the abort for lost large packets](pause_hides_lost_large_packets.md)
 - [Brief pauses of the leader and of an agent added up](pauses_of_leader_and_agent_add_up.md)
 - [Planning small models took many minutes](planning_runs_away.md)
 - [`meshcut.jit` on workers and `check` waited for ever on a hang](pool_of_workers_hangs.md)
+- [A preloaded tcmalloc ended honest runs](preloaded_allocator_ends_an_honest_run.md)
 - [A job in /tmp still obeyed a stranger's files](python_call_imports_a_strangers_module.md)
 - [What a backward pass computed again behind the user's barrier did not count as a copy](recomputation_behind_a_barrier_is_no_copy.md)
 - [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
+- [A standby that had restarted got no history](restarted_standby_gets_no_history.md)
 - [A resume could stand for hours, in silence or for nothing](resume_stands_for_earlier_batches.md)
 - [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
 - [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)
+- [`meshcut serve` exited at its start, and worked on a second try](serve_finds_its_port_taken.md)
+- [A service that was killed while its command started ended the command](service_killed_while_its_command_starts.md)
 - [Silent connections kept new clients of etcd waiting](silent_connections_delay_new_clients.md)
 - [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
+- [A GPU that computes slowly is not named (open)](slow_gpu_is_not_named.md)
+- [A link of 10 Mbit/s behind a tiny queue aborts steps (open)](slow_link_tiny_queue_false_abort.md)
 - [A starting `train` waited for etcd only once, and waited for mistakes too](start_waits_for_etcd_only_once.md)
 - [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
 - [An agent that was told to stop during an outage of etcd never left](stopped_agent_waits_for_etcd_for_ever.md)
 - [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
+- [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
+- [A user's lowering that rejects float32 ended the compilation](users_lowering_rejects_float32.md)
 - [A user's primitive with a 16-bit result was refused](users_primitive_with_narrow_result_refused.md)
+- [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
 - [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)
