@@ -132,3 +132,17 @@ Someone who wrote none of these changes compared each with the test that it repl
 | `test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared` | Stricter. Any output but "1 1" used to pass, even a crash. Now two calls must succeed, and the third be refused with its advice. The strict expected failure "in C" shows that making the files is not enough for that. |
 | `test_a_resume_notices_a_change_in_a_batch_that_comes_from_no_file` | As strict. The old case is unchanged, and a harder one is expected to fail. It holds only for a run whose batches take under 10 s, which now has an expected failure of its own. |
 | `test_a_split_numpy_argument_is_refused_however_late_it_comes` | Stricter. Its first case is the old one with another function, and each case must also give the right sum for a proper array. |
+
+## The tests of the Slurm watcher
+
+Someone who wrote none of these changes read them, and ran them.
+
+| Change | Verdict |
+|---|---|
+| Two expected failures are now called `test_with_no_watcher_…` | As strict. Their steps, waits and conditions only moved into helpers. Each also has a twin with the watcher that must pass, and the strict xfail shows that the twin's fault really happens. |
+| Scenarios kill the watcher unless they are `watched` | As strict, since there was no watcher when they were written, and now it cannot hide a fault of the job's own. But they cannot show harm that the watcher does. The review found [some](bugs/watcher_acts_on_the_wrong_job.md), which has tests of its own. |
+| The two "everything" scenarios keep the watcher | Accepted, since that is what users get. It could stand in for a node after the loss of the first, but `the_first_node_is_lost` and `a_node_that_the_job_had_asked_for_is_lost` do without it. |
+| `running_first` in `it_is_preempted_again_and_again_…` | The same code and variable, in a helper. |
+| `test_with_no_watcher_a_job_that_loses_its_first_node_at_once_…` | New. It looks once and does not wait, so only a fix that leaves a process on the other nodes would turn it. |
+
+That review itself turned `the_scripts_shell_is_killed` into an expected failure, with the same fault, because it [undid that fix](bugs/killed_shell_ends_the_job.md).

@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from meshcut.runtime import read_events
+from meshcut.runtime.launch.slurm import ask_slurm, job_state
 from meshcut.runtime.launch.slurm_job import SETTLE_S
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
@@ -179,6 +180,13 @@ def test_a_coordinators_port_cannot_be_taken_as_it_starts(slurm, tmp_path):
     job = Submitted(slurm, tmp_path / "run", "--mesh", "data=2,model=1", steps=5)
     assert job.result()["committed_step"] == 5
     assert (tmp_path / "tried").exists() and slurm.field(job.job, "RestartCnt") == "0"
+
+
+def test_a_job_whose_nodes_are_still_booting_has_not_lost_its_script(monkeypatch):
+    """With sbatch's --batch, Slurm chooses the script's node only once they are up."""
+    answers = {"squeue": "0|CONFIGURING|None|N/A|1|n/a|cpu[2-3]||/run/job.sbatch|", "scontrol": "cpu2\ncpu3"}
+    monkeypatch.setattr(f"{ask_slurm.__module__}.ask_slurm", lambda command, *_: answers[command])
+    assert not job_state("2").has_lost_its_script
 
 
 def test_the_trial_cluster_leaves_no_process_behind(tmp_path):

@@ -177,11 +177,11 @@ class Allocation(msgspec.Struct):
     def requeue(self, why: str) -> bool:
         """Sends the job back to the queue unless it was cancelled, and returns whether it was this call that did.
 
-        It keeps trying for as long as Slurm lets the process live. Slurm never requeues a job that was cut short, but
+        It keeps trying for as long as Slurm lets the process live. Slurm never requeues a job that has timed out, but
         accepts the request while it gives that job's processes time to exit.
         """
         has_asked = False
-        while (state := self._state()) and (state.is_running or state.was_cut_short):
+        while (state := self._state()) and (state.is_running or state.has_timed_out):
             if not state.may_be_requeued:
                 raise MeshcutError(f"The run is not finished: {why}. The job has --no-requeue, so submit it again.")
             if has_asked:

@@ -175,7 +175,7 @@ class _Node:
             if not self._allocation.is_intact():
                 break
         with contextlib.suppress(MeshcutError):
-            if self._allocation.requeue("its time is up, or its batch script is gone"):
+            if self._allocation.requeue("its time is up, or its first node is lost"):
                 self._allocation.require_holders()
         self._leave(signal.SIGTERM)
 

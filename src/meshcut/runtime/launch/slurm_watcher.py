@@ -45,13 +45,15 @@ class Watcher(msgspec.Struct, frozen=True):
             subprocess.run(command, stdin=quiet, stdout=quiet, stderr=quiet, start_new_session=True, check=True)
         except (OSError, subprocess.CalledProcessError):
             say("the job is queued, but its watcher cannot start here. docs/slurm.md says what that is for.")
+        else:
+            say(f"one small process, {__name__}, stays on this machine to watch the job, and exits when that ends.")
 
     def watch(self) -> None:
         """Returns when the job has ended. Whatever Slurm or the commit log refuses is tried again."""
         answered_at, earlier = time.monotonic(), None
         while time.monotonic() < answered_at + CONTROLLER_PATIENCE_S:
             with contextlib.suppress(MeshcutError, OSError):
-                state, answered_at = slurm.job_state(self.job), time.monotonic()
+                state, answered_at = self._state(), time.monotonic()
                 if state is None or not (state.is_running or state.is_waiting):
                     slurm.cancel_errands(self.job)
                     return
@@ -62,12 +64,17 @@ class Watcher(msgspec.Struct, frozen=True):
                 earlier = state
             time.sleep(ASK_EVERY_S)
 
+    def _state(self) -> slurm.JobState | None:
+        """Returns None if Slurm has forgotten the job, even if it has since given the number to another."""
+        state, script = slurm.job_state(self.job), os.path.join(self.run.run_dir, slurm.SCRIPT_NAME)
+        return state if state and state.script == script else None
+
     def _do_without_failed_nodes(self, required: list[str], restarts: int) -> None:
         """Chooses afresh if a required node is down. Then the job cannot start meanwhile, and shrink to the list."""
         if all(map((cluster := slurm.cluster_nodes()).get, required)):
             return
         holders = _choose(self, restarts, tuple(cluster.items()))
-        state = slurm.job_state(self.job)  # Reading the log may have taken long.
+        state = self._state()  # Reading the log may have taken long.
         if set(holders) != set(required) and state and state.is_waiting and state.restarts == restarts:
             slurm.require_nodes(self.job, holders)
 
@@ -80,5 +87,6 @@ def _choose(watcher: Watcher, _restarts: int, cluster: tuple[tuple[str, bool], .
 
 if __name__ == "__main__":
     watcher = msgspec.json.decode(sys.argv[1], type=Watcher)
+    os.chdir("/")  # It must not keep a file system busy for weeks.
     if not os.fork():  # The command ends its own children as it exits.
         watcher.watch()
