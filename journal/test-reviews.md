@@ -146,3 +146,14 @@ Someone who wrote none of these changes read them, and ran them.
 | `test_with_no_watcher_a_job_that_loses_its_first_node_at_once_…` | New. It looks once and does not wait, so only a fix that leaves a process on the other nodes would turn it. |
 
 That review itself turned `the_scripts_shell_is_killed` into an expected failure, with the same fault, because it [undid that fix](bugs/killed_shell_ends_the_job.md).
+
+## The rounds of `decide_once`
+
+3a15eb5 changed `test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds` from one loop of 80 trips to five of 40, with the same limit of 10 rounds. Someone who did not write that ran it with planted bugs.
+
+| Change | Verdict |
+|---|---|
+| 40 trips for 80 | **Weaker, and restored.** A round for every fifth trip would have passed. All five shapes pass with 80 trips, in 3 to 5 rounds. |
+| Four more shapes, and a comparison of the results | Stricter. With 40 trips, two shapes take 40 and 42 rounds without the elimination of common subexpressions, and one takes 21 if a chain is not merged at once. The old shape alone notices neither. |
+| It counts calls of `Decisions.conflicts`, and not of `find_meetings` | Stricter. A round that ended at an earlier rule was not counted. |
+| It runs without disturbed bits | As strict. The rounds are over before any bit is disturbed. |

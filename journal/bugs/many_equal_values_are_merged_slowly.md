@@ -12,3 +12,7 @@ as `jax.jit` does. The two changes that caused it stay, since each cured a wrong
 **Test.** `test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_rounds` in `tests/passes/test_meetings.py`, in five shapes.
 
 **Cost.** A step that needs over four rounds may keep an equal value for longer than it had to. No golden plan changed. Not measured.
+
+**Still open.** An independent review found that a loop which is called twice still takes a round for each trip, if each trip has a sharding constraint, a checkpoint, a barrier, a scan or a branch.
+Only primitives are merged as common subexpressions, and each of those gives the next trip other operands. On a busy machine, 80 trips took 9 to 16 core-seconds, as before the fix, and 160 took 40 to 62.
+The plain loop took 2 and 4. It changes no answer, and no fix was tried. `test_an_unrolled_loop_that_is_called_twice_is_merged_in_a_few_rounds_whatever_its_trips_hold` is expected to fail.

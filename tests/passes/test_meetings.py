@@ -418,8 +418,8 @@ def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
     assert names[-2:] == ["materialize", primitive.name]
 
 
-def recurrent(step):
-    return lambda w, x: (reduce(lambda h, _: step(h, w, x), range(40), x) ** 2).mean()
+def recurrent(step, trips=80):
+    return lambda w, x: (reduce(lambda h, _: step(h, w, x), range(trips), x) ** 2).mean()
 
 
 def with_input(h, w, x):
@@ -431,7 +431,7 @@ REPEATING = {
     "dependent values": recurrent(lambda h, w, x: with_input(h, w, x) * jnp.tanh(x @ w[1]) + jnp.sin(x @ w[1])),
     "in scans": recurrent(lambda h, w, x: lax.scan(lambda h, row: (with_input(h, (row, row), x), None), h, w)[0]),
     "a whole loop": lambda w, x: sum(recurrent(lambda h, w, _: jnp.tanh(h @ w[0]))(w, x) for _ in range(2)),
-    "one meeting": lambda w, x: lax.concatenate([jnp.sin(x @ w[0] + trip) for trip in range(40)], 0).max(),
+    "one meeting": lambda w, x: lax.concatenate([jnp.sin(x @ w[0] + trip) for trip in range(80)], 0).max(),
 }
 
 
@@ -443,3 +443,19 @@ def test_a_value_that_every_trip_of_an_unrolled_loop_repeats_is_merged_in_a_few_
         variant = as_written(function, *arguments)
     assert rounds.call_count <= 10
     assert_unchanged(variant, function, arguments)
+
+
+TRIPS = {
+    "constraint": lambda h, w, _: lax.with_sharding_constraint(jnp.tanh(h @ w[0]), jax.P("x")),
+    "checkpoint": jax.checkpoint(lambda h, w, _: jnp.tanh(h @ w[0])),
+    "scan": lambda h, w, _: lax.scan(lambda h, row: (jnp.tanh(h @ row), None), h, w)[0],
+}
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("trip", TRIPS)
+def test_an_unrolled_loop_that_is_called_twice_is_merged_in_a_few_rounds_whatever_its_trips_hold(trip):
+    loop = recurrent(TRIPS[trip], trips=16)
+    with mock.patch.object(Decisions, "conflicts", autospec=True, side_effect=Decisions.conflicts) as rounds:
+        as_written(jax.grad(lambda w, x: loop(w, x) + loop(w, x)), draw(2, 16, 16), draw(12, 16))
+    assert rounds.call_count <= 10
