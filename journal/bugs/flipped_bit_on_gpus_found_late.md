@@ -6,7 +6,9 @@
 
 **Fix.** An accelerator compares before every report that follows a message, and in every trip of a loop that reports and communicates (`backends/xla/reports.py`). So the next report shows the damage, and if none comes for 6.5 s the step is aborted as a hang. Neither rests on the prediction.
 
-**Test.** `test_on_gpus_damage_is_found_in_time_in_a_step_that_is_far_slower_than_predicted` and `test_a_gpu_compares_checksums_before_every_report_that_follows_a_message`.
+An independent review found two kinds of report that still came without a comparison. A long loop in the test of a `while` reported before the decision at which the devices compare, and kept a damaged step alive for as long as it ran. And a pipelined scan's main body did not know of the messages that are spread over it, so a slow layer compared only at its start. Both now compare.
+
+**Test.** `test_on_gpus_damage_is_found_in_time_in_a_step_that_is_far_slower_than_predicted`, and the three tests `test_a_gpu_compares_…` in `tests/backends/test_xla_reports.py`.
 
 **Cost.** One all-reduce of 8 bytes over the whole mesh at each such report, which is one for each layer of a scanned model whose loop takes over 0.25 s. It must wait for the messages before it. Not measured, since there is no GPU.
 

@@ -23,7 +23,8 @@ from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
-from meshcut.spmd import Compute
+from meshcut.spmd import Compute, PipelinedScan
+from meshcut.spmd.program import needs_agreement
 from meshcut.target import Target
 from tests.support.transfers import assert_delivered, draw_terms, source_blocks
 
@@ -121,6 +122,38 @@ def test_a_gpu_compares_checksums_before_every_report_that_follows_a_message():
     points = Reports(collectives_for(program.mesh, H100, "cuda"), H100, "cuda").points(program)
     first_matmul = next(each for each in points if isinstance(each, Compute) and each.op.name == "dot_general")
     assert points[first_matmul].compares
+
+
+def test_a_gpu_compares_before_a_long_loop_in_the_test_of_a_while():
+    """The devices agree only after the test, and its reports would keep a damaged step alive until then."""
+
+    def function(x, trips):
+        def goes_on(carry):
+            return lax.fori_loop(0, trips, lambda _, count: 3 * count, carry[1]) < 2
+
+        def swap(carry):
+            return lax.with_sharding_constraint(carry[0][::-1], P("x")), carry[1] + 1
+
+        return lax.while_loop(goes_on, swap, (x, 0))
+
+    program = compiled_for(H100, function, np.ones((2, 1 << 15), np.int32), np.int32(0), specs=(P("x"), P())).program
+    points = Reports(collectives_for(program.mesh, H100, "cuda"), H100, "cuda").points(program)
+    test, _ = next(filter(needs_agreement, program.main.walk())).bodies
+    assert points[test.instructions[0]].compares
+
+
+def test_a_gpu_compares_at_every_report_of_a_layer_while_the_next_is_fetched():
+    def layer(x, w):
+        w = lax.with_sharding_constraint(w, P())
+        return lax.with_sharding_constraint(jnp.tanh(jnp.tanh(x @ w) @ w) @ w, P("x")), None
+
+    x, layers = (jax.ShapeDtypeStruct(shape, jnp.bfloat16) for shape in [(1 << 21, 1 << 15), (8, 1 << 15, 1 << 15)])
+    specs, options = (P("x"), P(None, "x")), Options(target=H100, cache=False)
+    program = compile_function(functools.partial(lax.scan, layer), [x, layers], {"x": 16}, specs, None, options).program
+    points = Reports(collectives_for(program.mesh, H100, "cuda"), H100, "cuda").points(program)
+    _, main, _ = next(each for each in program.main.walk() if isinstance(each, PipelinedScan)).bodies
+    compares = [points[each].compares for each in main.instructions if each in points]
+    assert len(compares) > 1 and all(compares)
 
 
 def test_only_an_operation_that_is_predicted_to_be_long_may_be_given_longer():

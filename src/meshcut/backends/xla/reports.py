@@ -82,8 +82,13 @@ class Reports:
             ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
         return token._replace(ready=ready, status=words), list(blocks)
 
-    def _place(self, body: Body, points: dict[Instruction, Point], compares_first: bool) -> None:
-        """Adds the points of a body and of those inside it. Each body begins with one."""
+    def _place(
+        self, body: Body, points: dict[Instruction, Point], compares_first: bool, is_beside_messages: bool = False
+    ) -> None:
+        """Adds the points of a body and of those inside it. Each body begins with one.
+
+        A pipelined scan's main body `is_beside_messages`, since those of its other bodies are spread over it.
+        """
         unreported_s, unchecked_s = 0.0, None
         reporter: Instruction | None = None  # The last that has a point, unless a loop has reported since.
         for position, instruction in enumerate(body.instructions):
@@ -104,18 +109,20 @@ class Reports:
             if may_overrun and reporter:
                 points[reporter] = points[reporter]._replace(may_overrun=True)
             unreported_s += own_s
-            if unchecked_s is not None or communicates(instruction):
+            if unchecked_s is not None or communicates(instruction) or (always_compares and is_beside_messages):
                 unchecked_s = (unchecked_s or 0.0) + whole_s
             if reports_itself:
                 is_long_loop = always_compares or whole_s > COMPARE_S
                 # The devices compare at each decision of a `while` or a branch anyway.
                 each_trip = is_long_loop and communicates(instruction) and not needs_agreement(instruction)
                 bodies = bodies_of(instruction)
-                repeated = bodies[1] if isinstance(instruction, PipelinedScan) else bodies[-1]
+                is_pipelined = isinstance(instruction, PipelinedScan)
+                repeated = bodies[1] if is_pipelined else bodies[-1]
                 for inner in bodies if isinstance(instruction, Branch) else [repeated]:
-                    self._place(inner, points, each_trip)
-                if isinstance(instruction, WhileLoop):  # Its test may hold loops too.
-                    self._place(bodies[0], points, compares_first=False)
+                    self._place(inner, points, each_trip, is_beside_messages=is_pipelined and each_trip)
+                if isinstance(instruction, WhileLoop):  # Its test may hold loops too, which come before the decision.
+                    is_long_test = sum(map(self._seconds, bodies[0].instructions)) > REPORT_S
+                    self._place(bodies[0], points, always_compares and is_long_test and communicates(instruction))
 
     def _seconds(self, instruction: Any) -> float:
         """Returns a rough time for an instruction on the device that runs it. A `while` may take any time."""
