@@ -8,6 +8,8 @@
 
 **Test.** `test_a_worker_whose_host_memory_is_over_its_estimate_takes_no_step` and `test_a_worker_that_outgrows_the_hosts_bound_…`.
 
-**Cost.** `process_bytes` is larger. The 8 GiB are still not measured on a GPU: if they are too few, the run ends before its first step and says what to set.
+**Cost.** `process_bytes` is larger. The 8 GiB are still not measured on a GPU.
 
-**What failed.** The ledger and `RLIMIT_DATA` are left out, because CUDA reserves far more than it touches. What NCCL and CUDA take on the device is still unchecked, and `test_a_gpu_workers_memory_outside_the_pool_is_checked` is expected to fail. The driver's figure for free memory covers all processes, such as a paused worker that is being replaced, and the target's reserve has never been measured. A check of the one against the other could end every run, with no device here to show it.
+**What failed.** At first real GPUs were held to the default 8 GiB too, and an independent review found that this could end honest runs. Each of NCCL's proxy connections pins about 9 MiB on the host, which [one deployment](https://github.com/tonyd2wild/DeepSeek-V4.1-Flash-vLLM-DGX-Spark/issues/8) measured at about 8 GiB with only four-way tensor parallelism. The number [grows with the communicators and their channels](https://github.com/NVIDIA/nccl/issues/986), and so with the wiring, which no plan knows. They are made during the first steps, after the check that follows compiling. XLA's pinned pool fragments, and may grow to 64 GB. No figure could be shown to be safe without a device, and a large one would make Slurm refuse the job. So a real GPU worker is checked only if `MESHCUT_IDLE_MIB` is set (`test_a_guess_at_what_cuda_and_nccl_hold_ends_no_run`), and `test_a_gpu_workers_host_memory_is_checked_unasked` is expected to fail. Slurm's request still follows from the guess, as it always has.
+
+The ledger and `RLIMIT_DATA` are left out, because CUDA reserves far more than it touches. What NCCL and CUDA take on the device is still unchecked, and `test_a_gpu_workers_memory_outside_the_pool_is_checked` is expected to fail. The driver's figure for free memory covers all processes, such as a paused worker that is being replaced, and the target's reserve has never been measured. A check of the one against the other could end every run, with no device here to show it.

@@ -72,6 +72,15 @@ def test_a_gpu_workers_memory_outside_the_pool_is_checked(monkeypatch):
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_a_gpu_workers_host_memory_is_checked_unasked(monkeypatch):
+    monkeypatch.delenv("MESHCUT_IDLE_MIB", raising=False)
+    bounds = {"process_bytes": 1 << 40, "loaded_process_bytes": 1 << 40}
+    guard = MemoryGuard(Mock(target=TARGETS["h100"], engine="jax", has_stand_ins=False, **bounds), Mock())
+    guard.start()
+    assert guard.overrun(2 << 40)
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_a_gpu_worker_that_resumes_does_not_compile_again(tmp_path):
     patch = (
         "from meshcut.backends.accelerator.loaded import AcceleratorFunctions as Loaded\n"

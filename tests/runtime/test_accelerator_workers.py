@@ -6,10 +6,13 @@ import signal
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from meshcut.hardware import TARGETS
+from meshcut.runtime.worker.memory_guard import MemoryGuard
 from meshcut.threads import thread_states
 from tests.runtime.commands import JOB, RANKS, eventually, files_of, train
 from tests.runtime.test_faults import strike
@@ -63,6 +66,20 @@ def test_a_worker_whose_host_memory_is_over_its_estimate_takes_no_step(tmp_path)
     with rehearse(tmp_path, prefix=("env", "MESHCUT_IDLE_MIB=0"), mesh="data=1,model=1", steps=2) as run:
         assert "(by default 8192 with an accelerator). Raise that variable" in run.refusal(exit_code=1)
         assert not run.events("step")
+
+
+@pytest.mark.parametrize(
+    ("device", "idle_mib", "is_held"), [("h100", None, False), ("h100", "8192", True), ("cpu", None, True)]
+)
+def test_a_guess_at_what_cuda_and_nccl_hold_ends_no_run(monkeypatch, device, idle_mib, is_held):
+    """Nobody has measured that, and NCCL alone can pin more. A user's own figure holds, and so does a stand-in's."""
+    monkeypatch.delenv("MESHCUT_IDLE_MIB", raising=False)
+    if idle_mib:
+        monkeypatch.setenv("MESHCUT_IDLE_MIB", idle_mib)
+    bounds = {"peak_bytes": 0, "process_bytes": 1 << 40, "loaded_process_bytes": 1 << 40}
+    guard = MemoryGuard(Mock(target=TARGETS["h100"], engine="jax", has_stand_ins=device == "cpu", **bounds), Mock())
+    guard.start()
+    assert bool(guard.overrun(2 << 40)) == is_held
 
 
 def test_a_worker_that_outgrows_the_hosts_bound_ends_the_run_with_its_steps_committed(tmp_path):

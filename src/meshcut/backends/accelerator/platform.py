@@ -95,7 +95,7 @@ class AcceleratorPlatform:
         return in_background(certify, "mc-compile")
 
     def memory(self, functions: Mapping[str, Executable], held: HeldBytes) -> MemoryBounds:
-        """Bounds the device's memory. `process_bytes` is then the host's, which is an estimate that workers check.
+        """Bounds the device's memory. `process_bytes` is then the host's, and is an estimate (see `MemoryGuard`).
 
         Saving and restoring copy blocks straight to and from the host, where the snapshot is kept. On the device they
         need only the state, which is part of every function's figure, and room to change one block's layout.

@@ -6,6 +6,7 @@ in small pieces or from other libraries. And RLIMIT_DATA stops those before they
 """
 
 import math
+import os
 import threading
 from collections.abc import Callable
 from typing import NoReturn
@@ -42,7 +43,7 @@ class MemoryGuard:
     def start(self) -> None:
         """Begins to watch, unless it has. Call it once the code is loaded and the threads of connecting exist."""
         bundle, self._has_started = self._bundle, True
-        if self._is_watching or not bundle.loaded_process_bytes:
+        if self._is_watching or not bundle.loaded_process_bytes or _is_a_guess(bundle):
             return
         self._check_idle_memory()
         if backend_for(bundle.engine, bundle.target).platform.limit_memory(bundle.process_bytes, self._refuse):
@@ -126,3 +127,11 @@ class MemoryGuard:
                 f"Meshcut assumes that Python and JAX take MESHCUT_IDLE_MIB (by default {self._usual_idle_mib()}). "
                 f"Raise that variable by at least {(excess_bytes >> 20) + 16} and run the command again."
             )
+
+
+def _is_a_guess(bundle: Bundle) -> bool:
+    """Returns whether `process_bytes` rests on the default for a real accelerator, which must not end a run.
+
+    That has never been measured, and what NCCL pins on the host depends on how the machines are wired.
+    """
+    return bool(bundle.target.accelerator) and not bundle.has_stand_ins and "MESHCUT_IDLE_MIB" not in os.environ
