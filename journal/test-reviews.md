@@ -157,3 +157,14 @@ That review itself turned `the_scripts_shell_is_killed` into an expected failure
 | Four more shapes, and a comparison of the results | Stricter. With 40 trips, two shapes take 40 and 42 rounds without the elimination of common subexpressions, and one takes 21 if a chain is not merged at once. The old shape alone notices neither. |
 | It counts calls of `Decisions.conflicts`, and not of `find_meetings` | Stricter. A round that ended at an earlier rule was not counted. |
 | It runs without disturbed bits | As strict. The rounds are over before any bit is disturbed. |
+
+## The engines' changed tests
+
+Someone who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `test_it_trains_as_the_native_engine_does` demands that `measured_sent_bytes` equals `sent_bytes`, in place of the expected failure that demanded the same | As strict, on the same job. Both figures changed their meaning, so the new ones were checked: the interface defines `sent_bytes` as payload, the native engine leaves out its headers too, and the one figure comes from the module and the other from Gloo's writes. They were also equal for a new program with nested scans, a sort, an FFT, and complex, boolean and 4-bit arrays. The same bytes travel as before. |
+| `moved_bytes()[0]` for `sent_bytes()` in `test_xla_gloo_progress.py` | As strict. It is the same sum. |
+| The expected failure for a GPU worker's memory was split into two tests of the host and one of the device | The host's tests are stricter, since they use real stand-ins. **But no test held the default figure against a real GPU's needs, and it [could end honest runs](bugs/gpu_workers_host_memory_is_not_checked.md).** The old case, a real GPU worker with no setting, is an expected failure again. The device's test is weak: it can pass only if a fix asks `cuda.free_bytes`. |
+| The checker reads `CHECKER_LOADED_KBIT_S` | As strict, since the default is the old 50,000 and only one test sets it. Whoever exports a higher value gets an easier fault, and the record does not say so. |
