@@ -1,5 +1,6 @@
 """Another user gets to a path first, and gains nothing. Folders that people share on purpose still work."""
 
+import contextlib
 import os
 import py_compile
 import stat
@@ -24,6 +25,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.load import read_job_file
 from meshcut.hardware import read_target
+from meshcut.runtime.input.hashing import batch_totals
 from meshcut.runtime.telemetry.events import append_lines
 from meshcut.runtime.telemetry.status import run_status
 from tests.checkpoint.support import small_schema
@@ -179,6 +181,71 @@ def build(mesh):
 """)
     with train(tmp_path / "run", steps=3, mesh="data=1,model=1", job=job) as run:
         assert "Another user" in run.refusal(1)
+
+
+READS_LATE = """
+import jax.numpy as jnp, numpy as np, meshcut
+def build(mesh, path, when):
+    read = lambda now: np.float32(open(path).read() if now == when else 1)
+    def step(state, batch):
+        return {"x": state["x"] + batch * read("step")}, {}
+    return meshcut.Job(mesh, lambda key: {"x": jnp.ones(4) * read("init")}, lambda n: read(f"batch {n}"), step)
+"""
+
+
+@pytest.mark.parametrize("when", ["init", "step", "batch 0", "batch 1"])
+def test_a_job_reads_no_strangers_file_while_it_is_traced_or_checked(scratch, tmp_path, when):
+    as_stranger('echo 7 > "$1/weights"', scratch)
+    (job := tmp_path / "job.py").write_text(READS_LATE)
+    with pytest.raises(BadInput, match="Another user"):
+        meshcut.check(job, mesh={"data": 1}, steps=2, settings={"path": str(scratch / "weights"), "when": when})
+
+
+def test_a_resume_reads_no_strangers_file_to_compare_its_data(scratch):
+    as_stranger('echo 7 > "$1/data"', scratch)
+    with pytest.raises(BadInput, match="Another user"):
+        batch_totals(types.SimpleNamespace(batch=lambda n: float((scratch / "data").read_text())), 2)
+
+
+@pytest.mark.parametrize("script", ["ln -s /dev/zero data", "mkdir data"])
+def test_a_strangers_name_is_refused_whatever_it_leads_to_just_now(scratch, script):
+    """A device may be their terminal, and a folder may be a file by the time that it is opened."""
+    as_stranger(f'cd "$1"; {script}', scratch)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (scratch / "data").open().close()
+
+
+def test_a_strangers_file_cannot_hide_from_the_check_for_a_moment(scratch, monkeypatch):
+    as_stranger('echo 7 > "$1/data"', scratch)
+    look = os.lstat
+
+    def look_and_lose_it(path, **options):
+        found = look(path, **options)
+        if path == str(scratch / "data"):
+            os.unlink(path)
+        return found
+
+    monkeypatch.setattr(os, "lstat", look_and_lose_it)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (scratch / "data").open().close()
+
+
+def test_a_read_that_was_refused_between_two_batches_fails_the_next(scratch):
+    as_stranger('echo 7 > "$1/data"', scratch)
+    made = []
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        with contextlib.suppress(Exception):
+            (scratch / "data").read_text()
+        with guarding_reads():
+            made.append("a batch without that data")
+    assert not made
+
+
+def test_the_kernels_files_pass_the_guard_although_every_user_may_write_to_some(scratch):
+    with guarding_reads():
+        Path("/proc/self/timerslack_ns").open().close()
+        os.close(os.open(scratch, os.O_RDONLY))
+        tempfile.NamedTemporaryFile("r+b", dir=scratch).close()
 
 
 def test_honest_reads_pass_the_guard(scratch, monkeypatch):

@@ -14,9 +14,10 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.ir.graph import installed_path
-from meshcut.permissions import exposure, is_open_to_strangers, refuse_if_exposed
+from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, refuse_if_exposed
 
 _METADATA = re.compile(r"\.(dist|egg)-info(/|$)")
+_OF_THE_KERNEL = re.compile(r"/(proc|sys|dev(?!/shm))/")
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""
@@ -27,10 +28,13 @@ def guarding_reads() -> Iterator[None]:
     """Makes `open` raise BadInput, in any thread, for a file that a stranger controls.
 
     The block raises it again if the job has caught it, since the job would otherwise go on without that data.
+    So does each later block inside an outer one, since a thread of the job's may have been refused in between.
     """
     _listen()
     if not _refusals:
         _is_open.cache_clear()
+    if earlier := next(filter(None, list(_refusals.values())), None):
+        raise earlier[0]
     refused = _refusals.setdefault(block := object(), [])
     try:
         yield
@@ -40,19 +44,21 @@ def guarding_reads() -> Iterator[None]:
             raise refused[0] from None
 
 
-def check_read(path: str, flags: int) -> None:
-    """Raises BadInput if opening an absolute path with these flags would read what a stranger has chosen."""
-    if flags & os.O_ACCMODE == os.O_WRONLY or flags & (os.O_TRUNC | os.O_EXCL):
+def check_read(path: str, flags: int, found: os.stat_result) -> None:
+    """Raises BadInput if opening an absolute path with these flags would read what a stranger has chosen.
+
+    `found` is its `lstat`. A stranger's name is refused whatever it leads to, since they can change that at any time.
+    """
+    if flags & os.O_ACCMODE == os.O_WRONLY or flags & (os.O_TRUNC | os.O_EXCL) or _OF_THE_KERNEL.match(path):
         return
-    with contextlib.suppress(OSError):
-        found = os.lstat(path)
-        if not found.st_mode & stat.S_IWOTH and not _is_open(os.path.dirname(path)):
-            return  # Every link has that bit. This spares most of a dataset's files a walk along their path.
-        found = os.stat(path)
-        is_lock = flags & os.O_CREAT and not found.st_size
-        is_data = stat.S_IFMT(found.st_mode) in (stat.S_IFREG, stat.S_IFIFO) and not is_lock
-        if is_data and exposure(path) and not _belongs_to_a_library(path):
-            refuse_if_exposed(path)
+    in_the_open = _is_open(os.path.dirname(path))
+    if not found.st_mode & stat.S_IWOTH and not in_the_open:
+        return  # Every link has that bit. This spares most of a dataset's files a walk along their path.
+    is_lock = flags & os.O_CREAT and stat.S_ISREG(found.st_mode) and not found.st_size
+    if is_lock or (stat.S_ISDIR(found.st_mode) and not (in_the_open and belongs_to_a_stranger(path))):
+        return  # `tempfile` calls `open` on its directory.
+    if exposure(path) and not _belongs_to_a_library(path):
+        refuse_if_exposed(path)
 
 
 _is_open = functools.lru_cache(maxsize=4096)(is_open_to_strangers)
@@ -74,16 +80,17 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     except (OSError, TypeError, ValueError):
         return
     try:
-        os.lstat(path)
-    except FileNotFoundError:
+        found = os.lstat(path)
+    except OSError:
         # A stranger's could appear before the call goes on. `os.open` has no mode, and may start at another directory.
         if mode and not flags & os.O_CREAT and _is_open(os.path.dirname(path)):
             raise
         return
-    except (OSError, ValueError):
+    except ValueError:
         return
     try:
-        check_read(path, flags)
+        if mode or not os.path.isdir(path):  # Only `os.open` can open a directory, as `shutil.rmtree` does.
+            check_read(path, flags, found)
     except BadInput as refusal:
         for refused in list(_refusals.values()):
             refused[:1] = [refusal]

@@ -59,7 +59,9 @@ def recording_files(opened: OpenedFiles) -> Iterator[OpenedFiles]:
         with guarding_reads():
             yield opened
         for path, flags in _held_files() - held_before:
-            check_read(path, flags)
+            if not os.path.isdir(path):
+                with contextlib.suppress(OSError):
+                    check_read(path, flags, os.lstat(path))
             _note(path, flags)
     finally:
         _recordings.remove(opened)

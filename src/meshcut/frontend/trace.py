@@ -13,6 +13,7 @@ from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, of_state, replicated
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.job import Job, named_leaves
 from meshcut.frontend.placement import ConstraintPolicy
@@ -29,6 +30,7 @@ from meshcut.rules import decomposition_for, users_code_for
 logger = logging.getLogger(__name__)
 
 
+@guarding_reads()
 def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu") -> dict[str, TracedFunction]:
     """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 

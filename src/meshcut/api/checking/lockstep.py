@@ -23,6 +23,7 @@ from meshcut.api.checking.variants import with_float32_sums
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput
 from meshcut.frontend import Job, named_leaves, user_code
+from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
@@ -134,7 +135,7 @@ def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) 
     def loaded(leaf: Any) -> Any:
         return leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf).copy()
 
-    with user_code(f"making batch {step}"):
+    with user_code(f"making batch {step}"), guarding_reads():
         batch = jax.tree.map(loaded, make_batch(step))
     arrays = zip(named_leaves(batch), _arrays(batch), strict=True)
     found = {name: (array.shape, array.dtype.name) for name, array in arrays}

@@ -18,6 +18,7 @@ from meshcut.checkpoint import digest
 from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.frontend import named_leaves, user_code
+from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.ir.keys import to_stored
 from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
@@ -99,7 +100,7 @@ def histories(job: Any, first: int, last: int) -> Iterator[History]:
 
 def batch_totals(job: Any, step: int) -> Totals:
     """Makes all of a step's batch, and returns its hashes."""
-    with user_code(f"running batch({step - 1})", remedy=""):
+    with user_code(f"running batch({step - 1})", remedy=""), guarding_reads():
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():
