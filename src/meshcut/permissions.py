@@ -65,6 +65,17 @@ def is_open_to_strangers(directory: str | Path) -> bool:
     return bool(exposure(Path(directory, ".no such name")))
 
 
+def may_write_to(directory: Path, uid: int) -> bool:
+    """Returns whether a user is trusted, owns the directory, or is in a group that may write to it."""
+    with contextlib.suppress(OSError, KeyError):
+        if (found := directory.stat()).st_uid == uid:
+            return True
+        user = pwd.getpwuid(uid)
+        if found.st_mode & stat.S_IWGRP and found.st_gid in os.getgrouplist(user.pw_name, user.pw_gid):
+            return True
+    return _is_trusted(uid)
+
+
 def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
     """Raises BadInput if a stranger controls the path."""
     if problem := exposure(path, may_be_missing):

@@ -2,18 +2,21 @@
 
 import contextlib
 import json
+import os
+import tempfile
 import time
 
 import psutil
 import pytest
 
 from meshcut.runtime import read_events
-from meshcut.runtime.launch.slurm import ask_slurm, job_state
+from meshcut.runtime.launch.slurm import ask_slurm, job_name, job_state, queued_jobs
 from meshcut.runtime.launch.slurm_job import SETTLE_S
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.support.needs import needs_slurm
 from tests.support.slurm import TrialSlurm
+from tests.support.stranger import STRANGER, as_stranger
 
 pytestmark = [pytest.mark.processes, needs_slurm]
 MESH = ("--mesh", "data=2,model=2", "--workers-per-machine", 2)
@@ -94,6 +97,25 @@ def test_what_cannot_run_is_refused_before_it_queues(slurm, tmp_path):
     script = refusal("--dry-run", "--sbatch=--time=10", exit_code=0)
     assert all(f"#SBATCH --{option}" in script for option in ("nodes=3", "requeue", "no-kill", "time=10"))
     assert not (tmp_path / "run").exists() and slurm.run("squeue", "--noheader", "--states=all") == ""
+
+
+@pytest.mark.needs("other users")
+def test_a_strangers_job_of_the_same_name_does_not_pass_for_the_runs(tmp_path, monkeypatch):
+    run_dir = tmp_path / "run"
+    held = ["sbatch", "--hold", "--chdir=/", f"--job-name={job_name(run_dir)}", "--wrap=true"]
+    monkeypatch.setattr(tempfile, "tempdir", "/tmp")  # The stranger must reach Slurm's files.
+    with TrialSlurm(nodes=1, cpus=1) as slurm:
+        slurm.root.chmod(0o755)
+        (slurm.root / "slurm.conf").chmod(0o644)
+        monkeypatch.setenv("SLURM_CONF", slurm.environment["SLURM_CONF"])
+        as_stranger('"$@"', *held)
+        assert queued_jobs(run_dir) == []
+        run_dir.mkdir(0o755)
+        slurm.run(*held)
+        assert len(queued_jobs(run_dir)) == 1
+        os.chown(run_dir, -1, STRANGER)
+        run_dir.chmod(0o775)  # Now they are a colleague, with whom the run is shared.
+        assert len(queued_jobs(run_dir)) == 2
 
 
 def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, slowly, hurry, digest):
