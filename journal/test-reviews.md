@@ -168,3 +168,13 @@ Someone who wrote none of these changes read them.
 | `moved_bytes()[0]` for `sent_bytes()` in `test_xla_gloo_progress.py` | As strict. It is the same sum. |
 | The expected failure for a GPU worker's memory was split into two tests of the host and one of the device | The host's tests are stricter, since they use real stand-ins. **But no test held the default figure against a real GPU's needs, and it [could end honest runs](bugs/gpu_workers_host_memory_is_not_checked.md).** The old case, a real GPU worker with no setting, is an expected failure again. The device's test is weak: it can pass only if a fix asks `cuda.free_bytes`. |
 | The checker reads `CHECKER_LOADED_KBIT_S` | As strict, since the default is the old 50,000 and only one test sets it. Whoever exports a higher value gets an easier fault, and the record does not say so. |
+
+## The second reading's own changes
+
+Someone who wrote none of them read them.
+
+| Change | Verdict |
+|---|---|
+| The simulator adds 60 s once, however many lasting faults there are | Stricter. It never allows more than before, and with the usual 30 s it makes the promised 90 s. No seed or schedule changed. |
+| The job fuzzer's second machine must leave by itself, with code 1 | Stricter. The wait grew from 10 to 60 s, but its end used to be ignored. The run's own exit code is checked as before, and the helper has no other caller. |
+| [A service that is killed while its command starts](bugs/service_killed_while_its_command_starts.md) is replaced | It held in seven real runs: the agent killed, the coordinator killed, both killed twice, both sent SIGTERM, SIGSTOP or SIGSEGV, and both killed before a SIGTERM to the command. Six ended with the same digest, and the last with 143. None printed a traceback. |

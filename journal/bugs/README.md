@@ -252,6 +252,9 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
 - [An agent that was told to stop during an outage of etcd never left](stopped_agent_waits_for_etcd_for_ever.md)
 - [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
+- [A stranger got past the check of a job's own reads](stranger_gets_past_the_check_of_reads.md)
+- [A stranger's Slurm job blocked `submit`](strangers_slurm_job_blocks_submit.md)
+- [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
