@@ -4,9 +4,11 @@ import contextlib
 import os
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -234,3 +236,19 @@ def test_submit_reaches_etcd_with_the_jobs_secret_and_with_no_other(tmp_path):
 def test_an_agents_directory_takes_the_secret_from_its_path_on_that_machine(tmp_path):
     checkpoint.remember_etcd(tmp_path, checkpoint.Etcd.of(["https://host:2379"], "run", tmp_path / "elsewhere"))
     assert etcd_settings(tmp_path, "", "", None, tmp_path / "here").secret_file == str(tmp_path / "here")
+
+
+def test_each_connection_to_etcd_has_the_priority_token_and_a_tls_context_of_its_own(tmp_path, monkeypatch):
+    """urllib3 loads the key into the context for each connection. If two threads share one, that corrupts the heap."""
+    secret = rpc.Secret.read_or_create(tmp_path / "secret")
+    contexts, load = [], ssl.SSLContext.load_cert_chain
+    monkeypatch.setattr(ssl.SSLContext, "load_cert_chain", lambda *given: contexts.append(given[0]) or load(*given))
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(2) as threads:
+        listener.settimeout(60)
+        endpoint = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        cluster = EtcdCluster(checkpoint.Etcd.of_flags(endpoint, "run", tmp_path / "secret", None), retry_for_s=0)
+        with contextlib.ExitStack() as waiting:
+            for _ in range(2):
+                threads.submit(lambda: next(cluster.ask_each("/kv/range", {}, timeout_s=60)))
+                assert secret.priority_token.encode() in waiting.enter_context(listener.accept()[0]).recv(4096)
+    assert len(contexts) == 2 and contexts[0] is not contexts[1]
