@@ -230,6 +230,22 @@ def test_a_strangers_file_cannot_hide_from_the_check_for_a_moment(scratch, monke
         (scratch / "data").open().close()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An audit hook is not told of a `dir_fd`.")
+def test_a_strangers_file_that_appears_just_before_os_open_is_refused(scratch, monkeypatch):
+    look = os.lstat
+
+    def look_too_early(path, **options):
+        try:
+            return look(path, **options)
+        finally:
+            if path == str(scratch / "data"):
+                as_stranger('echo 7 > "$1"', path)
+
+    monkeypatch.setattr(os, "lstat", look_too_early)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        os.close(os.open(scratch / "data", os.O_RDONLY))
+
+
 def test_a_read_that_was_refused_between_two_batches_fails_the_next(scratch):
     as_stranger('echo 7 > "$1/data"', scratch)
     made = []
