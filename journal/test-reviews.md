@@ -178,3 +178,15 @@ Someone who wrote none of them read them.
 | The simulator adds 60 s once, however many lasting faults there are | Stricter. It never allows more than before, and with the usual 30 s it makes the promised 90 s. No seed or schedule changed. |
 | The job fuzzer's second machine must leave by itself, with code 1 | Stricter. The wait grew from 10 to 60 s, but its end used to be ignored. The run's own exit code is checked as before, and the helper has no other caller. |
 | [A service that is killed while its command starts](bugs/service_killed_while_its_command_starts.md) is replaced | It held in seven real runs: the agent killed, the coordinator killed, both killed twice, both sent SIGTERM, SIGSTOP or SIGSEGV, and both killed before a SIGTERM to the command. Six ended with the same digest, and the last with 143. None printed a traceback. |
+
+## The tests of links and rivals
+
+Someone who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `test_data_that_came_just_before_a_pause_…` asks for `calm_s` in place of `idle_s` | **Weaker, and mended.** Its delivery was not congested, so nothing was dated at all. It passed with the delivery dated now, or at the last acknowledgement. Now the delivery counts as congested, and both planted bugs fail it. |
+| The same change in `test_data_that_is_lost_goes_unanswered_…` | As strict. It has the same filter, times and limits. |
+| `test_lost_data_aborts_in_time_although_other_links_…` is no longer expected to fail at 4 s | As strict. It has the same numbers, and the other links are now congested for those 4 s, which is the harder case. The new case of 7 s is the known issue. |
+| `test_a_coordinator_that_was_often_replaced_…[out of sight]` is no longer expected to fail | As strict. Only the mark is gone. |
+| `test_a_standby_that_is_still_compiling_…` shares its set-up with a new test | As strict. It has the same job, flags and assertions. |

@@ -5,6 +5,15 @@ The standby took the lead, and a minute later it still said that it was waiting 
 
 **Cause.** Only a message tells of a stop, or of an error that ends the run. The log shows a finished run, but a stopped one looks as if its leader had died.
 
-**Fix.** None was tried. It needs a new kind of entry in the log, which only a standby that started before it obeys.
+**Fix.** None was built. It needs a new kind of entry in the log, which only a standby that started before it obeys. A second review judged that to be
+riskier than the bug:
+
+- It cannot be complete. A run may end because its log is full or away, and then writes no entry. To the standby that is a dead leader, which it must replace.
+- Every stopped run would end with an entry that is no commit, so damage to that one entry would refuse a resume, and earlier releases could not read the log.
+- A requeued job can start [while its predecessor is still ending](requeued_job_fights_its_predecessor.md). A late entry must not end the new standby, and
+  a mistake there would stop a good run.
+
+The standby's own command was never told to stop. It says what it waits for, and ends at its own SIGTERM. In the simulator, with either kind of storage,
+starting the other commands again resumed the run, and both coordinators ended with the last step committed.
 
 **Test.** `test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too` in `tests/simulation/test_scripted_faults.py`, which is expected to fail.

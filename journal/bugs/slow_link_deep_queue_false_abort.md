@@ -27,3 +27,12 @@ made another abort take 12.3 s. The test's case of 5 s each way shows what remai
 
 On a machine with several times as many busy processes as cores, that margin is not enough. A lease ran out in 3 of 6 later runs of
 the script, one of them at 9876dfb, 8 to 15 s after the link slowed.
+
+A later review traced 16 more runs on the jax engine, of which one failed, with four such clusters on three cores. The cause is the queue, which leases
+count twice: a data connection is silent for about one round trip, and that news then needs another on the control connections, which wait in the same
+queue. So a round trip of 3 to 4 s uses up the 9 s. One packet on each of 32 connections makes 1.9 MB, or 1.5 s. The rest are needless copies, which
+made it up to 4.7 MB. The kernel resends a packet two or three times before any answer shows that there is a queue, and one connection with an old,
+short estimate keeps the timeout at 1 s for all its neighbours.
+
+Nothing was changed. Leaving a link's silence out of leases would make a cut plus a second fault late. A longer first timeout would hold up the whole
+mesh for every packet that is really lost, and starve links behind a tiny queue for longer. Gloo's packets cannot be made smaller.

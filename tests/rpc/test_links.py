@@ -212,15 +212,16 @@ def test_a_link_is_congested_when_it_delivers_what_it_resent_or_what_waited(ends
     assert link.congested_at > began
 
 
-def test_data_that_came_just_before_a_pause_is_not_dated_at_its_end(ends):
+def test_data_that_came_just_before_a_pause_is_not_dated_at_its_end(ends, monkeypatch):
+    monkeypatch.setattr("meshcut.rpc.links.QUEUED_ROUND_TRIP_S", -1.0)  # So every delivery counts as congested.
     near, far = ends
-    ages = LinkAges(ends)
+    ages, began = LinkAges(ends), time.monotonic()
     ages.sample()
     near.socket.sendall(b"data")
     far.socket.recv(4)
     time.sleep(2)
     ages.sample()
-    assert ages.traffic.calm_s > 1.9
+    assert near.congested_at >= began and ages.traffic.calm_s > 1.9
 
 
 def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_the_whole_mesh():

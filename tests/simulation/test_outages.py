@@ -86,6 +86,47 @@ def test_lost_data_aborts_in_time_although_other_links_go_on_for_a_while(monkeyp
     assert aborted_ranks(world, began + 10) == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize("second", ["leader is cut off", "leader pauses", "sender pauses", "its agent pauses"])
+def test_lost_data_aborts_in_time_although_a_second_fault_delays_the_news(monkeypatch, second):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    began = lose_data(world, monkeypatch, others_deliver_s=0)
+    world.run(6)
+    sender = world.worker(0)
+    if second == "leader is cut off":
+        world.cut_off("coordinator0")
+    else:
+        leader = world.coordinator_hosts[0].coordinator
+        {"leader pauses": leader, "sender pauses": sender, "its agent pauses": sender.machine.agent}[second].pause()
+    world.run(4)
+    assert aborted_ranks(world, began + 10) == [0, 1, 2, 3][second == "sender pauses" :]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_lost_data_aborts_in_time_although_congestion_and_then_the_loss_of_the_leader_delay_it(monkeypatch):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    began = lose_data(world, monkeypatch, others_deliver_s=3)
+    world.run(6)
+    world.cut_off("coordinator0")
+    world.run(4)
+    assert aborted_ranks(world, began + 10) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("lost_s", "congested_s"), [(3, 0), (30, math.inf)], ids=["briefly lost", "starved"])
+def test_data_that_is_only_late_leaves_a_lease_room_for_a_pause_of_the_leader(monkeypatch, lost_s, congested_s):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    lose_data(world, monkeypatch, others_deliver_s=congested_s)
+    world.run(lost_s)
+    monkeypatch.undo()
+    world.coordinator_hosts[0].coordinator.pause()
+    world.run(4)
+    world.coordinator_hosts[0].coordinator.wake()
+    world.run(10)
+    assert not world.events("abort")
+
+
 def test_lost_data_is_not_excused_by_another_link_that_seems_silent_after_a_pause():
     silent, lost = m.Fault(m.Cause.LINK, "silent"), m.Fault(m.Cause.LINK, "lost")
     stall = m.Stall(1, 0.0, 0.0, silent, traffic=Traffic(7.0, 7.0, 3), unanswered_link=lost)
