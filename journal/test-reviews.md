@@ -190,3 +190,14 @@ Someone who wrote none of these changes read them.
 | `test_lost_data_aborts_in_time_although_other_links_…` is no longer expected to fail at 4 s | As strict. It has the same numbers, and the other links are now congested for those 4 s, which is the harder case. The new case of 7 s is the known issue. |
 | `test_a_coordinator_that_was_often_replaced_…[out of sight]` is no longer expected to fail | As strict. Only the mark is gone. |
 | `test_a_standby_that_is_still_compiling_…` shares its set-up with a new test | As strict. It has the same job, flags and assertions. |
+
+## The cause of making batches again, and the killed shell
+
+Someone who wrote none of these changes compared each with the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| Three tests in `test_hashing.py` give `remake_history` a cause for `True`, and "" for `False` | As strict. The function tests only whether it is empty. Steps, clocks and assertions are the same. |
+| `test_an_edit_to_any_file_of_a_large_corpus_is_seen` unsets `SLURM_JOB_ID` | As strict. Inside a Slurm job it would have hashed the files, and so not tested their times. |
+| `the_scripts_shell_is_killed` became a strict expected failure | Sound, as the test of a bug that is open again. The fault is the same, and only `FAILED` is excused. Any other end, or a requeue, turns it red. Whoever fixes the bug must assert the requeue again. |
+| `watchers()` moved to `Site`, and leaves out a process whose parent is a watcher | As strict. It always searched the whole site. The child that it leaves out is a Slurm command before its `exec`. |

@@ -21,3 +21,4 @@ whole corpus. Comparing a sample of earlier batches would miss one skipped step.
 **What remains.** The 10 s still hold for environment variables, for values in a library's objects, for paths, for containers of over 4,096 items and arrays of over 64, for a module
 that `batch` imports when it is called, and for the constants of a `meshcut.Job`. An honest requeue changes variables and paths too, and only making every batch again
 [tells the two apart](own_data_is_not_watched.md). `test_a_long_run_notices_a_variable_that_changes_its_earlier_batches` is expected to fail.
+A [second review](edit_to_batch_is_overlooked.md) found more, of which four kinds remain.

@@ -1,5 +1,9 @@
 """Which edits to a job count as edits to its `batch`."""
 
+import importlib.util
+import sys
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -73,3 +77,54 @@ def test_a_corpus_is_not_read_and_no_object_is_too_strange():
     documents = [[0] * 4000 for _ in range(100)]
     assert hash_of(JOB, documents).with_values != hash_of(JOB.replace("109", "999"), documents).with_values
     assert hash_of(JOB, [np.broadcast_to(0, 1 << 40), list(range(10**5)), Proxy(), chain, {"a": 10**5000}])
+
+
+BASE = "class A:\n def f(self): return @\n"
+PHASES = "def f(): return 1\ndef g(): return 2\n"
+KIND = "class Kind(enum.Enum):\n A = 1\n B = 2\n"
+OPEN = pytest.mark.xfail(strict=True, reason="A hash cannot follow all that code may do (README, Known issues).")
+
+
+@pytest.mark.parametrize(
+    ("definitions", "read", "before", "after"),
+    [
+        ('mix = {"web": 1, "books": @}', '[w * (name == "web") + w for name, w in mix.items()]', "1", "2"),
+        (BASE + "class B(A):\n def f(self): return super().f()\nb = B()", "b.f()", "1", "2"),
+        ("class A:\n def __init__(self): self.x = @", "A().x", "1", "2"),
+        ("class A(dict):\n __getattr__ = dict.get\na = A(skip=@)", "a.skip", "1", "2"),
+        ("a = collections.defaultdict(int, {@: 1})", "a[n]", "1", "2"),
+        ("skipped, repeated = @", "(n in skipped, n in repeated)", "[1], []", "[], [1]"),
+        ("phases = [@]", "phases[n]", "(5, 1), (5, 2)", "(5, 2), (5, 1)"),
+        (PHASES + "phases = [f, g, @]", "phases[n]()", "f", "g"),
+        (KIND + "kind = Kind.@", "kind is Kind.A", "A", "B"),
+        ("spans = {(1, @): 2}", "list(spans)", "3", "4"),
+        ("span = slice(@)", "span", "3", "4"),
+        ("end = b'@'", "end", "a", "b"),
+        pytest.param("end = '</@>'", "end", "a", "b", marks=OPEN),
+        pytest.param('mix = {"web": 1, "books": @}', 'mix["web"] / sum(mix.values())', "1", "2", marks=OPEN),
+        pytest.param("mix = {@}", "list(mix)[n]", "1: 0, 2: 0", "2: 0, 1: 0", marks=OPEN),
+        pytest.param("span = collections.namedtuple('Span', 'a b')(1, @)", "range(*span)", "3", "4", marks=OPEN),
+    ],
+)
+def test_an_edit_counts_however_batch_comes_by_it(definitions, read, before, after):
+    job = f"import collections, enum\n{definitions}\ndef build(): return lambda n: {read}"
+    assert hash_of(job.replace("@", before)) == hash_of("# A comment.\n" + job.replace("@", before))
+    assert hash_of(job.replace("@", before)).with_values != hash_of(job.replace("@", after)).with_values
+
+
+def test_a_lazy_module_is_not_run(tmp_path, monkeypatch):
+    (path := tmp_path / "lazy.py").write_text("open(__file__ + '.ran', 'w').close()")
+    spec = importlib.util.spec_from_file_location("lazy", path)
+    monkeypatch.setitem(sys.modules, "lazy", module := importlib.util.module_from_spec(spec))
+    importlib.util.LazyLoader(spec.loader).exec_module(module)
+    hash_of(JOB, module)
+    assert not (tmp_path / "lazy.py.ran").exists()
+
+
+def test_the_text_of_a_corpus_in_memory_is_not_kept():
+    tracemalloc.start()
+    try:
+        hash_of(JOB, [["a" * 4000] * 100 for _ in range(100)])
+        assert tracemalloc.get_traced_memory()[1] < 20e6
+    finally:
+        tracemalloc.stop()

@@ -8,9 +8,10 @@ nothing by itself. It only decides whether a resume makes the earlier batches ag
 import argparse
 import contextlib
 import dis
+import enum
 import os
 import sys
-from collections import deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
 from functools import partial
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
@@ -26,9 +27,10 @@ MOST_ELEMENTS = 64
 """A container or a string with more items, or an array with more elements, is data and no constant."""
 MOST_MEMBERS = 100_000
 """Once a walk has met this many, it opens no more containers, and at twice as many it ends."""
-_CONTAINERS = (dict, list, tuple, set, frozenset)
+_CONTAINERS = (dict, OrderedDict, defaultdict, list, tuple, set, frozenset)
 _LEAVES = (int, float, str, bytes, np.ndarray, np.generic, range, type(None))
-_NOT_CALLED = {"__new__", "__init__", "__post_init__", "__repr__", "__eq__", "__hash__", "__annotate_func__"}
+_CONSTRUCTORS = {"__new__", "__init__", "__post_init__"}
+_NOT_CALLED = _CONSTRUCTORS | {"__repr__", "__eq__", "__hash__", "__annotate_func__"}
 """These name every attribute of an object, whichever of them `batch` reads."""
 
 
@@ -43,10 +45,10 @@ class BatchCode(NamedTuple):
 def hash_batch_code(batch: Any) -> BatchCode:
     """Returns the hashes. Call it before `batch`, which may fill caches."""
     walk, known = _Walk(), -1
-    while known != len(walk.names):  # Code that is found later may name more attributes of an earlier object.
-        known = len(walk.names)
+    while known != len(walk.names) + len(walk.keys):  # Later code may name more attributes of an earlier object.
+        known = len(walk.names) + len(walk.keys)
         code, values = walk.run(batch)
-    return BatchCode(*(xxhash.xxh3_64_intdigest(ascii(sorted(each)).encode()) for each in (code, code + values)))
+    return BatchCode(*(_hash(sorted(each)) for each in (code, code + values)))
 
 
 class _Walk:
@@ -55,11 +57,14 @@ class _Walk:
     def __init__(self) -> None:
         self.names: set[str] = set()
         """The names and strings in the code that has been reached."""
+        self.keys: set[str] = set()
+        """Those of the strings that it looks up, as in `options["seed"]` or `options.get("seed")`."""
 
-    def run(self, root: Any) -> tuple[list[str], list[str]]:
-        """Returns the descriptions of the user's functions, and of the constants in each object."""
+    def run(self, root: Any) -> tuple[list[int], list[int]]:
+        """Returns the hashes of the user's functions, and of the constants in each object and in what it holds."""
         code, values, met = [], [], 0
         pending, seen = deque([(root, True)]), dict[tuple[int, bool], Any]()
+        own, holders = dict[int, int](), []
         while pending and met < 2 * MOST_MEMBERS:
             value, is_held = pending.popleft()
             if (id(value), is_held) in seen or (met > MOST_MEMBERS and type(value) in _CONTAINERS):
@@ -67,13 +72,16 @@ class _Walk:
             seen[id(value), is_held] = value
             with contextlib.suppress(Exception):  # It may be any object of any library.
                 members, is_users = self._members(value, is_held)
-                if is_users and isinstance(value, FunctionType):
-                    code.append(repr(self._instructions(value.__code__)))
-                constants = [(key, _constant(each)) for key, each in members if is_users]
-                if any(text for _, text in constants):
-                    values.append(repr(constants))
                 met += len(members)
                 pending += [(each, is_users) for _, each in members if not issubclass(type(each), _LEAVES)]
+                if is_users:
+                    instructions = [_hash(self._instructions(value.__code__))] if type(value) is FunctionType else []
+                    code += instructions
+                    own[id(value)] = _hash([instructions, [(key, _constant(each)) for key, each in members]])
+                    holders.append((value, members))
+        for value, members in holders:  # This shows which list has which items, and in what order.
+            held = [(key, own.get(id(each), 0)) for key, each in members]
+            values.append(_hash([own[id(value)], held if type(value) in (list, tuple) else sorted(held)]))
         return code, values
 
     def _members(self, value: Any, is_held: bool) -> tuple[list[tuple[str, Any]], bool]:
@@ -84,7 +92,7 @@ class _Walk:
             instructions = _all_instructions(value.__code__) if is_users else ()
             read = {each.argval for each in instructions if each.opname == "LOAD_GLOBAL"}
             cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
-            members = [(name, cell.cell_contents) for name, cell in cells if cell != CellType()]
+            members = [(name, cell.cell_contents) for name, cell in cells if cell != CellType() and name != "__class__"]
             members += [(name, value.__globals__.get(name)) for name in sorted(read)]
             return [*members, ("", value.__defaults__), ("", value.__kwdefaults__)], is_users
         if kind in (MethodType, staticmethod, classmethod):
@@ -94,40 +102,54 @@ class _Walk:
         if issubclass(kind, property):
             return [("", value.fget)], is_held
         if issubclass(kind, ModuleType):
-            return self._named(vars(value), set()) if is_users_module(value) else [], True
+            is_users = kind is ModuleType and is_users_module(value)  # A look at a lazy module would run it.
+            return self._named(list(vars(value).items()), set()) if is_users else [], True
         if kind in _CONTAINERS:
-            return self._items(value), is_held
+            return self._items(value, self.keys), is_held
         owner = value if issubclass(kind, type) else kind
         bases = [base for base in reversed(owner.__mro__) if _is_users(base)]
-        attributes = {name: each for base in bases for name, each in vars(base).items()}
+        attributes = [each for base in bases for each in vars(base).items()]  # `super()` reaches those overridden.
         if owner is not value:
-            slots = [name for name, each in attributes.items() if isinstance(each, MemberDescriptorType)]
-            attributes |= {name: getattr(value, name, None) for name in (*slots, *attributes.get("_fields", ()))}
-            attributes |= vars(value) if kind.__dictoffset__ else {}
+            slots = [name for name, each in attributes if type(each) is MemberDescriptorType]
+            fields = {name: getattr(value, name, None) for name in (*slots, *dict(attributes).get("_fields", ()))}
+            attributes += (fields | (vars(value) if kind.__dictoffset__ else {})).items()
         is_users = bool(bases) or (is_held and kind in (SimpleNamespace, argparse.Namespace))
         if not is_users:
-            return list(attributes.items()), False
-        called = {name for name, each in attributes.items() if type(each) is FunctionType and name not in _NOT_CALLED}
+            return attributes, False
+        called = {name for name, each in attributes if type(each) is FunctionType and name not in _NOT_CALLED}
         # Python calls special methods without naming them, and a library may call any.
-        return self._named(attributes, {name for name in called if name.endswith("__") or not is_held}), True
+        called = {name for name in called if name.endswith("__") or not is_held}
+        members = self._named(attributes, called | _CONSTRUCTORS if owner is value else called)
+        if issubclass(kind, dict) and dict.__len__(value) <= MOST_ITEMS:  # Its keys may be read as attributes.
+            members += self._items(dict(dict.items(value)), self.names)
+        return members, True
 
-    def _items(self, container: Any) -> list[tuple[str, Any]]:
+    def _items(self, container: Any, keys: set[str]) -> list[tuple[str, Any]]:
         if len(container) > MOST_ITEMS:
             return []
-        if isinstance(container, dict):  # One with a key that the code names is a configuration, with more in it.
-            named = [(key, each) for key, each in container.items() if isinstance(key, str) and key in self.names]
-            return named or sorted(((_constant(key), each) for key, each in container.items()), key=lambda x: x[0])
+        if isinstance(container, dict):  # One with a key that the code looks up is a configuration, with more in it.
+            named = [(key, each) for key, each in container.items() if type(key) is str and key in keys]
+            pairs = named or [(_constant(key), each) for key, each in container.items()]
+            return sorted(pairs, key=lambda x: x[0]) + [("", key) for key in container if type(key) is tuple]
         items = container if isinstance(container, list | tuple) else sorted(container, key=_constant)
         return [("", each) for each in items]
 
-    def _named(self, attributes: dict[str, Any], methods: set[str]) -> list[tuple[str, Any]]:
-        return [(name, attributes[name]) for name in sorted(methods | (attributes.keys() & self.names))]
+    def _named(self, attributes: list[tuple[str, Any]], methods: set[str]) -> list[tuple[str, Any]]:
+        return sorted((each for each in attributes if each[0] in methods or each[0] in self.names), key=lambda x: x[0])
 
     def _instructions(self, code: CodeType) -> list[tuple[str, str]]:
         """Describes code without its lines and its docstring."""
-        arguments = [(each.opname, each.argval) for each in _all_instructions(code)]
-        self.names |= {argument for _, argument in arguments if isinstance(argument, str)}
-        return [(name, _literal(argument)) for name, argument in arguments]
+        found = list(_all_instructions(code))
+        self.names |= {each.argval for each in found if isinstance(each.argval, str)}
+        for before, each, after in zip(found, found[1:], found[2:], strict=False):
+            is_looked_up = after.opname == "BINARY_SUBSCR" or after.argrepr == "[]" or before.argval == "get"
+            if is_looked_up and each.opname == "LOAD_CONST" and isinstance(each.argval, str):
+                self.keys.add(each.argval)
+        return [(each.opname, _literal(each.argval)) for each in found]
+
+
+def _hash(description: list[Any]) -> int:
+    return xxhash.xxh3_64_intdigest(ascii(description).encode())
 
 
 def _is_users(definition: FunctionType | type) -> bool:
@@ -151,4 +173,10 @@ def _constant(value: Any) -> str:
         return repr(value.tolist()) if value.size <= MOST_ELEMENTS and value.dtype.kind in "biuf" else ""
     if type(value) is str:
         return repr(value) if len(value) <= MOST_ITEMS and os.sep not in value else ""
+    if type(value) is bytes:
+        return _constant(value[: MOST_ITEMS + 1].decode("latin-1"))
+    if type(value) is slice:
+        return repr([_constant(each) for each in (value.start, value.stop, value.step)])
+    if issubclass(type(value), enum.Enum):
+        return f"{value._name_}={_constant(value._value_)}"
     return repr(value) if issubclass(type(value), int | float | np.number | range) else ""
