@@ -952,3 +952,14 @@ The new scenarios have, most of them on both engines:
 
 Runs 19 and 22 were made after their fixes were written, on the older commit, to see the faults fail. **Not checked:** real GPUs, Slurm, jumps of the clock, decay that only the scrub finds, and any job but one.
 Nothing that was changed after 481265a has been through this check.
+
+## The checker on the jax engine, in part
+
+`python -m checker campaign --engine jax` was run on d2e87cd with seed 0, on three shared cores of a machine at loads of 130 to 240. **It did not finish:** there was time for 12 of its 39 runs.
+Those had 55 faults, and the judge found no violation. The undisturbed runs come last, so their bits were not compared.
+
+An earlier start had four runs at a time, two builds and other tests on the same three cores, and was stopped. Four of its seven finished runs were flagged. Three of those gave up
+waiting for a first commit, or for a restarted machine. The fourth's two violations were not read. The same four scenarios were clean at two runs at a time.
+
+On stand-ins, the three runs of `tests/accelerators/test_campaign.py` had 10 faults, and no violation before the comparison with an undisturbed run. In an earlier start, at a
+low priority on those cores, two of them gave up waiting for their first commit.

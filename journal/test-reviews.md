@@ -168,6 +168,7 @@ Someone who wrote none of these changes read them.
 | `moved_bytes()[0]` for `sent_bytes()` in `test_xla_gloo_progress.py` | As strict. It is the same sum. |
 | The expected failure for a GPU worker's memory was split into two tests of the host and one of the device | The host's tests are stricter, since they use real stand-ins. **But no test held the default figure against a real GPU's needs, and it [could end honest runs](bugs/gpu_workers_host_memory_is_not_checked.md).** The old case, a real GPU worker with no setting, is an expected failure again. The device's test is weak: it can pass only if a fix asks `cuda.free_bytes`. |
 | The checker reads `CHECKER_LOADED_KBIT_S` | As strict, since the default is the old 50,000 and only one test sets it. Whoever exports a higher value gets an easier fault, and the record does not say so. |
+| `test_a_slow_link_behind_a_tiny_queue_only_delays` runs the checker's scenario, and only with `--runxfail` | **It shows its bug.** Its scenario had six aborts and no commit in three minutes behind the queue, and the judge found seven violations. The three cores were shared. An earlier start was stopped, because too much else ran on them. CI never runs it, so nothing will say when it breaks or is cured. |
 
 ## The second reading's own changes
 
