@@ -202,3 +202,20 @@ Someone who wrote none of these changes compared each with the test that it repl
 | `test_an_edit_to_any_file_of_a_large_corpus_is_seen` unsets `SLURM_JOB_ID` | As strict. Inside a Slurm job it would have hashed the files, and so not tested their times. |
 | `the_scripts_shell_is_killed` became a strict expected failure | Sound, as the test of a bug that is open again. The fault is the same, and only `FAILED` is excused. Any other end, or a requeue, turns it red. Whoever fixes the bug must assert the requeue again. |
 | `watchers()` moved to `Site`, and leaves out a process whose parent is a watcher | As strict. It always searched the whole site. The child that it leaves out is a Slurm command before its `exec`. |
+
+## The reviews' own changes
+
+Someone who wrote none of them read every change to an existing test since 48e3fc7. None is weaker.
+
+| Change | Verdict |
+|---|---|
+| `test_data_that_came_just_before_a_pause_…` makes its delivery count as congested | Stricter. It has the same pause and limit. It fails if the delivery is dated now, at the last acknowledgement, or not at all. |
+| The test of rounds has 80 trips again | As strict as the original, whose loop, trips and limit of 10 rounds are its first case. All five cases pass. The 16 trips belong only to a new expected failure. |
+| `the_scripts_shell_is_killed` became an expected failure | Sound, since its fix was undone. It has the same fault, and excuses only an end as `FAILED`. The changelog still announced that fix, and no longer does. |
+| `watchers()` moved to `Site`, and leaves out a watcher's children | As strict. It always searched the whole site, and a child is left out only while its parent is counted. |
+| `remake_history` takes a cause in place of a flag, and one test unsets `SLURM_JOB_ID` | As strict. The cases and the assertions are the same, and the case under Slurm has a test of its own. |
+
+The known issues were also held against the expected failures and docs/promises.md. Three gaps in the check of a job's reads had neither a test nor a line in the README,
+and nor had the watcher that outlives `submit`. They have both now. docs/promises.md said that only GPUs find faults late, and gave the promise of exit codes an excuse
+that nothing needs. Both are mended. That promise names one more reason for code 1 than at 43807c4, a last commit that cannot be verified, which
+[used to end with 0](bugs/finished_run_without_shards_exits_0.md). No promise is weaker.

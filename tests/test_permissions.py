@@ -246,6 +246,32 @@ def test_a_strangers_file_that_appears_just_before_os_open_is_refused(scratch, m
         os.close(os.open(scratch / "data", os.O_RDONLY))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An audit hook runs before the call.")
+def test_a_strangers_empty_file_which_they_can_fill_after_the_check_is_refused(scratch):
+    as_stranger('touch "$1/data"; chmod 666 "$1/data"', scratch)
+    flags = os.O_RDWR | os.O_CREAT
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        sys.audit("open", str(scratch / "data"), "a+", flags)  # A real call would depend on `fs.protected_regular`.
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A library's files are known by such names.")
+@pytest.mark.parametrize("folder", ["x.dist-info", "lib/site-packages"])
+def test_a_strangers_file_is_refused_whatever_they_call_its_folder(scratch, folder):
+    as_stranger('mkdir -p "$1"; echo 7 > "$1/data"', scratch / folder)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (scratch / folder / "data").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="An audit hook is not told of a `dir_fd`.")
+def test_a_name_in_another_directory_is_not_taken_for_a_strangers_in_the_current_one(scratch, tmp_path, monkeypatch):
+    as_stranger('echo 7 > "$1/data"', scratch)
+    (tmp_path / "data").touch()
+    monkeypatch.chdir(scratch)
+    with contextlib.ExitStack() as stack, guarding_reads():
+        stack.callback(os.close, own := os.open(tmp_path, os.O_RDONLY))
+        os.close(os.open("data", os.O_RDONLY, dir_fd=own))
+
+
 def test_a_read_that_was_refused_between_two_batches_fails_the_next(scratch):
     as_stranger('echo 7 > "$1/data"', scratch)
     made = []

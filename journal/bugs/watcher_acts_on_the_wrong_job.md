@@ -18,4 +18,5 @@
 
 The review also weighed the watcher against [clean-stop](../../docs/promises.md#clean-stop). That is about a command that is stopped or killed while it runs a job,
 and holds. But read by itself, "No process outlives its command" is not true of `submit`: the watcher lasts as long as the job that it queued, and up to 10 s more.
+So it is a known issue, and `test_no_process_outlives_submit` is expected to fail.
 It stays because without it `scancel` can leave a job queued, and a run can wait for ever.

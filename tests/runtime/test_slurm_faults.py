@@ -610,3 +610,16 @@ def test_a_job_whose_scripts_shell_is_killed_is_requeued(tmp_path):
         job.until(lambda: job.field("State") in ENDED or job.field("RestartCnt") != "0")
         if job.field("State") == "FAILED":
             raise EndedEarly
+
+
+class LeftBehind(Exception):
+    """A process has outlived its command."""
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=LeftBehind)
+def test_no_process_outlives_submit(tmp_path):
+    with Site(tmp_path, None) as site:
+        site.start(3).run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+        Job(site, *THREE_NODES, watched=True)
+        if site.watchers():
+            raise LeftBehind
