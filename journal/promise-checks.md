@@ -959,7 +959,7 @@ Nothing that was changed after 481265a has been through this check.
 Those had 55 faults, and the judge found no violation. The undisturbed runs come last, so their bits were not compared.
 
 An earlier start had four runs at a time, two builds and other tests on the same three cores, and was stopped. Four of its seven finished runs were flagged. Three of those gave up
-waiting for a first commit, or for a restarted machine. The fourth's two violations were not read. The same four scenarios were clean at two runs at a time.
+waiting for a first commit, or for a restarted machine. The fourth was flagged twice for slow progress. The same four scenarios were clean at two runs at a time.
 
 On stand-ins, the three runs of `tests/accelerators/test_campaign.py` had 10 faults, and no violation before the comparison with an undisturbed run. In an earlier start, at a
 low priority on those cores, two of them gave up waiting for their first commit.
