@@ -6,14 +6,14 @@
 **Cause.** That case was not luck. The smallest plans leave out any tiling whose estimated saving was under 64 bytes for each added operation. Here the loops were estimated to save 3 kB, and saved 25.
 In general, only a build shows what a plan needs, and a refusal builds a limited number.
 
-**Fix.** None yet.
+**Fix.** For the real case, [those loops are now built last](small_loops_were_never_built.md), and it fits in 33,468 bytes. In general, none yet.
 
-**Test.** The mocked test, which is expected to fail. For the real case, give that seed's third case the shares 0.68 and 0.45 of its first.
+**Test.** The mocked test, which is expected to fail. The real case is `test_a_cap_is_not_refused_if_loops_save_…`, which passes.
 
 **Cost.** None.
 
 **What failed.** Deleting that filter, `_saves_more_than_its_code`, cures the real case: it fits 40,000 bytes, and its refusal suggests 33,500. We undid it, because the suggestion in
-`test_a_step_that_closes_over_a_table_…` rose to 41.9 MB, above what 16 microbatches need. Probably the extra variants use up `MOST_PLANS`. Building them only after all the others is untried.
+`test_a_step_that_closes_over_a_table_…` rose to 41.9 MB, above what 16 microbatches need. Probably the extra variants use up `MOST_PLANS`.
 
 We also tried a last resort that would make the promise true by construction: the whole search for every round cap, from twice the uncapped peak downwards. For that seed, a program of
 200 instructions, it took 19 searches and 17 builds in place of 6, and over four times as long. Seed 315001 is at the limit for a runaway without it. It was not even enough, since the exact cap steers

@@ -31,4 +31,5 @@ proposed, applied and solved dozens of such variants, and built two, which neede
 That leaves it at about the watchdog's limit there, so the test is still expected to fail. What remains is 12 builds of different programs: two first attempts, four smallest plans, and six for the suggested caps.
 Only the two for the second suggestion could go without breaking the promise under "Refusals", by quoting the first. That would save a sixth, which is too little for a steady test, and would refuse more steps that fit.
 
-A campaign of 278 new models, on the code before this attempt, found no false refusal and one more runaway: the third case of seed 1100294, which is disturbed too. It has not been traced, or replayed since.
+A campaign of 278 new models, on the code before this attempt, found no false refusal and one more runaway: the third case of seed 1100294, which is disturbed too. Replayed after it, on 0.10.2 and a very busy machine, that case is refused within the limit.
+Its trace is like that of 315001: ten builds of different programs, each some six times as slow for the disturbance.

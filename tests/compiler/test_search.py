@@ -245,6 +245,21 @@ def test_no_cap_is_refused_that_the_plan_for_a_much_larger_cap_would_fit():
     assert peak_if_one_cap_is_lucky(31 * 10**6, 80e6) == peak_if_one_cap_is_lucky(80 * 10**6, 80e6)
 
 
+def test_a_step_is_not_refused_if_it_fits_with_a_loop_that_seemed_not_to_pay():
+    """The loop saves under 64 bytes for each operation, but XLA fuses them into one."""
+
+    def long_chain(x):
+        products = x[:, None] * x
+        for _ in range(100):
+            products = jnp.sin(products)
+        return products @ x
+
+    mesh, x = jax.sharding.Mesh(jax.devices()[:1], ("data",)), np.ones(32, np.float32)
+    compiled = meshcut.jit(long_chain, mesh, memory=4000).lower(x).compile()
+    assert compiled.plan.peak_bytes <= 4000
+    np.testing.assert_allclose(compiled(x), long_chain(x), rtol=1e-5)
+
+
 def lookup_job():
     table = np.random.default_rng(0).standard_normal((2_000_000, 4), np.float32)
 

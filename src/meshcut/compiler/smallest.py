@@ -77,6 +77,21 @@ class SmallestPlans:
             self._effort = 0
             yield from self._builds_from(self._root(may_roll=False))
 
+    def builds_with_small_loops(self) -> Iterator[Built]:
+        """Yields the smallest variant's plan with the loops that seemed not to pay, if there is effort to spare.
+
+        They do pay if XLA fuses their operations, or if the estimate has missed copies of what they tile.
+        """
+        variant, found = min(self._solved, key=lambda each: each.least_bytes), list[Variant]()
+        if variant.may_rewrite and self._has_effort_to_spare:
+            with contextlib.suppress(BadInput):
+                found.extend(propose_loops(variant, variant.fixed_bytes, buffer_bytes=0))
+        leanest = min(found, key=lambda each: each.least_bytes, default=variant)
+        saved_bytes = variant.least_bytes - leanest.least_bytes
+        if LEAST_PROGRESS * variant.least_bytes < saved_bytes <= BUFFER_BYTES * len(leanest.problem.nodes):
+            candidate = _smallest_of(leanest)
+            yield self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate)
+
     def rival_caps(self, cap_bytes: int) -> list[int]:
         """Returns the round caps under which a search might beat these plans, or none if a cap is far too small.
 

@@ -10,7 +10,7 @@ import pytest
 from meshcut.passes import Rewrite
 from meshcut.target import Link, Target
 from tests.fuzz.models.campaign import FAILURES, RUNAWAY_S, record_of, run_part_of_seed, run_seed, totals
-from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, judge_refusal, run_cases
+from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
 from tests.fuzz.models.reference import draw_samples, rounding_spreads
 from tests.support.campaigns import Log, Result, run_in_processes
@@ -94,6 +94,13 @@ def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, reque
     task = partial(run_part_of_seed, (ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)[seed], seed in ONCE_FALSELY_REFUSED)
     (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
     assert [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES] == []
+
+
+@pytest.mark.long
+def test_a_cap_is_not_refused_if_loops_save_far_more_than_their_estimate():
+    model, setup, (uncapped, _, capped, *_) = draw(309042)
+    outcomes = run_cases(model, setup, [uncapped, replace(capped, cap_share=0.45)], 309042)
+    assert [each.kind for each in outcomes if each.kind not in (Kind.COMPILING, Kind.RUNNING)] == [Kind.CLEAN] * 2
 
 
 @pytest.mark.parametrize(
