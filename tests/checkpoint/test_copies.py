@@ -203,6 +203,18 @@ def test_the_mesh_does_not_stay_in_one_place_while_a_spare_is_in_another(devices
     assert not membership.assign() and membership.machines() == machines
 
 
+def test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_device():
+    membership = Membership((0, 1), copies=2)
+    for name, device in zip("abc", ["h:1", "h:1", "i:1"], strict=True):
+        last = membership.hear(0, Status(name, name, 1, location=Location(device, name)))
+    membership.assign()
+    membership.was_spread = membership.is_spread
+    assert not membership.spares_for([last], committed=1)
+    membership.hand_over([last], [], committed=1)
+    membership.assign()
+    assert last.ranks and not membership.missing_machines
+
+
 @pytest.mark.xfail(strict=True, reason="One host rehearses a cluster in this way (README, Known issues).")
 def test_agents_on_the_only_device_are_one_disk():
     assert len({machine.disk for machine in placement_on("aa", copies=2).machines}) == 1

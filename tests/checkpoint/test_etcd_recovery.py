@@ -392,6 +392,27 @@ def test_no_log_of_a_second_founding_meets_the_first_in_raft(cluster, tmp_path):
         assert "--force-new-cluster" in decide(cluster, longer, other)
 
 
+def test_a_longer_log_of_an_earlier_cluster_at_the_same_addresses_outvotes_no_commit(cluster, tmp_path):
+    earlier = client.EtcdLog(cluster.settings(name="earlier"))
+    for index in range(40):
+        earlier.create(index, b"")
+    cluster.wait_for(0)
+    cluster.kill(0, 1, 2)
+    cluster.data_dir(0).rename(tmp_path / "backup")
+    for index in (1, 2):
+        shutil.rmtree(cluster.data_dir(index))
+    cluster.start_unchecked(0, 1, 2)
+    cluster.wait_for(0, 1, 2)
+    commit_one(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.data_dir(0))
+    (tmp_path / "backup").rename(cluster.data_dir(0))
+    with supervised(cluster, 0, 1, 2):
+        cluster.wait_for(0, 1, 2)
+        assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
+        eventually(lambda: list(cluster.data_dir(0).glob("kept-*")))
+
+
 def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):
     found_without_member_2(cluster)
     cluster.kill(0, 1)

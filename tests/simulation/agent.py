@@ -105,9 +105,9 @@ class AgentProcess(Process):
                 self.world.record(name, fields)
             case s.FetchProgram() if self.machine.blocked_stage != "fetch":
                 address = self.copies.location if self.copies else None
-                setup = self.world.setup
+                setup, location = self.world.setup, self.machine.location
                 fetched = s.ProgramFetched(
-                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s
+                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s, location
                 )
                 self.later(FETCH_S, self.feed, fetched)
             case s.Quit(finish):

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from meshcut.checkpoint import CommitLog, Damaged, Save, SaveFailed, Shards
+from meshcut.checkpoint.replication.disks import Location
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -289,3 +290,36 @@ def test_a_leader_takes_the_whole_policy_from_the_log():
         assert len(world.commits) > 10 and all(step % 7 == 0 for step in world.commits[-5:])
         log = world.open_log()
         assert log.placement.copies == 3 and len(log.commits) > 5
+
+
+class OnDevices(Scripted):
+    """Two ranks and three agents, whose directories are on these devices."""
+
+    def __init__(self, *devices: str) -> None:
+        super().__init__(ranks=2, hosts=3, slots=1, copies=2, num_coordinators=2)
+        for number, device in enumerate(devices):
+            self.machines[f"host{number}"].location = Location(device, str(number))
+        self.run(3)
+
+
+@pytest.mark.parametrize("leader_is_lost", [False, True])
+def test_a_run_that_has_had_several_hosts_waits_rather_than_commit_on_one_device(leader_is_lost):
+    with OnDevices("a:1", "a:1", "b:1") as world:
+        world.machines["host2"].power_off()
+        if leader_is_lost:
+            world.coordinator_hosts[0].power_off()
+        world.run(1)
+        before = world.commits[-1]
+        world.run(60)
+        assert world.commits[-1] == before and "share one device" in world.events("waiting")[-1]["reason"]
+        world.machines["host2"].power_on()
+        world.run(10)
+        assert world.commits[-1] > before
+
+
+def test_a_rehearsal_on_one_host_goes_on_with_its_spare():
+    with OnDevices("a:2", "a:1", "a:1") as world:
+        before = world.commits[-1]
+        world.machines["host0"].power_off()
+        world.run(15)
+        assert world.commits[-1] > before + 10
