@@ -219,3 +219,12 @@ The known issues were also held against the expected failures and docs/promises.
 and nor had the watcher that outlives `submit`. They have both now. docs/promises.md said that only GPUs find faults late, and gave the promise of exit codes an excuse
 that nothing needs. Both are mended. That promise names one more reason for code 1 than at 43807c4, a last commit that cannot be verified, which
 [used to end with 0](bugs/finished_run_without_shards_exits_0.md). No promise is weaker.
+
+## Two tests of a second founding
+
+Someone who wrote neither read them, and tried their faults on real processes with three and five members.
+
+| Change | Verdict |
+|---|---|
+| `test_a_second_founding_gives_way_…` replaces the expected failure that forbade the founding | Justified, and as strict about the commit. The old test forbade what no member can tell from an honest first start of two. The new one has the same faults, and asks each of the three for the commit. It does not check that the second cluster refuses a run, on which the fix rests; `test_new_founds_nothing_while_the_only_member_with_data_is_down` does. A writer that kept trying throughout lost nothing. |
+| `test_the_only_copy_of_another_history_…` puts a run into the second cluster | As strict. Without a run that cluster now gives way, and the line under test would never be reached. The assertion is the same, and the test above covers the former case. Both clusters having runs was tested only with a running majority, though. With all members stopped, [commits were lost](bugs/etcd_disk_of_an_earlier_cluster_outvotes_commits.md). |

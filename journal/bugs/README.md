@@ -23,6 +23,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A read-only disk could not offer its copies](read_only_disk_cannot_offer_its_copies.md)
 - [`train --etcd` crashed on a full disk](full_disk_crashes_resume_on_local_disks.md)
 - [A copy of another member's disk keeps the log down](etcd_disk_of_another_member_stalls.md)
+- [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)
 - [A cancelled resume left `serve` and `export` with different addresses](cancelled_resume_breaks_export.md)
 - [A lost generation made the intact commits before it unusable](lost_log_tail_blocks_going_back.md)
 - [A flipped bit in one member's key looks like damage](flipped_etcd_key_fakes_damage.md)

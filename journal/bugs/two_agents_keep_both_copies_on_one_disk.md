@@ -32,4 +32,12 @@ and one is moved to a spare that comes late, whenever a generation starts. The t
 **What failed.** With a single device, each directory still counts as a disk. No placement is safer there, so the only fix is a refusal. That was tried, by never counting further directories.
 `recount_accepts_emptied_shards.py` and `run_ends_with_one_copy_after_known_loss.py`, the two scripts that were run with it, then never got a commit. The tests, the scripts
 and the documents' trials all stand several machines on one device, and nothing that an agent can see tells them from a real run.
-`test_agents_on_the_only_device_are_one_disk` is expected to fail. A run whose other hosts are all gone or at fault is in that state too, if one host can hold its whole mesh.
+`test_agents_on_the_only_device_are_one_disk` is expected to fail.
+
+**Fourth fix.** A run whose other hosts were all gone or at fault was in that state too, if one host could hold its whole mesh. The placement in the log now says whether the run has had several hosts.
+Such a run begins no generation on one device. It waits and says why, under any leader and after a restart. A machine that was blamed or slow keeps a rank if it has the only other device.
+The tests are `test_a_run_that_has_had_several_hosts_waits_rather_than_commit_on_one_device` and `test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_device`.
+It costs that wait, which `--copies 1` ends, and one optional field in a placement. A run of an earlier version is covered from its next generation on several hosts.
+
+**What failed then.** The first form also waited in a run that had had several devices of one host. `read_only_disk_cannot_offer_its_copies.py` then committed nothing in 60 s. It gives one agent a loop device,
+makes that read-only, and expects three agents on the host's own device to go on. So a run that never leaves one host is still not covered.
