@@ -180,3 +180,21 @@ At 3d589e7, 8 machines ran 522 new models for nine minutes. The probes after eac
 The false refusals are seeds 308021, 309029, 309042, 311014, 312022, 312029, 315004, 315010 and 315042. In two of the three that we read, `microbatches=3` fits a cap that the
 default refuses. The runaways are 308005, 310023, 312021, 313019, 315001 and 315019. 20,000 cases have not been run on this code.
 Three of each kind are now in CI, and pass, except 315001 on the newest JAX: see [the refusals](bugs/suggested_cap_contradicts_refusal.md) and [the runaways](bugs/planning_runs_away.md).
+
+## Campaigns with the later kinds of model
+
+These drew second derivatives, constant keys and guarded singularities too. Each ran on JAX 0.10.2, on a part of one busy machine, until it was stopped.
+A model takes about two core-minutes, and those in progress at the end are not counted. Only the verdicts of the first were kept.
+
+| Commit | First seed | Models | Clean | On a mesh | Wrong (models) | Error | Falsely refused | Runaway |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 43978e2 | 1010000 | 189 | | | 5 | | 2 | |
+| 9876dfb | 1100000 | 129 | 742 | 301 | 0 | 0 | 0 | 0 |
+| 71c9b60 | 1100200 | 157 | 958 | 505 | 0 | 1 | 0 | 1 |
+
+- The five wrong answers were NaN gradients with disturbed bits, and had one cause, which is fixed: a mask was shared between two copies that the user wrote.
+- Of the false refusals, 1010113 has been cured, and 1010082 was the judge's mistake.
+- The error is seed 1100327. JAX 0.10.2 raises it in the reference, before Meshcut runs, and 0.12.2 does not.
+- The runaway is seed 1100294. Since the search skips loops that save no memory, that case is refused in about 140 of its 200 core-seconds.
+
+No campaign of 2,000 models has yet run on one version of this code.
