@@ -794,6 +794,20 @@ emptied 40 s later. The limits were 90 s for a commit and 15 s for a stop. It di
 
 A first start ended before any fault, because its script had not started the machines.
 
+**A second rebuilding,** with the code of ea4983c2's own change but before some unrelated ones, took the two kinds of job that the first lacked: `--stages 3`, and recomputation under a cap.
+
+| | |
+|---|---|
+| As in the original | Seven machines with their own disks and boot IDs, 12 workers, two coordinators, a spare, three members of etcd, 200 Mbit/s, busy loops, exports throughout, `--keep 0`, 26 faults of its kinds, and limits of 90 and 15 s |
+| Not as in the original | The job, the recorder and the order of the faults, which were not kept. The cap, which was 9.5 MB. Two jobs on seven machines each, where four shared seven; the record does not say which two had `--keep 0`. TLS. Three cores for everything, shared with tests |
+
+Each job got through its 26 faults, with over 330 commits. The worst abort took 9.5 s and the worst recovery 52 s, and all copies were made again. **It has 4 flags, and so has not passed:** in each job, `status` twice gave no answer in 95 s.
+That was at the same two times in both, while tests ran at a higher priority on the same cores. That is the likely cause, but it was not shown. This verdict covers the faults only: the last exports, one job's stop and the comparison of bits had not ended.
+An earlier start was stopped after 8 and 10 faults to free the cores. Its one flag is an abort just before its record ends, which was not looked into.
+
+Two small clusters with several agents and devices on each host lost all of one host's disks six times. Bits and exports were right, and a run that was left with one device committed nothing, even after a restart.
+They had one flag: a standby that was still starting when the run was stopped ended after 17.8 s.
+
 The checker's campaign on local disks ran with TLS at 466e242, with seed 0: 86 faults, no lost commit, and **3 violations**. Two were [a `train` that started before etcd](bugs/train_starts_before_etcd.md), since fixed.
 The third stands. In `0-move-1` the leader was killed after a move's commit and before its `moved` event. No worker reported an abort, probably because none was in a step, and the run resumed from that commit within a second.
 
