@@ -23,7 +23,6 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A read-only disk could not offer its copies](read_only_disk_cannot_offer_its_copies.md)
 - [`train --etcd` crashed on a full disk](full_disk_crashes_resume_on_local_disks.md)
 - [A copy of another member's disk keeps the log down](etcd_disk_of_another_member_stalls.md)
-- [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)
 - [A cancelled resume left `serve` and `export` with different addresses](cancelled_resume_breaks_export.md)
 - [A lost generation made the intact commits before it unusable](lost_log_tail_blocks_going_back.md)
 - [A flipped bit in one member's key looks like damage](flipped_etcd_key_fakes_damage.md)
@@ -181,6 +180,9 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The doctor passed a worker whose integers were all wrong](doctor_reads_only_rank_0.md)
 - [`submit --dry-run --etcd` failed where Slurm is installed but does not answer](dry_run_needs_slurms_controller.md)
 - [A dying fork server failed two calls](dying_fork_server_fails_two_calls.md)
+- [A long run resumed after an edit that changed its earlier batches](edit_to_batch_in_a_long_run.md)
+- [The hash of `batch`'s code overlooked ordinary edits](edit_to_batch_is_overlooked.md)
+- [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)
 - [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
 - [A member that had never run helped to found a second cluster](etcd_never_started_member_founds_again.md)
 - [A member of etcd depended on its temporary directory](etcd_sockets_in_tmp.md)
@@ -208,7 +210,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
 - [A job with no file resumed on another corpus](job_object_resumes_on_another_corpus.md)
 - [A job ended for good when its script's process was killed](killed_script_ends_the_job.md)
-- [A Slurm job ended for good if its script's shell was killed](killed_shell_ends_the_job.md)
+- [A Slurm job ends for good if its script's shell is killed](killed_shell_ends_the_job.md)
 - [A resume missed an edit to a file of a large corpus](large_corpus_is_compared_by_size.md)
 - [Two refusals that come late](late_refusals.md)
 - [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
@@ -238,25 +240,28 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A preloaded tcmalloc ended honest runs](preloaded_allocator_ends_an_honest_run.md)
 - [A job in /tmp still obeyed a stranger's files](python_call_imports_a_strangers_module.md)
 - [What a backward pass computed again behind the user's barrier did not count as a copy](recomputation_behind_a_barrier_is_no_copy.md)
+- [A requeued job was held up or refused for a new copy of its corpus](requeue_onto_a_new_copy_is_refused.md)
 - [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
 - [A standby that had restarted got no history](restarted_standby_gets_no_history.md)
 - [A resume could stand for hours, in silence or for nothing](resume_stands_for_earlier_batches.md)
 - [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
 - [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)
+- [A second fault put off the abort for lost large packets](second_fault_hides_lost_large_packets.md)
 - [`meshcut serve` exited at its start, and worked on a second try](serve_finds_its_port_taken.md)
 - [A service that was killed while its command started ended the command](service_killed_while_its_command_starts.md)
 - [Silent connections kept new clients of etcd waiting](silent_connections_delay_new_clients.md)
 - [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
 - [A GPU that computes slowly is not named (open)](slow_gpu_is_not_named.md)
 - [A link of 10 Mbit/s behind a tiny queue aborts steps (open)](slow_link_tiny_queue_false_abort.md)
+- [A step was refused because its loops seemed not to pay](small_loops_were_never_built.md)
 - [A starting `train` waited for etcd only once, and waited for mistakes too](start_waits_for_etcd_only_once.md)
 - [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
 - [An agent that was told to stop during an outage of etcd never left](stopped_agent_waits_for_etcd_for_ever.md)
 - [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
 - [A stranger got past the check of a job's own reads](stranger_gets_past_the_check_of_reads.md)
 - [A stranger's Slurm job blocked `submit`](strangers_slurm_job_blocks_submit.md)
-- [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
+- [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
@@ -264,4 +269,5 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A user's primitive with a 16-bit result was refused](users_primitive_with_narrow_result_refused.md)
 - [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
 - [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
+- [The Slurm watcher changed another job, and took a booting one for broken](watcher_acts_on_the_wrong_job.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)
