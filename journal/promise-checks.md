@@ -803,7 +803,7 @@ A first start ended before any fault, because its script had not started the mac
 
 Each job got through its 26 faults, with over 330 commits. The worst abort took 9.5 s and the worst recovery 52 s, and all copies were made again. **It has 4 flags, and so has not passed:** in each job, `status` twice gave no answer in 95 s.
 That was at the same two times in both, while tests ran at a higher priority on the same cores. That is the likely cause, but it was not shown. This verdict covers the faults only: the last exports, one job's stop and the comparison of bits had not ended.
-An earlier start was stopped after 8 and 10 faults to free the cores. Its one flag is an abort just before its record ends, which was not looked into.
+An earlier start was stopped after 8 and 10 faults to free the cores. Its one flag is the abort after a kill that it was stopped too soon to record as a fault.
 
 Two small clusters with several agents and devices on each host lost all of one host's disks six times. Bits and exports were right, and a run that was left with one device committed nothing, even after a restart.
 They had one flag: a standby that was still starting when the run was stopped ended after 17.8 s.
