@@ -886,7 +886,7 @@ The earlier limits, timing and workloads are unchanged. Every run is listed, and
 **No run had a wrong bit or lost a commit.** Floats were within 2.3e-7, and no worker passed 90% of `process_bytes`, apart from those that were inflated on purpose.
 Run 6 had only the known issues of its commit: two brief pauses, lost large packets and a minute without etcd. Run 5's abort after 17.7 s did not recur in it, or later.
 
-The later runs shared 32 cores with each other and with a full CI, at loads of up to 200. A process beside them never overslept by more than 0.03 s,
+The later runs shared 32 cores with each other and with a full CI, at loads of up to 200. A process beside runs 16 to 24 never overslept by more than 0.03 s,
 or took over 0.2 s to sync. So the machine never stalled, and the flags are Meshcut's.
 
 | Broken | What the record showed | Standing |
@@ -935,8 +935,9 @@ The earlier limits, timing and workloads are unchanged. Every run is listed, and
 | 22 | 9876dfb | 270222 | 2 that restart the standby | 6 | 1,629 | 108 | none | **P61**, in 6 tries of 6 |
 | 23 | 481265a | 270222 | the same 2, and `decay` mended | 10 | 1,503 | 53 | 5.0 s | none |
 | 24 | 481265a | 270224 | all 19, unchanged, nine at a time | 81 | 4,421 | 295 | 7.5 s | none |
+| 25 | e10ceb53 | 270301 | the same, after the last fixes | 81 | 4,445 | 408 | 8.8 s | none |
 
-**No run had a wrong bit or lost a commit.** Floats were within 2.3e-7. The runs shared 32 cores with other work, at loads of up to about 200. A process beside them never overslept by
+**No run had a wrong bit or lost a commit.** Floats were within 2.3e-7. The runs shared 32 cores with other work, at loads of up to about 200. A process beside runs 16 to 24 never overslept by
 half a second, so the flags are not the machine's.
 
 | Broken | What the record showed | Standing |
@@ -965,7 +966,10 @@ The new scenarios have, most of them on both engines:
   Another machine's disk is now frozen.
 
 Runs 19 and 22 were made after their fixes were written, on the older commit, to see the faults fail. **Not checked:** real GPUs, Slurm, jumps of the clock, decay that only the scrub finds, and any job but one.
-Nothing that was changed after 481265a has been through this check.
+
+**Run 25** was made once, by another independent reviewer, at a load of about 90. Its judge caught 15 of 15 doctored records, and flagged none of the 45 promises that it observes.
+The slowest recovery took 26.9 s, and no worker passed 85% of `process_bytes`. It has only the 19 original scenarios, so it says nothing about the faults of the known issues, or those
+that only runs 17 to 23 have. Nothing that was changed after e10ceb53 has been through this check.
 
 ## The checker on the jax engine, in part
 
