@@ -33,3 +33,6 @@ Only the two for the second suggestion could go without breaking the promise und
 
 A campaign of 278 new models, on the code before this attempt, found no false refusal and one more runaway: the third case of seed 1100294, which is disturbed too. Replayed after it, on 0.10.2 and a very busy machine, that case is refused within the limit.
 Its trace is like that of 315001: ten builds of different programs, each some six times as slow for the disturbance.
+
+The next campaign found another, the second case of seed 1200009, on 0.10.2. It is disturbed, and takes a gradient through a gradient. In a minute's profile, half of the time went to
+builds and half to exploring variants. We have tried no fix for it, and its test is expected to fail.

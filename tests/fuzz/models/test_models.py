@@ -82,14 +82,14 @@ def test_drawn_models(seed):
 
 
 ONCE_FALSELY_REFUSED = {309042: (0, 2), 311014: (0, 2), 312029: (6, 7)}
-ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,)}
+ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,), 1200009: (0, 1)}
 """For each seed, the case that failed, after the one that its cap is a share of."""
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
-    if seed == 315001 and jax.__version_info__ >= (0, 11):
+    if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
         request.applymarker(pytest.mark.xfail(reason="a known issue", strict=False))
     task = partial(run_part_of_seed, (ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)[seed], seed in ONCE_FALSELY_REFUSED)
     (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
