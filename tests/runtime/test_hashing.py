@@ -53,7 +53,8 @@ def test_machines_check_each_others_rows_until_they_are_seen_to_read_the_same_fi
     assert list(map(state.checked_ranks, machines)) == [(1,), (2,), (0,)]
     for agent, copy in zip("abc", copies, strict=True):
         hashes = {1: {(COPY, 0): copy}}
-        state.hear(0, mock.Mock(agent=agent, finished=0, batch_hashes=hashes, metrics=(), nan_changes={}, saves=()))
+        nothing_else = {"metrics": (), "nan_changes": {}, "saves": (), "stall": None}
+        state.hear(0, mock.Mock(agent=agent, finished=0, batch_hashes=hashes, **nothing_else))
     state.compare_batches(BatchHistory(), str)
     assert state.batches_until == 1 and list(map(state.checked_ranks, machines)) == checked
 
