@@ -191,10 +191,11 @@ A model takes about two core-minutes, and those in progress at the end are not c
 | 43978e2 | 1010000 | 189 | | | 5 | | 2 | |
 | 9876dfb | 1100000 | 129 | 742 | 301 | 0 | 0 | 0 | 0 |
 | 71c9b60 | 1100200 | 157 | 958 | 505 | 0 | 1 | 0 | 1 |
+| c833ffb8 | 1200000 | 86 | 488 | 211 | 0 | 1 | 0 | 1 |
 
 - The five wrong answers were NaN gradients with disturbed bits, and had one cause, which is fixed: a mask was shared between two copies that the user wrote.
 - Of the false refusals, 1010113 has been cured, and 1010082 was the judge's mistake.
-- The error is seed 1100327. JAX 0.10.2 raises it in the reference, before Meshcut runs, and 0.12.2 does not.
-- The runaway is seed 1100294. Since the search skips loops that save no memory, that case is refused in about 140 of its 200 core-seconds.
+- The errors are seeds 1100327 and 1200092. JAX 0.10.2 raises them in the reference, before Meshcut runs, and 0.12.2 does not.
+- One runaway is seed 1200009, which [is open](bugs/planning_runs_away.md). The other is 1100294. Since the search skips loops that save no memory, that case is refused in about 140 of its 200 core-seconds.
 
 No campaign of 2,000 models has yet run on one version of this code.
