@@ -13,6 +13,7 @@ from meshcut.api.exporting import export
 from meshcut.checkpoint import (
     Disk,
     Etcd,
+    LogUnavailable,
     Schema,
     Shards,
     Unreachable,
@@ -25,7 +26,8 @@ from meshcut.checkpoint import (
     remember_etcd,
 )
 from meshcut.cli.etcd import etcd_settings
-from meshcut.errors import BadInput
+from meshcut.cli.status import status
+from meshcut.errors import BadInput, MeshcutError
 from tests.checkpoint.support import MESH, assert_holds_step, leaf, save_step, small_schema, start_run
 
 
@@ -104,6 +106,17 @@ def test_a_read_lock_on_an_old_readable_lock_file_blocks_neither_training_nor_co
             assert is_live(tmp_path)
 
 
+def test_status_does_not_say_that_there_is_no_commit_if_the_log_does_not_answer(tmp_path, monkeypatch, capsys):
+    def unavailable(*_, **__):
+        raise LogUnavailable("etcd does not answer")
+
+    saved_run(tmp_path)
+    monkeypatch.setattr("meshcut.checkpoint.open_log", unavailable)
+    with pytest.raises(MeshcutError, match="does not answer"):
+        status(tmp_path)
+    assert "last commit  unknown" in capsys.readouterr().out
+
+
 def test_an_export_that_cannot_pin_its_commit_does_not_call_it_damaged(tmp_path):
     log = saved_run(tmp_path)  # There is no lock file to open, as for a user who may only read.
     with pytest.raises(Unreachable, match="was retired while"), read_saved(tmp_path) as reader:
@@ -124,6 +137,19 @@ def test_an_export_replaces_no_special_file_and_no_file_of_any_run(tmp_path):
     assert (tmp_path / "pipe").is_fifo()
     for _ in range(2):
         export(run, run / "weights.safetensors")
+
+
+@pytest.mark.parametrize("orbax", [False, True])
+@pytest.mark.parametrize(("code", "raised"), [(errno.EACCES, BadInput), (errno.EIO, MeshcutError)])
+def test_an_export_to_a_forbidden_directory_is_a_mistake_and_not_a_failure(tmp_path, monkeypatch, orbax, code, raised):
+    def refuse(*_):  # Root may write anywhere, so a mode would not do.
+        raise OSError(code, os.strerror(code))
+
+    saved_run(tmp_path / "run", Schema.of(MESH, [leaf(MESH, "x", (3,), "int32")]))
+    monkeypatch.setattr("pathlib.Path.mkdir", refuse)
+    with pytest.raises(MeshcutError, match=os.strerror(code)) as refusal:
+        export(tmp_path / "run", tmp_path / "out", orbax=orbax)
+    assert refusal.type is raised
 
 
 def test_an_export_writes_through_a_symbolic_link(tmp_path):

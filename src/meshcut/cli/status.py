@@ -47,8 +47,10 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
     if run.step_time is not None:
         numbers = [f"{name} {value:.4g}" for name, value in (run.metrics or {}).items() if isinstance(value, float)]
         yield "step", "  ".join([f"{run.step}, {_ago(run.step_time)}", *numbers[:3]])
-    yield "last commit", f"step {run.committed_step}, digest {run.state_digest}" if run.kept_steps else "none"
-    if run.kept_steps:
+    if not run.kept_steps:
+        yield "last commit", "unknown" if run.log_problem else "none"
+    else:
+        yield "last commit", f"step {run.committed_step}, digest {run.state_digest}"
         earlier = "..., " if len(run.kept_steps) > STEPS_SHOWN else ""
         yield "steps kept", earlier + ", ".join(map(str, run.kept_steps[-STEPS_SHOWN:]))
     if run.steps_per_hour and run.goodput_kept and run.median_step_s:

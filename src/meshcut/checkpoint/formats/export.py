@@ -60,7 +60,10 @@ def draft_of(path: Path) -> Iterator[Path]:
                 shutil.rmtree(path.parent / name)
     directory = path.with_name(f".{path.name}.draft-{secrets.token_hex(6)}")
     try:
-        directory.mkdir(0o775)
+        try:
+            directory.mkdir(0o775)
+        except PermissionError as error:
+            raise BadInput(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
         with open(directory / "unlocked", "wb") as lock:
             with contextlib.suppress(OSError):  # Without locks the draft has no `lock`, and no other export deletes it.
                 fcntl.flock(lock, fcntl.LOCK_EX)
