@@ -52,6 +52,23 @@ first used, and that download is not possible where we work. A script of our own
 `vulture` again found nothing dead. The longest runs of repeated lines that a search found were imports, signatures, message
 fields and the examples' tables of sizes, and they were left alone.
 
+## A third user
+
+At b72e954f, an independent review began from a fresh clone and an empty home directory, as a user without root, on Python 3.11.
+`make demo`, `pip install .` and every command in the README and the tutorial worked as written. So did those in the pages on commands,
+data, `meshcut.jit`, the API, monitoring, the doctor and the examples, and on loopback those for agents, a standby, a trial of etcd, `serve` and
+`calibrate`. A run with a killed worker ended with the digest of an undisturbed one, and two agents with that of one. Slurm, the accelerators' compilers
+and TensorBoard's viewer were not tried, and the ViT ran for 2 steps and not 50. Of about 60 everyday mistakes, none gave a traceback.
+
+| What happened | Now |
+|---|---|
+| With etcd stopped, `status` said `last commit  none` | [It says `unknown`](bugs/status_says_no_commit_without_its_log.md) |
+| An export to a forbidden directory exited with 1 | [With 2](bugs/export_to_a_forbidden_directory.md) |
+| The README and the tutorial trained different jobs in `runs/first`, so whoever followed both in one folder was refused | The tutorial has its own directory |
+| Nothing said that the examples' commands need Flax, that TensorBoard's viewer is a further package, or that a trial of etcd with one agent needs `--copies 1` | The pages do |
+| Ctrl-C in the first 0.1 s, while Python imports the command, prints Python's traceback. From 0.2 s on it exited with 130 and none | Left: nothing has been started by then |
+| A job that imports a missing package is told its name and line, and then to make the code run under `jax.jit` | Left |
+
 ## Wrong answers found by reading
 
 - **Floats with no infinity.** The identity of `max` was minus infinity cast to the type, which in `float8_e4m3fn` is NaN. A split
