@@ -1,4 +1,4 @@
-"""Which edits to a job count as edits to its `batch`."""
+"""Which edits to a job count as edits, so that a resume makes its earlier batches again however long that takes."""
 
 import importlib.util
 import sys
@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from meshcut.runtime.input.batch_code import hash_batch_code
+from meshcut.runtime.input.job_code import JobCode, SourceFile
+from meshcut.runtime.input.job_syntax import hash_syntax
 
 JOB = '''
 import dataclasses, functools, typing, numpy as np
@@ -56,14 +58,61 @@ def hash_of(text, corpus=None):
     return hash_batch_code(names["build"]())
 
 
-@pytest.mark.parametrize("number", range(101, 115))
-def test_an_edit_that_batch_can_reach_counts(number):
-    assert hash_of(JOB).with_values != hash_of(JOB.replace(str(number), "999")).with_values
+def syntax_of(text, *scripts, **settings):
+    return hash_syntax([text.encode()], [each.encode() for each in scripts], settings)
+
+
+@pytest.mark.parametrize("number", [*range(101, 115), *range(201, 207), 208])
+def test_any_edit_to_the_code_counts(number):
+    edited = JOB.replace(str(number), "999")
+    assert syntax_of(JOB) != syntax_of(edited) and syntax_of("", JOB) != syntax_of("", edited)
+
+
+def test_comments_docstrings_and_layout_do_not():
+    edited = "\n" + JOB.replace("207", "999").replace("209", "999").replace('"web": ', "\n'web':")
+    assert syntax_of(JOB) == syntax_of(edited) and syntax_of("", JOB) == syntax_of("", edited)
+    assert hash_of(JOB) == hash_of(edited)
+
+
+def test_they_do_in_a_job_that_reads_docstrings_and_in_a_file_that_cannot_be_parsed():
+    assert syntax_of("'a'\nprompt = __doc__") != syntax_of("'b'\nprompt = __doc__")
+    assert syntax_of("( # a") != syntax_of("( # b")
+
+
+def test_a_setting_counts_unless_it_is_a_path_and_a_backup_of_the_source_does_not():
+    assert len({syntax_of(JOB), syntax_of(JOB, end="</a>"), syntax_of(JOB, end="</b>"), syntax_of(JOB, end="/a")}) == 4
+    assert syntax_of(JOB, data="/scratch/1") == syntax_of(JOB, JOB, data="/scratch/2")
+
+
+def test_a_library_counts_whether_or_not_the_caller_has_imported_it(tmp_path, monkeypatch):
+    texts = {"job/job.py": b"import mixing", "mixing.py": b"import weights\ndef f(): import plots", "weights.py": b"1"}
+    (tmp_path / "job").mkdir()
+    for name, text in (texts | {"plots.py": b"2", "unused.py": b"3"}).items():
+        (tmp_path / name).write_bytes(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    job, modules = SourceFile.read(tmp_path / "job/job.py"), {x.stem: SourceFile.read(x) for x in tmp_path.glob("*.py")}
+    in_a_notebook = JobCode(job, modules, imported_earlier=tuple(modules))
+    assert JobCode(job, {}).reachable_texts() == in_a_notebook.reachable_texts() == list(texts.values())
+    (tmp_path / "weights.py").write_text("4")
+    assert (
+        in_a_notebook.hash
+        != JobCode(job, modules | {"weights": SourceFile.read(tmp_path / "weights.py")}, tuple(modules)).hash
+    )
+
+
+@pytest.mark.parametrize("number", [108, 109, 111, 114])
+def test_in_a_notebook_an_edit_to_a_function_that_batch_can_reach_counts(number):
+    assert hash_of(JOB) != hash_of(JOB.replace(str(number), "999"))
 
 
 @pytest.mark.parametrize("number", range(201, 210))
-def test_any_other_edit_does_not(number):
+def test_in_a_notebook_an_edit_that_batch_cannot_reach_does_not(number):
     assert hash_of(JOB) == hash_of("\n" + JOB.replace(str(number), "999"))
+
+
+@pytest.mark.xfail(strict=True, reason="A value may differ each time that a notebook runs (README, Known issues).")
+def test_in_a_notebook_an_edit_to_a_constant_counts():
+    assert hash_of(JOB) != hash_of(JOB.replace("101", "999"))
 
 
 def test_a_corpus_is_not_read_and_no_object_is_too_strange():
@@ -75,14 +124,13 @@ def test_a_corpus_is_not_read_and_no_object_is_too_strange():
     for _ in range(100_000):
         chain = [chain]
     documents = [[0] * 4000 for _ in range(100)]
-    assert hash_of(JOB, documents).with_values != hash_of(JOB.replace("109", "999"), documents).with_values
+    assert hash_of(JOB, documents) != hash_of(JOB.replace("109", "999"), documents)
     assert hash_of(JOB, [np.broadcast_to(0, 1 << 40), list(range(10**5)), Proxy(), chain, {"a": 10**5000}])
 
 
 BASE = "class A:\n def f(self): return @\n"
 PHASES = "def f(): return 1\ndef g(): return 2\n"
 KIND = "class Kind(enum.Enum):\n A = 1\n B = 2\n"
-OPEN = pytest.mark.xfail(strict=True, reason="A hash cannot follow all that code may do (README, Known issues).")
 
 
 @pytest.mark.parametrize(
@@ -100,16 +148,18 @@ OPEN = pytest.mark.xfail(strict=True, reason="A hash cannot follow all that code
         ("spans = {(1, @): 2}", "list(spans)", "3", "4"),
         ("span = slice(@)", "span", "3", "4"),
         ("end = b'@'", "end", "a", "b"),
-        pytest.param("end = '</@>'", "end", "a", "b", marks=OPEN),
-        pytest.param('mix = {"web": 1, "books": @}', 'mix["web"] / sum(mix.values())', "1", "2", marks=OPEN),
-        pytest.param("mix = {@}", "list(mix)[n]", "1: 0, 2: 0", "2: 0, 1: 0", marks=OPEN),
-        pytest.param("span = collections.namedtuple('Span', 'a b')(1, @)", "range(*span)", "3", "4", marks=OPEN),
+        ("end = '</@>'", "end", "a", "b"),
+        ('mix = {"web": 1, "books": @}', 'mix["web"] / sum(mix.values())', "1", "2"),
+        ("mix = {@}", "list(mix)[n]", "1: 0, 2: 0", "2: 0, 1: 0"),
+        ("span = collections.namedtuple('Span', 'a b')(1, @)", "range(*span)", "3", "4"),
     ],
 )
 def test_an_edit_counts_however_batch_comes_by_it(definitions, read, before, after):
     job = f"import collections, enum\n{definitions}\ndef build(): return lambda n: {read}"
-    assert hash_of(job.replace("@", before)) == hash_of("# A comment.\n" + job.replace("@", before))
-    assert hash_of(job.replace("@", before)).with_values != hash_of(job.replace("@", after)).with_values
+    assert syntax_of(job.replace("@", before)) == syntax_of("# A comment.\n" + job.replace("@", before))
+    assert syntax_of(job.replace("@", before)) != syntax_of(job.replace("@", after))
+    if "def " in definitions and "phases" not in definitions:
+        assert hash_of(job.replace("@", before)) != hash_of(job.replace("@", after))
 
 
 def test_a_lazy_module_is_not_run(tmp_path, monkeypatch):

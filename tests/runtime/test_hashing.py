@@ -132,7 +132,7 @@ def slow_job(monkeypatch):
     return job
 
 
-def test_an_edit_to_the_code_delays_a_resume_only_briefly(slow_job):
+def test_another_environment_delays_a_resume_only_briefly(slow_job):
     assert data_check.remake_history(slow_job, range(1, 1001), "", print, mock.Mock()) == {}
     assert slow_job.seconds == data_check.QUICK_S
 

@@ -4,6 +4,8 @@ import contextlib
 import os
 import resource
 import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -200,25 +202,56 @@ import os, numpy as np, meshcut
 from meshcut.runtime.launch import data_check
 
 data_check.QUICK_S = 0  # As if the batches so far had taken days to make.
-SKIPPED, LOG_EVERY, SCRATCH = {7}, 10, "/tmp/" + os.environ.get("NODE", "")
+SKIPPED, END, SCRATCH = {7}, "</s>", "/tmp/" + os.environ.get("NODE", "")
 
 def batch(n):
-    return np.int32(n * (n not in SKIPPED) * bool(SCRATCH) + (n == 1) * int(os.environ.get("SHIFT", 0)))
+    open(f"{os.environ['DATA']}/made{n}", "w").close()
+    shift = int(os.environ.get("SHIFT", 0)) + len(END)
+    return np.int32(n * (n not in SKIPPED) * bool(SCRATCH) + (n == 1) * shift)
 
-def build(mesh):
+def build(mesh, logs=""):
     return meshcut.Job(mesh, lambda key: np.int32(0), batch, lambda total, x: (total + x, {}), {}, {})
 """
 
 
-def test_a_long_run_notices_an_edit_to_its_batch_and_is_not_held_up_by_any_other(tmp_path, start, monkeypatch):
+@pytest.mark.parametrize("edit", [("{7}", "{1}"), ("</s>", "</end>")])
+def test_a_long_run_notices_an_edit_to_its_batch(tmp_path, start, edit):
     (tmp_path / "job.py").write_text(LONG_RUN)
     start(steps=3, mesh="data=1").result()
-    (tmp_path / "job.py").write_text(LONG_RUN.replace("{7}", "{1}"))
+    (tmp_path / "job.py").write_text(LONG_RUN.replace(*edit))
     assert "at least one of batch(0) to batch(2)" in start(mesh="data=1").refusal()
-    (tmp_path / "job.py").write_text(LONG_RUN.replace("10", "20"))
-    monkeypatch.setenv("NODE", "other")
-    run = start(mesh="data=1")
-    assert run.result()["committed_step"] == 6 and "made again" not in run.errors
+
+
+def test_a_long_run_is_held_up_once_by_an_edit_and_never_by_a_comment_a_path_or_a_node(tmp_path, start, monkeypatch):
+    def is_held_up(text, steps):
+        (tmp_path / "job.py").write_text(text)
+        (tmp_path / "data/made1").unlink(missing_ok=True)
+        monkeypatch.setenv("NODE", f"node{steps}")
+        run = start(steps=steps, mesh="data=1", logs=f"/scratch/{steps}")
+        assert run.result()["committed_step"] == steps
+        assert ("--allow-change data" in run.errors) == (steps > 3 and (tmp_path / "data/made1").exists())
+        return "made again" in run.errors
+
+    edited = LONG_RUN.replace("{7}", "{70}")
+    assert not is_held_up(LONG_RUN, 3)
+    assert is_held_up(edited, 4)
+    assert not is_held_up(edited + "# A comment.", 5)
+
+
+def test_a_long_run_of_a_job_that_a_script_passes_notices_an_edit_to_a_constant(tmp_path, start):
+    call = "\nmeshcut.train(build({'d': 1}), {'d': 1}, steps=int(os.environ['STEPS']), run_dir='run')"
+
+    def run(text, steps):
+        (tmp_path / "script.py").write_text(text + call)
+        environment = os.environ | {"STEPS": str(steps), "NODE": str(steps)}
+        return subprocess.run(
+            [sys.executable, "script.py"], cwd=tmp_path, env=environment, capture_output=True, text=True
+        )
+
+    assert run(LONG_RUN, 3).returncode == 0
+    (tmp_path / "data/made1").unlink()
+    assert run(LONG_RUN + "# A comment.", 4).returncode == 0 and not (tmp_path / "data/made1").exists()
+    assert "at least one of batch(0) to batch(3)" in run(LONG_RUN.replace("{7}", "{1}"), 5).stderr
 
 
 @pytest.mark.xfail(strict=True, reason="A variable may differ on each node (README, Known issues).")

@@ -1,21 +1,18 @@
-"""Hashes the part of a job's own code that `batch` can reach, to tell an edit to that from any other.
+"""Hashes the user's functions that the `batch` of a `meshcut.Job` can reach, since a notebook has no file to compare.
 
-It follows globals, closures, attributes that the code names, and functions that were given to a library. Unlike a
-program's fingerprint it leaves out paths and all that is large, since a corpus lies behind `batch`. The hash refuses
-nothing by itself. It only decides whether a resume makes the earlier batches again (see launch/data_check.py).
+It follows globals, closures, attributes that the code names, and functions that were given to a library. The hash
+refuses nothing by itself. It only decides whether a resume makes the earlier batches again (see launch/data_check.py).
 """
 
 import argparse
 import contextlib
 import dis
-import enum
-import os
 import sys
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
 from functools import partial
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import xxhash
@@ -23,8 +20,7 @@ import xxhash
 from meshcut.ir.fingerprint import is_users_module
 
 MOST_ITEMS = 4096
-MOST_ELEMENTS = 64
-"""A container or a string with more items, or an array with more elements, is data and no constant."""
+"""A container with more items is data, and is not opened."""
 MOST_MEMBERS = 100_000
 """Once a walk has met this many, it opens no more containers, and at twice as many it ends."""
 _CONTAINERS = (dict, OrderedDict, defaultdict, list, tuple, set, frozenset)
@@ -34,25 +30,17 @@ _NOT_CALLED = _CONSTRUCTORS | {"__repr__", "__eq__", "__hash__", "__annotate_fun
 """These name every attribute of an object, whichever of them `batch` reads."""
 
 
-class BatchCode(NamedTuple):
-    """Hashes of what `batch` can reach."""
-
-    instructions: int
-    with_values: int
-    """It also covers the numbers and words that the code holds. Those may differ between commands, as a time does."""
-
-
-def hash_batch_code(batch: Any) -> BatchCode:
-    """Returns the hashes. Call it before `batch`, which may fill caches."""
+def hash_batch_code(batch: Any) -> int:
+    """Returns the hash. Call it before `batch`, which may fill caches."""
     walk, known = _Walk(), -1
     while known != len(walk.names) + len(walk.keys):  # Later code may name more attributes of an earlier object.
         known = len(walk.names) + len(walk.keys)
-        code, values = walk.run(batch)
-    return BatchCode(*(_hash(sorted(each)) for each in (code, code + values)))
+        code = walk.run(batch)
+    return _hash(sorted(code))
 
 
 class _Walk:
-    """Visits the nearest objects first. Values count only where the user's code holds them, and not a library."""
+    """Visits the nearest objects first."""
 
     def __init__(self) -> None:
         self.names: set[str] = set()
@@ -60,11 +48,10 @@ class _Walk:
         self.keys: set[str] = set()
         """Those of the strings that it looks up, as in `options["seed"]` or `options.get("seed")`."""
 
-    def run(self, root: Any) -> tuple[list[int], list[int]]:
-        """Returns the hashes of the user's functions, and of the constants in each object and in what it holds."""
-        code, values, met = [], [], 0
+    def run(self, root: Any) -> list[int]:
+        """Returns the hashes of the user's functions."""
+        code, met = [], 0
         pending, seen = deque([(root, True)]), dict[tuple[int, bool], Any]()
-        own, holders = dict[int, int](), []
         while pending and met < 2 * MOST_MEMBERS:
             value, is_held = pending.popleft()
             if (id(value), is_held) in seen or (met > MOST_MEMBERS and type(value) in _CONTAINERS):
@@ -74,15 +61,9 @@ class _Walk:
                 members, is_users = self._members(value, is_held)
                 met += len(members)
                 pending += [(each, is_users) for _, each in members if not issubclass(type(each), _LEAVES)]
-                if is_users:
-                    instructions = [_hash(self._instructions(value.__code__))] if type(value) is FunctionType else []
-                    code += instructions
-                    own[id(value)] = _hash([instructions, [(key, _constant(each)) for key, each in members]])
-                    holders.append((value, members))
-        for value, members in holders:  # This shows which list has which items, and in what order.
-            held = [(key, own.get(id(each), 0)) for key, each in members]
-            values.append(_hash([own[id(value)], held if type(value) in (list, tuple) else sorted(held)]))
-        return code, values
+                if is_users and type(value) is FunctionType:
+                    code.append(_hash(self._instructions(value.__code__)))
+        return code
 
     def _members(self, value: Any, is_held: bool) -> tuple[list[tuple[str, Any]], bool]:
         """Returns what an object refers to, by name, and whether those are the user's."""
@@ -129,10 +110,9 @@ class _Walk:
             return []
         if isinstance(container, dict):  # One with a key that the code looks up is a configuration, with more in it.
             named = [(key, each) for key, each in container.items() if type(key) is str and key in keys]
-            pairs = named or [(_constant(key), each) for key, each in container.items()]
+            pairs = named or [(key if type(key) is str else "", each) for key, each in container.items()]
             return sorted(pairs, key=lambda x: x[0]) + [("", key) for key in container if type(key) is tuple]
-        items = container if isinstance(container, list | tuple) else sorted(container, key=_constant)
-        return [("", each) for each in items]
+        return [("", each) for each in container]
 
     def _named(self, attributes: list[tuple[str, Any]], methods: set[str]) -> list[tuple[str, Any]]:
         return sorted((each for each in attributes if each[0] in methods or each[0] in self.names), key=lambda x: x[0])
@@ -165,18 +145,3 @@ def _all_instructions(code: CodeType) -> Iterator[dis.Instruction]:
 
 def _literal(value: Any) -> str:
     return repr(sorted(map(repr, value)) if isinstance(value, frozenset) else value)
-
-
-def _constant(value: Any) -> str:
-    """Describes a number, a word or a small array. It returns "" for anything else, and for a path."""
-    if type(value) is np.ndarray:
-        return repr(value.tolist()) if value.size <= MOST_ELEMENTS and value.dtype.kind in "biuf" else ""
-    if type(value) is str:
-        return repr(value) if len(value) <= MOST_ITEMS and os.sep not in value else ""
-    if type(value) is bytes:
-        return _constant(value[: MOST_ITEMS + 1].decode("latin-1"))
-    if type(value) is slice:
-        return repr([_constant(each) for each in (value.start, value.stop, value.step)])
-    if issubclass(type(value), enum.Enum):
-        return f"{value._name_}={_constant(value._value_)}"
-    return repr(value) if issubclass(type(value), int | float | np.number | range) else ""

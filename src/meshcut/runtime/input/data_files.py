@@ -14,6 +14,7 @@ import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import psutil
 import xxhash
@@ -54,14 +55,14 @@ def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
     return hasher.intdigest()
 
 
-def hash_scripts(opened: OpenedFiles) -> list[str]:
-    """Returns the hashes of the files of code that were run by their paths, as a configuration may be."""
+def read_scripts(opened: OpenedFiles) -> dict[str, bytes]:
+    """Returns, by their hashes, the files of code that were run by their paths, as a configuration may be."""
     imported = {getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values())}
-    hashes = []
+    scripts = {}
     for path in opened.code.keys() - imported:
         with contextlib.suppress(OSError):
-            hashes.append(hash_file(path))
-    return sorted(hashes)
+            scripts[hash_file(path)] = Path(path).read_bytes() if path.endswith(".py") else b""
+    return scripts
 
 
 def _local_devices() -> set[int]:

@@ -92,7 +92,7 @@ class JobCode(msgspec.Struct, frozen=True):
                     modules[name] = SourceFile.read(file)
                     unread.append((name, modules[name]))
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        return JobCode(own, others, tuple(earlier), time.time())
+        return JobCode(own, others, tuple(name for name in earlier if name in others), time.time())
 
     @property
     def hash(self) -> str:
@@ -104,14 +104,35 @@ class JobCode(msgspec.Struct, frozen=True):
         quoted = {name for text in self._own_texts() for name in re.findall(rb"""(?<=["'])\w+(?=["'])""", text)}
         return sorted((name, value) for name, value in environment.items() if os.fsencode(name) in quoted)
 
-    def _own_texts(self) -> list[bytes]:
-        """Returns the files that the job imported or that lie in its folder, whatever else a command has imported."""
+    def reachable_texts(self) -> list[bytes]:
+        """Returns the files that the job has imported, and those that their import statements lead to.
+
+        That is the same whatever else the process has run. A library outside the job's folder may be a vast checkout,
+        so only the imports at the top of its files are followed.
+        """
         folder = Path(self.job_file.path).parent
-        return [self.job_file.text] + [
-            file.text
-            for name, file in sorted(self.modules.items())
-            if name not in self.imported_earlier or Path(file.path).is_relative_to(folder)
-        ]
+        found = {"": self.job_file} | {name: self.modules[name] for name in self.modules.keys() - self.imported_earlier}
+        unread, seen = list(found), set(found)
+        while unread:
+            source = found[importer := unread.pop()]
+            names = _names_imported_by(importer, source, only_top=not Path(source.path).is_relative_to(folder)) - seen
+            seen |= names
+            for name in (name for name in names if _package_of(name) not in _LOADED_ONCE):
+                if file := _users_file(name, _find_without_importing(name)):
+                    found[name] = self.modules.get(name) or SourceFile.read(file)
+                    unread.append(name)
+        return [found[name].text for name in sorted(found)]
+
+    def _own_texts(self) -> list[bytes]:
+        """Returns the files that the job imports or that lie in its folder, whatever else a command has imported."""
+        folder = Path(self.job_file.path).parent
+        others = {name for name in self.imported_earlier if not Path(self.modules[name].path).is_relative_to(folder)}
+        unread = [("", self.job_file), *((name, file) for name, file in self.modules.items() if name not in others)]
+        while unread and others:
+            imported = _names_imported_by(*unread.pop()) & others
+            others -= imported
+            unread += [(name, self.modules[name]) for name in imported]
+        return [self.job_file.text] + [file.text for name, file in sorted(self.modules.items()) if name not in others]
 
     def agrees_with(self, other: "JobCode") -> bool:
         """Returns whether the two have the same text for every file that both include."""
@@ -269,12 +290,13 @@ def _loaded_specs() -> dict[str, importlib.machinery.ModuleSpec]:
     return {name: spec for name, each in modules.items() if (spec := vars(each).get("__spec__"))}
 
 
-def _names_imported_by(importer: str, source: SourceFile) -> set[str]:
+def _names_imported_by(importer: str, source: SourceFile, only_top: bool = False) -> set[str]:
     """Returns every name in a file's import statements that may be a module's, with those of its packages."""
     package = importer if Path(source.path).stem == "__init__" else importer.rpartition(".")[0]
     names: list[str] = []
     with contextlib.suppress(SyntaxError, ValueError):  # Importing it will say so, if that ever happens.
-        for node in ast.walk(ast.parse(source.text)):
+        tree = ast.parse(source.text)
+        for node in tree.body if only_top else ast.walk(tree):
             if isinstance(node, ast.Import):
                 names += [alias.name for alias in node.names]
             elif isinstance(node, ast.ImportFrom) and node.level <= len(package.split(".")) * bool(package):

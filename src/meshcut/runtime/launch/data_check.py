@@ -4,8 +4,8 @@ The commit's hashes were made by batch loaders, whose libraries are set up to ro
 command's may round differently. So a difference that it finds counts only if a process like theirs finds it too.
 
 Only making every earlier batch again can show that none has changed, which may take as long as the run's loading did.
-So that is done if a file that the job reads has changed, or the code that `batch` can reach. After any other change to
-the job's code or environment it is done if it is quick.
+So that is done if a file that the job reads has changed, or its code, or a setting. A comment, a path or the
+environment may differ whenever a job is requeued, so after a change to those it is done only if it is quick.
 """
 
 import contextlib
@@ -28,15 +28,16 @@ from meshcut.runtime.input import data_files, hashing, rehash
 from meshcut.runtime.input.batch_code import hash_batch_code
 from meshcut.runtime.input.data_sample import DataSample
 from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.input.job_syntax import hash_syntax, texts_of_main_script
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.batch_hashes import (
-    BATCH_CODE,
     CODE,
     FILES,
     LATER_FILES,
     SOURCE,
+    SYNTAX,
     History,
     Totals,
     find_change,
@@ -44,10 +45,10 @@ from meshcut.runtime.protocol.batch_hashes import (
 from meshcut.sharding import Mesh
 
 QUICK_S = 10.0
-"""An edit that `batch` does not seem to reach is nearly always harmless, so it may delay a resume only by this much."""
+"""A job that nobody has edited must go on, so another environment may delay a resume only by this much."""
 REPORT_EVERY_S = 600.0
 _FILE_CHANGED = "file that the job reads has changed, or been copied anew"
-_BATCH_EDITED = "function or a constant that the job's `batch` uses has changed"
+_JOB_EDITED = "setting or a line of the job's code has changed"
 
 
 class DataCheck:
@@ -61,6 +62,8 @@ class DataCheck:
         self,
         job: Job,
         compared: Job,
+        path: str,
+        text: bytes | None,
         sources: Sequence[Source],
         opened: OpenedFiles,
         training: Training,
@@ -69,8 +72,7 @@ class DataCheck:
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         self.sample: DataSample = {}
-        self._batch_code = hash_batch_code(job.batch)
-        self._compared_code = self._batch_code if compared is job else hash_batch_code(compared.batch)
+        self._functions = hash_batch_code(job.batch) if text is None else 0
         with recording_sources() as made_on_demand, recording_files(opened):
             self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
@@ -83,7 +85,9 @@ class DataCheck:
         self.origin: Totals = {FILES: data_files.hash_contents(opened, sources)}
         """What commits are to record of the job's files, and once `find_change` has been called, of its code."""
         self._may_have_made_a_cache = any(os.path.isfile(path) or os.path.isdir(path) for path in opened.made)
-        self._scripts = data_files.hash_scripts(opened)
+        self._scripts = data_files.read_scripts(opened)
+        # A later batch may import more, and only a resume makes one.
+        self._texts = texts_of_main_script() if text is None else JobCode.capture(path, text).reachable_texts()
         self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
         start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
@@ -108,15 +112,19 @@ class DataCheck:
     ) -> str | None:
         """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
         committed = dict(self._start.commit.data) if self._start else {}
-        self.origin |= {SOURCE: self._batch_code.instructions, BATCH_CODE: self._batch_code.with_values}
+        self.origin[SOURCE] = self._functions
         if code:
-            parts = code.hash, sorted(source.settings.items()), self._scripts
+            parts = code.hash, sorted(source.settings.items()), sorted(self._scripts)
             self.origin[SOURCE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
             self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((*parts, *code.variables_named_in(os.environ))).encode())
             if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
                 self.origin[LATER_FILES] = committed[LATER_FILES]
             elif self._may_have_made_a_cache:
                 self.origin |= _hash_as_a_loader(rehash.Request(source, code, step=None)) or {}
+        if code and SYNTAX in committed and committed[SOURCE] == self.origin[SOURCE]:
+            self.origin[SYNTAX] = committed[SYNTAX]  # Another release of Python may parse the same text differently.
+        else:
+            self.origin[SYNTAX] = self._functions ^ hash_syntax(self._texts, [*self._scripts.values()], source.settings)
         if not self._start:
             return self._change
         commit = self._start.commit
@@ -133,9 +141,9 @@ class DataCheck:
         has_same_code = CODE in committed and committed[CODE] == self.origin.get(CODE)
         if (change := confirmed(self._change, None)) or not history or (has_same_files and has_same_code):
             return change
-        now = {SOURCE: self.origin[SOURCE], BATCH_CODE: self._compared_code.with_values}
-        is_edited = all(committed.get(subject, value) != value for subject, value in now.items())
-        cause = _FILE_CHANGED if not has_same_files else _BATCH_EDITED if is_edited else ""
+        subject = SYNTAX if SYNTAX in committed else SOURCE  # An older commit may have neither.
+        is_edited = committed.get(subject, self.origin[subject]) != self.origin[subject]
+        cause = _FILE_CHANGED if not has_same_files else _JOB_EDITED if is_edited else ""
         steps = range(history.first, commit.step + 1)
         try:
             totals = remake_history(self._compared, steps, cause, say, check_the_rest)

@@ -40,8 +40,9 @@ FILES: Subject = ("origin", "files")
 CODE: Subject = ("origin", "code")
 """The job's files, and its source, settings and environment. After a change a resume makes earlier batches again."""
 SOURCE: Subject = ("origin", "source")
-BATCH_CODE: Subject = ("origin", "batch code")
-"""`CODE` without the environment, and what `batch` can reach. If both have changed, it does so however slow that is."""
+"""`CODE` without the environment. For a `meshcut.Job` it is the functions that `batch` can reach."""
+SYNTAX: Subject = ("origin", "syntax")
+"""`SOURCE` without comments and paths. If that has changed, a resume makes them again however slow that is."""
 LATER_FILES: Subject = ("origin", "later files")
 """The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
 
