@@ -5,20 +5,26 @@ committed batch, so the resume exited with 0 once the earlier batches took over 
 
 **Cause.** One hash covered all of a job's source. A comment changes that too, so it could not be allowed to hold a run up for long.
 
-**Fix.** Each commit also records a hash of what `batch` can reach (`input/batch_code.py`): the user's functions, and the numbers, words and small tables
-that those read. If that differs, and so do the source or the settings, the earlier batches are made again however long it takes. Their values decide.
-Asking for both means that no time, node name or variable can hold up a job that nobody has edited. For a `meshcut.Job` the functions must differ.
+**Fix.** Each commit records a hash of the syntax trees of the job's files, and of its settings (`input/job_syntax.py`). If that differs at all, the earlier
+batches are made again however long it takes, and their values decide. Comments, docstrings, absolute paths in settings and the environment are not in it.
+A library that the caller had imported before the job now counts too. For a `meshcut.Job` the files are the calling script and its modules. A notebook
+has none, so for a `meshcut.Job` the functions that `batch` can reach still count (`input/batch_code.py`).
 
-**Test.** `test_a_long_run_notices_an_edit_to_its_batch_and_is_not_held_up_by_any_other`, and 23 edits in `tests/runtime/test_batch_code.py`.
+**Test.** `test_a_long_run_notices_an_edit_to_its_batch`, `test_a_long_run_is_held_up_once_by_an_edit_…`, `test_a_long_run_of_a_job_that_a_script_passes_…`
+and `tests/runtime/test_batch_code.py`. Two expectations were reversed on purpose: an edit that `batch` cannot reach used not to hold up a job that has a file,
+in that file and in `test_a_long_run_notices_an_edit_to_its_batch_and_is_not_held_up_by_any_other`.
 
-**Cost.** Such a resume takes as long as loading all earlier batches, even if the edit was harmless, and says so. If that is longer than a Slurm job's time limit it is
-refused. Both name `--allow-change data`. Any edit costs that if `batch` reads a number or a word that is new in each command. `Commit.data` has two more items,
-and a commit without them is treated as before.
+**Cost.** A resume after any edit, even of a learning rate, takes as long as loading all earlier batches on one machine, and says so with an estimate. If that is
+longer than a Slurm job's time limit it is refused, since each allocation would begin it anew. Both name `--allow-change data`. So editing the files of a
+submitted job can delay or end it when it is requeued. The next commit records the new hash, and a recovery or a takeover compares nothing.
+Each command parses the job's source a few more times. None of this was measured. `Commit.data` has `syntax` in place of `batch code`.
+An older commit is compared by the text, so there a comment or a path counts, once.
 
-**What failed.** Making the batches again after every edit would end a requeued job for a comment. The program's fingerprint reads every array, and so a
-whole corpus. Comparing a sample of earlier batches would miss one skipped step.
+**What failed.** A hash of the code and the constants that `batch` can reach [missed edits](edit_to_batch_is_overlooked.md) in two reviews running.
+The program's fingerprint reads every array, and so a whole corpus. Comparing a sample of earlier batches would miss one skipped step.
+Hashing whatever modules a process has loaded would hold up an unedited job, because a later batch or the caller may have imported more.
 
-**What remains.** The 10 s still hold for environment variables, for values in a library's objects, for paths, for containers of over 4,096 items and arrays of over 64, for a module
-that `batch` imports when it is called, and for the constants of a `meshcut.Job`. An honest requeue changes variables and paths too, and only making every batch again
-[tells the two apart](own_data_is_not_watched.md). `test_a_long_run_notices_a_variable_that_changes_its_earlier_batches` is expected to fail.
-A [second review](edit_to_batch_is_overlooked.md) found more, of which four kinds remain.
+**What remains.** The 10 s still hold for environment variables, for settings that are absolute paths, for the values that a `meshcut.Job` gets from a notebook or
+from its script's arguments, and for a module that is imported only after `batch(0)`, by a computed name or inside a function of a library outside the job's folder.
+All of those may differ in a job that nobody has edited, and only making every batch again [tells the two apart](own_data_is_not_watched.md).
+`test_a_long_run_notices_a_variable_that_changes_its_earlier_batches` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.

@@ -8,8 +8,8 @@ recorded only two batches.
 
 **Fix.** Values decide, and files only say when to look. Meshcut records the files that building the job and `batch(0)` read.
 Each machine loads and hashes the next one's lazy rows, until the leader sees that all read the same inodes. Each commit
-records a hash chain over all batches. A resume makes them again if a file's contents have changed, or if the code
-may have and that takes under 10 s. [An edit that reaches `batch`](edit_to_batch_in_a_long_run.md) has no such limit.
+records a hash chain over all batches. A resume makes them again if a file's contents have changed, or if the environment
+has and that takes under 10 s. [An edit to the code or the settings](edit_to_batch_in_a_long_run.md) has no such limit.
 
 **Test.** Those two, each now also with a file for every row. `test_files_that_differ_in_what_no_batch_has_used_end_no_run`
 has a log that the job reads, and unequal copies. The job fuzzer now draws lazy rows, and edits of one batch.
