@@ -17,4 +17,13 @@ The native engine's differences are within the noise. The jax engine, which now 
 No run had a failure. The main job ended with one digest in all twelve runs. On the jax engine each commit repeated its own digest, and the two had the same last loss and norm
 of the gradient, but other digests. Several fixes in between change last bits, and we did not trace which one did so here.
 
+The same comparison was made again with b72e954f, whose leases also follow lost data and whose log has heartbeats. Every difference is within the noise.
+No run had a failure, and the digests were as above: one for the main job, and one for each commit on the jax engine.
+
+| | 43807c4 | b72e954f | ratio of the medians |
+|---|---|---|--:|
+| the main job | 1.511, 1.413, 1.278 | 1.347, 1.306, 1.271 | 0.92 |
+| the same on capped links | 3.167, 3.211, 3.178 | 3.239, 3.133, 3.130 | 0.99 |
+| the small decoder on the jax engine | 2.548, 2.451, 2.385 | 2.434, 2.466, 2.445 | 1.00 |
+
 These jobs have no `while` or `cond`, so the agreements are not timed. Neither are tiny steps, a lost machine, or the proxy before etcd.
