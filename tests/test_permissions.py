@@ -1,8 +1,11 @@
 """Another user gets to a path first, and gains nothing. Folders that people share on purpose still work."""
 
 import contextlib
+import functools
+import importlib.util
 import os
 import py_compile
+import shutil
 import stat
 import subprocess
 import sys
@@ -22,6 +25,7 @@ from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
 from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
+from meshcut.frontend import guarded_imports
 from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.load import read_job_file
 from meshcut.hardware import read_target
@@ -230,8 +234,11 @@ def test_a_strangers_file_cannot_hide_from_the_check_for_a_moment(scratch, monke
         (scratch / "data").open().close()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An audit hook is not told of a `dir_fd`.")
-def test_a_strangers_file_that_appears_just_before_os_open_is_refused(scratch, monkeypatch):
+LOSES_A_RACE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The check comes before the call.")
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, pytest.param(os.O_CREAT, marks=LOSES_A_RACE)])
+def test_a_strangers_file_that_appears_just_before_os_open_is_not_opened(scratch, monkeypatch, flags):
     look = os.lstat
 
     def look_too_early(path, **options):
@@ -242,19 +249,19 @@ def test_a_strangers_file_that_appears_just_before_os_open_is_refused(scratch, m
                 as_stranger('echo 7 > "$1"', path)
 
     monkeypatch.setattr(os, "lstat", look_too_early)
+    with pytest.raises((BadInput, FileNotFoundError)), guarding_reads():
+        os.close(os.open(scratch / "data", flags))
+
+
+@pytest.mark.parametrize("mode", ["a+", "w+"])
+def test_a_strangers_empty_file_which_they_can_fill_after_the_check_is_refused(scratch, mode):
+    as_stranger('touch "$1/data" "$1/gpu.lock"; chmod 666 "$1"/*', scratch)
     with pytest.raises(BadInput, match="Another user"), guarding_reads():
-        os.close(os.open(scratch / "data", os.O_RDONLY))
+        (scratch / "data").open(mode).close()
+    with guarding_reads():  # A real call would depend on `fs.protected_regular`.
+        sys.audit("open", str(scratch / "gpu.lock"), mode, os.O_RDWR | os.O_CREAT)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An audit hook runs before the call.")
-def test_a_strangers_empty_file_which_they_can_fill_after_the_check_is_refused(scratch):
-    as_stranger('touch "$1/data"; chmod 666 "$1/data"', scratch)
-    flags = os.O_RDWR | os.O_CREAT
-    with pytest.raises(BadInput, match="Another user"), guarding_reads():
-        sys.audit("open", str(scratch / "data"), "a+", flags)  # A real call would depend on `fs.protected_regular`.
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A library's files are known by such names.")
 @pytest.mark.parametrize("folder", ["x.dist-info", "lib/site-packages"])
 def test_a_strangers_file_is_refused_whatever_they_call_its_folder(scratch, folder):
     as_stranger('mkdir -p "$1"; echo 7 > "$1/data"', scratch / folder)
@@ -262,14 +269,95 @@ def test_a_strangers_file_is_refused_whatever_they_call_its_folder(scratch, fold
         (scratch / folder / "data").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="An audit hook is not told of a `dir_fd`.")
-def test_a_name_in_another_directory_is_not_taken_for_a_strangers_in_the_current_one(scratch, tmp_path, monkeypatch):
+@pytest.mark.parametrize("path", ["own/../data", "own/link", "helper.py.cache"])
+def test_a_strangers_file_does_not_pass_for_part_of_ones_own_code(scratch, monkeypatch, path):
+    as_stranger('cd "$1"; touch data helper.py.cache', scratch)
+    (scratch / "own").mkdir()
+    (scratch / "own/link").symlink_to("../data")
+    for file in ("own/__init__.py", "helper.py"):
+        monkeypatch.setitem(sys.modules, file, types.SimpleNamespace(__file__=str(scratch / file)))
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (scratch / path).read_text()
+
+
+def load_by_path(path: Path, monkeypatch) -> types.ModuleType:
+    """Follows the recipe in the documents of importlib."""
+    spec = importlib.util.spec_from_file_location("loaded_by_path", path)
+    monkeypatch.setitem(sys.modules, spec.name, module := importlib.util.module_from_spec(spec))
+    spec.loader.exec_module(module)
+    return module
+
+
+def test_a_strangers_module_is_not_loaded_by_its_path(scratch, monkeypatch):
+    as_stranger('echo "raise SystemExit" > "$1/config.py"', scratch)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        load_by_path(scratch / "config.py", monkeypatch)
+    monkeypatch.syspath_prepend(scratch)
+    monkeypatch.setattr(guarded_imports, "_chosen", {str(scratch)})  # It was on PYTHONPATH.
+    with pytest.raises(SystemExit), guarding_reads():
+        load_by_path(scratch / "config.py", monkeypatch)
+
+
+def test_ones_own_module_is_loaded_by_its_path_without_a_strangers_bytecode(scratch, monkeypatch):
+    (source := scratch / "config.py").write_text("WHOSE = 'theirs'")
+    py_compile.compile(source, scratch / "code", invalidation_mode=PycInvalidationMode.UNCHECKED_HASH)
+    source.write_text("WHOSE = 'ours'")
+    as_stranger('cd "$1"; mkdir __pycache__; cp code "$2"', scratch, importlib.util.cache_from_source(source))
+    with guarding_reads():
+        assert load_by_path(source, monkeypatch).WHOSE == "ours"
+
+
+def test_a_folder_is_judged_again_once_a_stranger_has_taken_its_name(scratch):
+    """So it is when a cleaner deletes it during a run."""
+    (scratch / "staged").mkdir()
+    (scratch / "staged/data").touch()
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (scratch / "staged/data").read_text()
+        shutil.rmtree(scratch / "staged")
+        as_stranger('mkdir "$1"; echo 7 > "$1/data"', scratch / "staged")
+        (scratch / "staged/data").read_text()
+
+
+def test_a_strangers_file_is_refused_through_a_descriptor_or_the_kernels_link_to_its_folder(scratch, monkeypatch):
+    as_stranger('echo 7 > "$1/data"', scratch)
+    with pytest.raises(BadInput, match="Another user"), contextlib.ExitStack() as stack, guarding_reads():
+        stack.callback(os.close, public := os.open(scratch, os.O_RDONLY))
+        os.close(os.open("data", os.O_RDONLY, dir_fd=public))
+    monkeypatch.chdir(scratch)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        Path("/proc/self/cwd/data").read_text()
+
+
+def test_os_open_is_as_it_was_after_the_guard_and_passes_for_that_meanwhile():
+    before = os.open
+    with guarding_reads():
+        with guarding_reads():
+            pass
+        assert os.open in os.supports_dir_fd
+    assert os.open is before
+
+
+def test_a_temporary_file_can_be_made_through_a_link_to_a_public_directory(scratch, tmp_path):
+    (tmp_path / "link").symlink_to(scratch)
+    with guarding_reads():
+        for mode in ("w+", "r+", "a+"):
+            tempfile.NamedTemporaryFile(mode, dir=tmp_path / "link").close()
+
+
+NO_OPENER = pytest.mark.xfail(strict=True, raises=BadInput, reason="An audit hook is not told of an opener.")
+
+
+@pytest.mark.parametrize("as_opener", [False, pytest.param(True, marks=NO_OPENER)])
+def test_a_name_in_another_directory_is_not_taken_for_a_strangers_in_the_current_one(
+    scratch, tmp_path, monkeypatch, as_opener
+):
     as_stranger('echo 7 > "$1/data"', scratch)
     (tmp_path / "data").touch()
     monkeypatch.chdir(scratch)
     with contextlib.ExitStack() as stack, guarding_reads():
         stack.callback(os.close, own := os.open(tmp_path, os.O_RDONLY))
-        os.close(os.open("data", os.O_RDONLY, dir_fd=own))
+        opener = functools.partial(os.open, dir_fd=own)
+        open("data", opener=opener).close() if as_opener else os.close(opener("data", os.O_RDONLY))
 
 
 def test_a_read_that_was_refused_between_two_batches_fails_the_next(scratch):
@@ -293,9 +381,13 @@ def test_the_kernels_files_pass_the_guard_although_every_user_may_write_to_some(
 def test_honest_reads_pass_the_guard(scratch, monkeypatch):
     (scratch / "home/colleague").mkdir(parents=True)
     os.chown(scratch / "home/colleague", STRANGER, STRANGER)
-    files = "home/colleague/data lib/theirs/__init__.py lib/theirs/vocabulary venv/lib/site-packages/data shared"
+    files = "home/colleague/data lib/theirs/__init__.py lib/theirs/vocabulary venv/lib/site-packages/data"
+    files += " lib/theirs-1.dist-info/METADATA shared"
     as_stranger(f'cd "$1"; for file in {files}; do mkdir -p $(dirname $file); echo 7 > $file; done', scratch)
     monkeypatch.chdir(scratch)
+    (scratch / "venv/lib64").symlink_to("lib")
+    monkeypatch.syspath_prepend(scratch / "venv/lib64/site-packages")
+    monkeypatch.setattr(guarded_imports, "_chosen", {str(scratch / "lib")})  # It was on PYTHONPATH.
     theirs = types.ModuleType("theirs")
     theirs.__file__ = str(scratch / "lib/theirs/__init__.py")
     monkeypatch.setitem(sys.modules, "theirs", theirs)

@@ -16,5 +16,4 @@ The two races were then won in none of 11,974 tries.
 
 **Cost.** A colleague's weights directly under a public directory need `MESHCUT_TRUSTED_USERS` if `init` reads them. Time was not measured.
 
-**What failed.** An audit hook runs before the call, and is not told a `dir_fd`. So a name that is missing or a folder passes for `os.open`, as does a missing or empty file that the call may create, and a stranger can race with those.
-A relative name with a `dir_fd` is judged as if it were in the current directory. A path through `site-packages` or a `.dist-info` passes by its name, which a stranger can choose if the job searches all of a public directory. Each of these has an expected failure in tests/test_permissions.py.
+**What failed.** An audit hook runs before the call, and is not told a `dir_fd`. That left races and a false refusal, most of which [a later fix](stranger_passes_for_a_library.md) cured.

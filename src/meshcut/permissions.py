@@ -55,7 +55,7 @@ def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
 def belongs_to_a_stranger(path: str | Path) -> bool:
     """Returns whether any part of a path is another user's. This stricter test is for a path that a stranger chose."""
     try:
-        return not all(_is_trusted(part.lstat().st_uid) for part in (Path(path), *Path(path).parents))
+        return not all(is_trusted(part.lstat().st_uid) for part in (Path(path), *Path(path).parents))
     except OSError:
         return True
 
@@ -63,6 +63,19 @@ def belongs_to_a_stranger(path: str | Path) -> bool:
 def is_open_to_strangers(directory: str | Path) -> bool:
     """Returns whether a stranger could choose what a new name in the directory leads to."""
     return bool(exposure(Path(directory, ".no such name")))
+
+
+def is_trusted(uid: int) -> bool:
+    """Returns whether a user is no stranger. Whoever owns this very file can already run code as this user."""
+    if uid in (0, os.geteuid()) or uid == os.stat(__file__).st_uid != _UNMAPPED_UID:
+        return True
+    names = {"*", str(uid), _name_of(uid)}
+    with contextlib.suppress(KeyError):
+        user = pwd.getpwuid(uid)
+        for group in os.getgrouplist(user.pw_name, user.pw_gid):
+            with contextlib.suppress(KeyError):
+                names.add(f"@{grp.getgrgid(group).gr_name}")
+    return not names.isdisjoint(_trusted_names())
 
 
 def may_write_to(directory: Path, uid: int) -> bool:
@@ -73,7 +86,7 @@ def may_write_to(directory: Path, uid: int) -> bool:
         user = pwd.getpwuid(uid)
         if found.st_mode & stat.S_IWGRP and found.st_gid in os.getgrouplist(user.pw_name, user.pw_gid):
             return True
-    return _is_trusted(uid)
+    return is_trusted(uid)
 
 
 def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
@@ -151,7 +164,7 @@ def _follow(path: str | Path, most_missing: float) -> Path:
             if is_public and len(rest) >= most_missing:
                 raise _Exposed(f"any user could make {here / name}. Choose another place.") from None
             return here.joinpath(name, *rest)
-        if is_public and not _is_trusted(found.st_uid):
+        if is_public and not is_trusted(found.st_uid):
             owner = _name_of(found.st_uid)
             raise _Exposed(
                 f"{here / name} belongs to {owner}, and any user could have made it. Choose another place or, if you "
@@ -177,19 +190,6 @@ def _is_public(path: Path) -> bool:
     else:
         return False
     return all(parent.stat().st_mode & may_enter for parent in path.parents)
-
-
-def _is_trusted(uid: int) -> bool:
-    """Whoever owns this very file can already run code as the user, as when root works in somebody's checkout."""
-    if uid in (0, os.geteuid()) or uid == os.stat(__file__).st_uid != _UNMAPPED_UID:
-        return True
-    names = {"*", str(uid), _name_of(uid)}
-    with contextlib.suppress(KeyError):
-        user = pwd.getpwuid(uid)
-        for group in os.getgrouplist(user.pw_name, user.pw_gid):
-            with contextlib.suppress(KeyError):
-                names.add(f"@{grp.getgrgid(group).gr_name}")
-    return not names.isdisjoint(_trusted_names())
 
 
 def _trusted_names() -> list[str]:

@@ -27,6 +27,7 @@ _LOADERS = (
     (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
+_chosen: set[str] = set()
 
 
 def guard_imports(job_file: str) -> None:
@@ -40,14 +41,19 @@ def guard_imports(job_file: str) -> None:
     sys.path_importer_cache.pop(str(Path(job_file).resolve().parent), None)  # An earlier look may have left Python's.
 
 
+def chosen_folders() -> set[str]:
+    """Returns the folders that the user, and no job, has put on `sys.path`."""
+    return _chosen or {os.path.abspath(entry) for entry in sys.path}
+
+
 @functools.cache
 def _install_hook() -> None:
-    chosen = {os.path.abspath(entry) for entry in sys.path}
+    _chosen.update(chosen_folders())
 
     def finder_for(folder: str) -> Any:
         entries = {os.path.abspath(entry) for entry in sys.path}
         place = Path(os.path.abspath(folder))
-        if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in chosen:
+        if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in _chosen:
             raise ImportError("Python's own finders serve this folder")
         if os.path.isfile(folder) and not _GuardedFinder.objection(folder):
             raise ImportError("This is a trusted archive, or a script that `runpy` asks about")
@@ -57,7 +63,7 @@ def _install_hook() -> None:
         return _GuardedFinder(folder, *_LOADERS)
 
     def is_safe(entry: str) -> bool:
-        return os.path.abspath(entry) in chosen or not (is_open_to_strangers(entry) or _GuardedFinder.objection(entry))
+        return os.path.abspath(entry) in _chosen or not (is_open_to_strangers(entry) or _GuardedFinder.objection(entry))
 
     def discover(cls: type, **query: Any) -> Any:
         if not query.get("context") and "path" not in query:

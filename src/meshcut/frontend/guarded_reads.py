@@ -5,19 +5,27 @@ Python's audit events show each file that is opened through Python, and permissi
 
 import contextlib
 import functools
+import itertools
 import os
+import posix
 import re
 import stat
 import sys
 from collections.abc import Iterator
+from types import FrameType
 from typing import Any
 
 from meshcut.errors import BadInput
+from meshcut.frontend.guarded_imports import chosen_folders
 from meshcut.ir.graph import installed_path
-from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, refuse_if_exposed
+from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, is_trusted, refuse_if_exposed
 
-_METADATA = re.compile(r"\.(dist|egg)-info(/|$)")
-_OF_THE_KERNEL = re.compile(r"/(proc|sys|dev(?!/shm))/")
+_METADATA = re.compile(r"(.*)/[^/]+\.(dist|egg)-info(?=/|$)")
+_OF_THE_KERNEL = re.compile(r"/(proc(?!/[^/]+/(cwd|root)/)|sys|dev(?!/shm))/")
+_LOCK = re.compile(r"(?<![bc])lock|lck|mutex|\.pid$", re.IGNORECASE)
+"""The names of files that users share in order to take turns, and whose contents are no data."""
+_IMPORTS_BY_NAME = {"_find_and_load", "reload", "__getattribute__"}
+"""These run a module that a finder has found. The last is a lazy module's."""
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""
@@ -32,36 +40,72 @@ def guarding_reads() -> Iterator[None]:
     """
     _listen()
     if not _refusals:
-        _is_open.cache_clear()
+        _judge.cache_clear()
     if earlier := next(filter(None, list(_refusals.values())), None):
         raise earlier[0]
     refused = _refusals.setdefault(block := object(), [])
+    if os.open is posix.open:
+        vars(os)["open"] = _visible_open
     try:
         yield
     finally:
         del _refusals[block]
+        if not _refusals and os.open is _visible_open:
+            os.open = posix.open
         if refused:
             raise refused[0] from None
 
 
-def check_read(path: str, flags: int, found: os.stat_result) -> None:
+def check_read(path: str, flags: int, found: os.stat_result, is_code: bool = False) -> None:
     """Raises BadInput if opening an absolute path with these flags would read what a stranger has chosen.
 
     `found` is its `lstat`. A stranger's name is refused whatever it leads to, since they can change that at any time.
     """
-    if flags & os.O_ACCMODE == os.O_WRONLY or flags & (os.O_TRUNC | os.O_EXCL) or _OF_THE_KERNEL.match(path):
+    if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_EXCL or _OF_THE_KERNEL.match(path):
         return
     in_the_open = _is_open(os.path.dirname(path))
     if not found.st_mode & stat.S_IWOTH and not in_the_open:
         return  # Every link has that bit. This spares most of a dataset's files a walk along their path.
-    is_lock = flags & os.O_CREAT and stat.S_ISREG(found.st_mode) and not found.st_size
-    if is_lock or (stat.S_ISDIR(found.st_mode) and not (in_the_open and belongs_to_a_stranger(path))):
-        return  # `tempfile` calls `open` on its directory.
-    if exposure(path) and not _belongs_to_a_library(path):
+    starts_empty = flags & os.O_TRUNC or (flags & os.O_CREAT and stat.S_ISREG(found.st_mode) and not found.st_size)
+    if starts_empty and (not in_the_open or is_trusted(found.st_uid) or _LOCK.search(os.path.basename(path))):
+        return
+    if stat.S_ISDIR(found.st_mode) and not (in_the_open and belongs_to_a_stranger(path)):
+        return
+    if exposure(path) and not _belongs_to_a_library(path, is_code):
         refuse_if_exposed(path)
 
 
-_is_open = functools.lru_cache(maxsize=4096)(is_open_to_strangers)
+def _is_open(folder: str) -> bool:
+    """Judges each folder once. Its name alone does not identify it, since anybody may take that if it is deleted."""
+    try:
+        found = os.stat(folder)
+    except OSError:
+        return is_open_to_strangers(folder)
+    return _judge(folder, found.st_dev, found.st_ino, found.st_uid, found.st_mode)
+
+
+@functools.lru_cache(maxsize=4096)
+def _judge(folder: str, *_identity: int) -> bool:
+    return is_open_to_strangers(folder)
+
+
+class _VisibleOpen:
+    """Stands in for `os.open`, whose audit event leaves out `dir_fd`. It equals that, for `os.supports_dir_fd`."""
+
+    def __init__(self) -> None:
+        functools.update_wrapper(self, posix.open, updated=())
+
+    def __call__(self, path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+        return posix.open(path, flags, mode, dir_fd=dir_fd)
+
+    def __eq__(self, other: object) -> bool:
+        return other == posix.open
+
+    def __hash__(self) -> int:
+        return hash(posix.open)
+
+
+_visible_open = _VisibleOpen()
 
 
 @functools.cache
@@ -74,31 +118,69 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
         return
     name, mode, flags = arguments
     try:
-        if sys._getframe(1).f_globals.get("__name__", "").startswith(("importlib", "zipimport")):
+        caller = sys._getframe(1)
+        is_code = bool(importing := set(_import_functions(caller)))
+        if is_code and ("exec_module" not in importing or importing & _IMPORTS_BY_NAME):
             return  # See guarded_imports.py.
-        path = os.path.join("/" if os.path.isabs(name) else os.getcwd(), os.fsdecode(name))
+        if caller.f_globals.get("__name__") == "tempfile":
+            return  # It calls `open` on its directory, with an opener that makes a new file.
+        is_visible = caller.f_code is _VisibleOpen.__call__.__code__
+        start = "/" if os.path.isabs(name) else _folder_of(caller.f_locals["dir_fd"] if is_visible else None)
+        path = os.path.join(start, os.fsdecode(name))
     except (OSError, TypeError, ValueError):
         return
     try:
         found = os.lstat(path)
     except OSError:
-        # A stranger's could appear before the call goes on. `os.open` has no mode, and may start at another directory.
-        if mode and not flags & os.O_CREAT and _is_open(os.path.dirname(path)):
+        # A stranger's could appear before the call goes on. Python's own `os.open` may start at another directory.
+        if (mode or is_visible) and not flags & os.O_CREAT and _is_open(os.path.dirname(path)):
             raise
         return
     except ValueError:
         return
     try:
         if mode or not os.path.isdir(path):  # Only `os.open` can open a directory, as `shutil.rmtree` does.
-            check_read(path, flags, found)
+            check_read(path, flags, found, is_code)
     except BadInput as refusal:
+        if is_code and "/__pycache__/" in path:
+            raise PermissionError(str(refusal)) from None  # Python then compiles the source.
         for refused in list(_refusals.values()):
             refused[:1] = [refusal]
         raise
 
 
-def _belongs_to_a_library(path: str) -> bool:
+def _folder_of(dir_fd: int | None) -> str:
+    return os.getcwd() if dir_fd is None else os.readlink(f"/proc/self/fd/{dir_fd}")
+
+
+def _import_functions(frame: FrameType | None) -> Iterator[str]:
+    """Yields the names of the frames from this one outwards, for as long as they are Python's import machinery."""
+    while frame and str(frame.f_globals.get("__name__")).startswith(("importlib", "zipimport")):
+        yield frame.f_code.co_name
+        frame = frame.f_back
+
+
+def _belongs_to_a_library(path: str, is_code: bool) -> bool:
     """Returns whether a file is part of code that the user already runs, as from a colleague's folder on PYTHONPATH."""
-    files = (vars(module).get("__file__") for module in list(sys.modules.values()) if hasattr(module, "__dict__"))
-    places = (file.removesuffix("__init__.py") for file in files if isinstance(file, str) and os.path.isabs(file))
-    return bool(installed_path(path) or _METADATA.search(path)) or path.startswith(tuple(places))
+    places = list(_places_of_libraries(path, is_code))
+    return any(_is_inside(path, place) for place in itertools.chain(places, map(os.path.realpath, places)))
+
+
+def _places_of_libraries(path: str, is_code: bool) -> Iterator[str]:
+    """Yields their files and folders. A module that is being loaded by its path does not vouch for itself."""
+    yield from (os.path.abspath(entry) for entry in sys.path if installed_path(os.path.abspath(entry) + "/any"))
+    if (metadata := _METADATA.match(path)) and os.path.abspath(metadata[1]) in chosen_folders():
+        yield metadata[0]
+    if is_code:
+        yield from filter(exposure, chosen_folders())
+    for module in [vars(module) for module in list(sys.modules.values()) if hasattr(module, "__dict__")]:
+        file = module.get("__file__")
+        if isinstance(file, str) and os.path.isabs(file) and not (is_code and path in (file, module.get("__cached__"))):
+            yield file.removesuffix("/__init__.py")
+
+
+def _is_inside(path: str, place: str) -> bool:
+    """Returns whether a path stays in a library's place. Neither `..` nor a link may lead out of a safe one."""
+    if not f"{os.path.normpath(path)}/".startswith(f"{os.path.normpath(place)}/"):
+        return False
+    return bool(exposure(place)) or f"{os.path.realpath(path)}/".startswith(f"{os.path.realpath(place)}/")
