@@ -109,6 +109,7 @@ def test_a_strangers_job_of_the_same_name_does_not_pass_for_the_runs(tmp_path, m
         (slurm.root / "slurm.conf").chmod(0o644)
         monkeypatch.setenv("SLURM_CONF", slurm.environment["SLURM_CONF"])
         as_stranger('"$@"', *held)
+        as_stranger('"$@"', *held, f"--job-name=x\n99 PENDING (None)\t0\t{job_name(run_dir)}\t/")  # A row of root's.
         assert queued_jobs(run_dir) == []
         run_dir.mkdir(0o755)
         slurm.run(*held)
@@ -116,6 +117,9 @@ def test_a_strangers_job_of_the_same_name_does_not_pass_for_the_runs(tmp_path, m
         os.chown(run_dir, -1, STRANGER)
         run_dir.chmod(0o775)  # Now they are a colleague, with whom the run is shared.
         assert len(queued_jobs(run_dir)) == 2
+        (script := run_dir / "job.sbatch").write_text("#!/bin/sh\n")
+        slurm.run("sbatch", "--hold", "--job-name=with a\ttab", str(script))
+        assert len(queued_jobs(run_dir)) == 3
 
 
 def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, slowly, hurry, digest):

@@ -318,6 +318,13 @@ def a_second_job_is_refused_or_else_replaces_the_first(site):
     job.await_commit()
 
 
+def a_second_job_in_another_directory_names_the_same_log(site):
+    site.start(2, local_disks=True)
+    job = Job(site, *ONE_NODE, "--etcd-name", "sweep")
+    job.await_commit()
+    assert f"in use by Slurm job {job.id} " in site.refusal(*ONE_NODE, "--etcd-name", "sweep", name="other")
+
+
 def no_allocation_gets_anywhere(site):
     """One job is killed, and the other prints what looks like a result and exits with 0."""
     site.start(2)
@@ -534,6 +541,7 @@ GROUPS = {
         the_last_allocation_is_still_alive,
         the_last_allocation_is_frozen_with_the_lock,
         a_second_job_is_refused_or_else_replaces_the_first,
+        a_second_job_in_another_directory_names_the_same_log,
         no_allocation_gets_anywhere,
     ],
     "disks": [

@@ -102,6 +102,8 @@ def submit(
         print(script, end="")
         return
     _refuse_if_queued(run_dir)  # Planning may have taken minutes.
+    if other := run.job_elsewhere():
+        raise BadInput(f"This run's log is in use by Slurm job {other}. Cancel it, or choose another --etcd-name.")
     if request.secret_file.exists():
         rpc.Secret.read(request.secret_file)
     try:

@@ -77,6 +77,15 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             return etcd_log(msgspec.structs.replace(self.etcd, name=f"{self.etcd.name} under Slurm"))
         return FileLog(Path(self.run_dir, "allocations"), checkpoint.Disk())
 
+    def job_elsewhere(self) -> str | None:
+        """Describes the job that last had this run's log in etcd, if it is still queued with another directory."""
+        if self.etcd is None or (index := (records := self.open_records()).last()) < 0:
+            return None
+        if (last := _read(records, index)) is None or last.run_dir in ("", self.run_dir):
+            return None
+        queued = slurm.queued_jobs(Path(last.run_dir))
+        return next((f"{job}, in {last.run_dir}" for job in queued if job.split()[0] == last.job), None)
+
     def committed_step(self) -> int | None:
         """Returns the step of the log's latest commit."""
         latest = self.open_log().latest
@@ -100,6 +109,7 @@ class _Record(msgspec.Struct, frozen=True):
     wasted: int
     """How many of the job's allocations before this one have ended at that same commit."""
     is_excused: bool = False
+    run_dir: str = ""
 
 
 class Superseded(MeshcutError):
@@ -141,7 +151,8 @@ class Allocation(msgspec.Struct):
                 )
             if (state := _ask(self.job)) is None or state.restarts != self.restarts:
                 raise MeshcutError("Slurm has requeued the job meanwhile, so this allocation leaves.")
-            if records.create(index + 1, msgspec.json.encode(_Record(self.job, self.restarts, step, wasted))):
+            own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir)
+            if records.create(index + 1, msgspec.json.encode(own)):
                 self.record_at = index + 1
 
     def check_is_latest(self, records: EntryStore) -> None:
