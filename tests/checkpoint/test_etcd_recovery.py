@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import re
 import shutil
@@ -18,7 +19,7 @@ from meshcut.checkpoint.etcd import client, supervisor, wal
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.etcd.data_dir import DataDir
 from meshcut.checkpoint.etcd.log_comparison import serving_log_end
-from meshcut.checkpoint.etcd.members import Members
+from meshcut.checkpoint.etcd.members import Members, has_majority
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
@@ -392,25 +393,73 @@ def test_no_log_of_a_second_founding_meets_the_first_in_raft(cluster, tmp_path):
         assert "--force-new-cluster" in decide(cluster, longer, other)
 
 
-def test_a_longer_log_of_an_earlier_cluster_at_the_same_addresses_outvotes_no_commit(cluster, tmp_path):
-    earlier = client.EtcdLog(cluster.settings(name="earlier"))
-    for index in range(40):
-        earlier.create(index, b"")
+def found_anew(cluster, tmp_path):
+    """Empties every member and commits a step in a new cluster. Returns a backup of member 0's earlier disk."""
     cluster.wait_for(0)
     cluster.kill(0, 1, 2)
-    cluster.data_dir(0).rename(tmp_path / "backup")
+    backup = cluster.data_dir(0).rename(tmp_path / "backup")
     for index in (1, 2):
         shutil.rmtree(cluster.data_dir(index))
     cluster.start_unchecked(0, 1, 2)
     cluster.wait_for(0, 1, 2)
     commit_one(cluster, tmp_path)
-    cluster.kill(0, 1, 2)
+    return backup
+
+
+def restore_member_0(cluster, backup):
     shutil.rmtree(cluster.data_dir(0))
-    (tmp_path / "backup").rename(cluster.data_dir(0))
+    backup.rename(cluster.data_dir(0))
+
+
+def lengthen_the_log(cluster, has_runs):
+    """It then ends beyond that of a cluster with one commit, even if that has needed a few elections."""
+    if has_runs:
+        earlier = client.EtcdLog(cluster.settings(name="earlier"))
+        for index in range(40):
+            earlier.create(index, b"")
+    etcd = EtcdCluster(cluster.settings(), retry_for_s=120)
+    while wal.log_end(cluster.data_dir(0)).term < 8:
+        ids = [member.id for member in etcd.call("/cluster/member/list", {}).members]
+        for index, target in itertools.product(range(3), ids):
+            with contextlib.suppress(LogUnavailable):  # Only the leader obeys.
+                member = EtcdCluster(cluster.settings(index), retry_for_s=0)
+                member.call("/maintenance/transfer-leadership", {"targetID": target})
+
+
+@pytest.mark.parametrize("has_runs", [True, False])
+def test_a_longer_log_of_an_earlier_cluster_at_the_same_addresses_outvotes_no_commit(cluster, tmp_path, has_runs):
+    lengthen_the_log(cluster, has_runs)
+    backup = found_anew(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    restore_member_0(cluster, backup)
     with supervised(cluster, 0, 1, 2):
         cluster.wait_for(0, 1, 2)
         assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
         eventually(lambda: list(cluster.data_dir(0).glob("kept-*")))
+
+
+@pytest.mark.parametrize("has_runs", [True, False])
+def test_a_member_that_is_rejoining_lets_no_earlier_clusters_log_start(cluster, tmp_path, has_runs):
+    """Member 1 has the only copy of the commit, and says nothing, whether it is down or its etcd still runs."""
+    lengthen_the_log(cluster, has_runs)
+    backup = found_anew(cluster, tmp_path)
+    cluster.kill(0, 2)
+    restore_member_0(cluster, backup)
+    members = cluster.members
+    rejoining = serving_log_end(wal.GIVEN_UP, members.addresses[2], members.tls, None)
+    with rejoining, pytest.raises(InterruptedError, match="waits for the others"):
+        cluster.start(0, say=interrupt)
+
+
+@pytest.mark.parametrize("has_runs", [True, False])
+def test_a_member_starts_beside_one_that_is_rejoining_once_the_third_approves(cluster, tmp_path, has_runs):
+    if has_runs:
+        commit_one(cluster, tmp_path)
+    cluster.kill(0, 2)
+    members, data = cluster.members, DataDir(cluster.data_dir(1))
+    with serving_log_end(wal.GIVEN_UP, members.addresses[2], members.tls, None), supervised(cluster, 0):
+        etcd = members.client(members.addresses[:1])
+        eventually(lambda: not members.needs_rebuilding(members.addresses[1], data) and has_majority(etcd))
 
 
 def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):

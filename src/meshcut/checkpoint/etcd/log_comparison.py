@@ -11,6 +11,10 @@ rule elects B. A then rejoins as a new member.
 
 Nothing is elected or agreed here: a member only holds itself back. The price is that every member must be up.
 
+That holds among the logs of one cluster. If C has no run to show, as while it rejoins, A's disk could be from an
+earlier cluster at these addresses. So A then starts only once it has heard B too: either B is waiting, or it approves
+of A's log. B does so before it starts, and while it runs without a majority.
+
 Members that are to found a cluster meet in the same way. An empty directory may be a lost disk, and --new may be left
 over from the first start, so a member founds only together with a majority that say the same of themselves.
 """
@@ -34,6 +38,7 @@ from meshcut.rpc import Address
 
 _LOG_END_PATH = "/meshcut/log-end"
 _FOUNDER_PATH = "/meshcut/founder/"
+_APPROVAL_PATH = "/meshcut/approval/"
 MAX_CONNECTIONS = 64
 
 
@@ -55,12 +60,13 @@ class _BoundedServer(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[str] | None) -> Iterator[None]:
-    """Tells other members where this one's log ends, for as long as the block lasts.
+def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[str] | None) -> Iterator[set[str]]:
+    """Tells other members where this one's log ends while the block lasts, and yields the names of those that approve.
 
     It listens on the port that etcd will take, so an answer also proves that this member's etcd is not running.
     A founder passes `founders`, which gains each that greets it, since that one may start before it is asked in turn.
     """
+    approvers: set[str] = set()
 
     class Answer(http.server.BaseHTTPRequestHandler):
         timeout = REQUEST_TIMEOUT_S
@@ -73,6 +79,8 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
         def do_POST(self) -> None:
             if founders is not None and _FOUNDER_PATH in self.path:
                 founders.add(self.path.rpartition("/")[2])
+            elif _APPROVAL_PATH in self.path:
+                approvers.add(self.path.rpartition("/")[2])
             elif not self.path.endswith(_LOG_END_PATH):
                 return self.send_error(503, "This member is waiting for the others")
             self.rfile.read(len(b"{}"))  # Closing with the request unread would reset the connection.
@@ -94,7 +102,7 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
             )
         threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.05}, daemon=True).start()
         try:
-            yield
+            yield approvers
         finally:
             server.shutdown()
 
@@ -106,6 +114,12 @@ def ask_log_end(member: EtcdCluster) -> LogEnd | None:
         return LogEnd(**{field: told[field] for field in LogEnd._fields if field in told})
     except (LogUnavailable, TypeError):
         return None
+
+
+def approve(member: EtcdCluster, name: str) -> None:
+    """Tells a waiting member that its log may meet that of the one called `name`, whose own it cannot ask for."""
+    with contextlib.suppress(LogUnavailable):
+        member.call(f"{_APPROVAL_PATH}{name}", {})
 
 
 def greet_founder(member: EtcdCluster, name: str) -> bool:
