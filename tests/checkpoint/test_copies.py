@@ -203,12 +203,24 @@ def test_the_mesh_does_not_stay_in_one_place_while_a_spare_is_in_another(devices
     assert not membership.assign() and membership.machines() == machines
 
 
+def test_a_rank_that_is_held_back_for_two_other_hosts_goes_to_one_of_them():
+    membership = Membership((0, 1, 2), copies=3)
+    for name in "abc":
+        membership.hear(0, Status(name, name, 1, location=Location("h:1", name)))
+    membership.assign()
+    for name, device in zip("de", ["i:1", "j:1"], strict=True):
+        membership.hear(0, Status(name, name, 1, location=Location(device, name)))
+    while membership.assign():
+        pass
+    assert [machine.name for machine in membership.machines()] == ["a", "e", "d"]
+
+
 def test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_device():
     membership = Membership((0, 1), copies=2)
     for name, device in zip("abc", ["h:1", "h:1", "i:1"], strict=True):
         last = membership.hear(0, Status(name, name, 1, location=Location(device, name)))
     membership.assign()
-    membership.was_spread = membership.is_spread
+    membership.spread = membership.next_spread
     assert not membership.spares_for([last], committed=1)
     membership.hand_over([last], [], committed=1)
     membership.assign()

@@ -293,10 +293,10 @@ def test_a_leader_takes_the_whole_policy_from_the_log():
 
 
 class OnDevices(Scripted):
-    """Two ranks and three agents, whose directories are on these devices."""
+    """A rank for each copy, and agents whose directories are on these devices."""
 
-    def __init__(self, *devices: str) -> None:
-        super().__init__(ranks=2, hosts=3, slots=1, copies=2, num_coordinators=2)
+    def __init__(self, *devices: str, copies: int = 2) -> None:
+        super().__init__(ranks=copies, hosts=len(devices), slots=1, copies=copies, num_coordinators=2)
         for number, device in enumerate(devices):
             self.machines[f"host{number}"].location = Location(device, str(number))
         self.run(3)
@@ -312,6 +312,19 @@ def test_a_run_that_has_had_several_hosts_waits_rather_than_commit_on_one_device
         before = world.commits[-1]
         world.run(60)
         assert world.commits[-1] == before and "share one device" in world.events("waiting")[-1]["reason"]
+        world.machines["host2"].power_on()
+        world.run(10)
+        assert world.commits[-1] > before
+
+
+def test_a_run_that_has_had_three_hosts_waits_rather_than_keep_three_copies_on_two_devices():
+    """The loss of two disks, which three copies must outlast, would take them all."""
+    with OnDevices("a:1", "b:1", "c:1", "a:1", copies=3) as world:
+        world.machines["host2"].power_off()
+        world.run(1)
+        before = world.commits[-1]
+        world.run(60)
+        assert world.commits[-1] == before and "share 2 devices" in world.events("waiting")[-1]["reason"]
         world.machines["host2"].power_on()
         world.run(10)
         assert world.commits[-1] > before

@@ -114,8 +114,8 @@ class Placement(msgspec.Struct, frozen=True, tag="placement"):
 
     machines: tuple[Machine, ...]
     copies: int = 2
-    is_spread: bool = False
-    """Whether the run has had its copies on several hosts. It is then no rehearsal, and needs two devices."""
+    spread: int = 0
+    """The most hosts on which the run has had its copies. It is no rehearsal of those, and needs as many devices."""
 
     def ring(self, rank: int) -> list[Machine]:
         """Returns all machines, starting with the rank's own. Ranks of an earlier, larger mesh wrap around."""
