@@ -805,8 +805,20 @@ Each job got through its 26 faults, with over 330 commits. The worst abort took 
 That was at the same two times in both, while tests ran at a higher priority on the same cores. That is the likely cause, but it was not shown. This verdict covers the faults only: the last exports, one job's stop and the comparison of bits had not ended.
 An earlier start was stopped after 8 and 10 faults to free the cores. Its one flag is the abort after a kill that it was stopped too soon to record as a fault.
 
+**A third rebuilding passed.** It is the second's job, recorder, judge and limits, unchanged, so it differs from the original in the ways above. It had four cores, which only a fuzzer at the lowest priority shared.
+
+| Commit | Seed | Faults | Commits | Steps compared | Exports compared | Flags | Worst abort | Worst recovery |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| b72e954f | 3 | 52 | 335 and 372 | 1,866 | 149 | 0 | 8.6 s | 33 s |
+
+Every step, digest and export had the bits of an undisturbed run, and floats were within 2.9e-7 of `jax.jit`. All copies were made again, and both runs stopped in time and were resumed to their end.
+
+**Why `status` had been silent.** This time the kernel's counters were read for 98 of its commands. None used over 1.8 s of processor time, and three quarters of all their time went on waiting for a core. The slowest took 21 s.
+On its own, with 400 kept commits, it read the log in 1.1 s, and in at most 3 s with any one member of etcd paused. It asks no holder of shards. It does make a request for each kept commit, so it grows with `--keep 0`, but that is far from 95 s.
+The second rebuilding had three cores and tests at a higher priority, and its exports were slow at the same times. So starvation explains its flags, though no counters were kept then to prove it.
+
 Two small clusters with several agents and devices on each host lost all of one host's disks six times. Bits and exports were right, and a run that was left with one device committed nothing, even after a restart.
-They had one flag: a standby that was still starting when the run was stopped ended after 17.8 s.
+They had one flag: a standby that was still starting when the run was stopped ended after 17.8 s, [once it had compiled](bugs/cut_off_standby_misses_the_stop.md).
 
 The checker's campaign on local disks ran with TLS at 466e242, with seed 0: 86 faults, no lost commit, and **3 violations**. Two were [a `train` that started before etcd](bugs/train_starts_before_etcd.md), since fixed.
 The third stands. In `0-move-1` the leader was killed after a move's commit and before its `moved` event. No worker reported an abort, probably because none was in a step, and the run resumed from that commit within a second.

@@ -41,3 +41,10 @@ It costs that wait, which `--copies 1` ends, and one optional field in a placeme
 
 **What failed then.** The first form also waited in a run that had had several devices of one host. `read_only_disk_cannot_offer_its_copies.py` then committed nothing in 60 s. It gives one agent a loop device,
 makes that read-only, and expects three agents on the host's own device to go on. So a run that never leaves one host is still not covered.
+
+**Fifth fix.** That wait knew only of one device. With `--copies 3`, a run on three hosts that lost one went on with two devices, and the loss of those two disks would have taken its later commits.
+The placement now has the number of hosts that the copies have had, and the run waits for as many devices. A run of the commit before is covered from its next generation.
+The test is `test_a_run_that_has_had_three_hosts_waits_rather_than_keep_three_copies_on_two_devices`. It costs that wait, which a lower `--copies` ends.
+
+**Why the rest cannot be fixed.** On one device every placement is lost with that device, so the only safe thing is to commit nothing. A rehearsal must commit, and it has the same flags, boot ID and device as a real run on one host.
+Addresses do not tell them apart either, since a real run may use loopback, and a rehearsal network namespaces. A flag that declares a rehearsal would, but every existing script and trial would then be refused until it was edited.
