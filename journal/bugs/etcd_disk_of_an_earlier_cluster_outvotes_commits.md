@@ -18,7 +18,7 @@ And a member that is rejoining has none either, so an earlier disk saw nobody wh
 A member starts from its disk only if a minority behind it have its hash or no log, or else once every member has been heard. One whose etcd is running cannot be asked, so its supervisor compares, and sends its approval.
 
 **Second test.** The first test's case without runs, and `test_a_member_that_is_rejoining_lets_no_earlier_clusters_log_start`, failed before. `test_a_member_starts_beside_one_that_is_rejoining_once_the_third_approves` is the honest case.
-Fourteen more cases on real processes held: five members with two earlier disks, from one cluster or two, or with one and an empty disk; members that had missed every run; four members; and a power cut during a rejoin, in three orders of return.
+Thirteen more cases on real processes held: five members with two earlier disks, from one cluster or two, or with one and an empty disk; members that had missed every run; four members; and a power cut during a rejoin, in three orders of return.
 Two earlier disks of three are beyond the promise, and win. The third's log is then whole in `kept-TIME/`.
 
 **Second cost.** One optional field and one request between members. A member may wait a few seconds for an approval, which a running member of an earlier version never sends: restart that one.
