@@ -94,6 +94,22 @@ def test_an_example_meets_itself_across_microbatches(name, size):
     assert_as_unfused(weighted(DIFFERENCES[name], SIZES[size]), [in_microbatches])
 
 
+PAIRWISE_MAXIMA = {
+    "loop": largest_in_a_loop,
+    "unrolled": lambda e: reduce(jnp.maximum, e),
+    "associative scan": lambda e: lax.associative_scan(jnp.maximum, e),
+}
+
+
+@pytest.mark.parametrize("name", PAIRWISE_MAXIMA)
+def test_a_large_array_meets_a_maximum_that_is_taken_row_by_row(name):
+    def function(weights, x):
+        errors = SIZES["large"](x @ weights[0])
+        return is_near(PAIRWISE_MAXIMA[name](errors) - errors)
+
+    assert_as_unfused(function, [])
+
+
 def test_a_softmax_over_the_batch_may_be_made_steep_before_its_matmul():
     def loss(weights, x):
         h = scanned(lambda x, w: x + jnp.tanh(x @ w), x, weights)
@@ -327,6 +343,18 @@ def test_the_users_own_copies_meet_exactly_in_a_step_that_makes_no_decision(stac
 def test_what_a_backward_pass_computes_again_behind_the_users_barrier_is_a_copy(stack, place):
     layer = with_saved_maximum(lambda h, maximum: h == maximum, **{place: barrier})
     assert_as_unfused(jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean()), [])
+
+
+@pytest.mark.parametrize("magnify", [is_near, lambda gap: jnp.clip(gap * 1e20, -1, 1)], ids=["curved", "clipped"])
+def test_what_a_custom_backward_pass_computes_again_meets_its_own_maximum_exactly(magnify, monkeypatch):
+    """The test mode would spare the backward pass, so here it gives every reader of every array other bits."""
+
+    def layer(x, w):
+        errors = lax.stop_gradient(SIZES["large"](x @ w))
+        return x + jnp.tanh(x @ w) * magnify(DIFFERENCES["negated"](errors))
+
+    monkeypatch.setattr("meshcut.backends.disturb._shared_arrays", lambda ops: {a for op in ops for a in op.results})
+    assert_as_unfused(jax.grad(lambda weights, x: (scanned(recomputed_by_hand(layer), x, weights) ** 2).mean()), [])
 
 
 def table_like(h):

@@ -1,0 +1,20 @@
+# What a custom backward pass computed again could miss its own maximum
+
+**How it showed.** Seed 1200305 of the model fuzzer had NaN gradients in 4 microbatches, with no disturbed bits. Its layer is a `custom_vjp` that calls `jax.vjp`, and computes
+`exp(-(h + max(-h)) * 1e20)`. It was right with LLVM's optimizations on, but only by the luck of which products XLA fused.
+
+**Cause.** XLA may compute `h` again inside each reader, and round it differently in each. So the compiler stores a value that meets a selection of its own elements. It leaves out
+gradients, and took for one every value of the backward pass that no `jax.checkpoint` had marked. The analysis of copies already knew better: what a backward pass feeds to a function
+that is not linear is an activation. The test mode spares the backward pass in the same way, which is why only an undisturbed case could show it.
+
+Trying other spellings with every reader disturbed showed two more gaps:
+
+- Exact functions, such as `clip` and `max`, did not count as not linear.
+- A maximum that is taken row by row with `jnp.maximum`, in a loop or not, did not count as a selection, even in the forward pass. We could not make this one show without the test mode.
+
+**Fix.** Both analyses now ask `Harmless.is_gradient`, which knows the exact functions too. A `max` or `min` of two arrays is a selection.
+
+**Test.** `test_what_a_custom_backward_pass_computes_again_meets_its_own_maximum_exactly` and `test_a_large_array_meets_a_maximum_that_is_taken_row_by_row` in `tests/passes/test_meetings.py`.
+
+**Cost.** Such a step stores a few more temporaries, which was not measured, and its run needs `--allow-change program` once. No golden plan changed.
+Of 150 fuzzed models, the first fix could reach only those with a `custom_vjp` layer and two others, and the second changed what one stores.
