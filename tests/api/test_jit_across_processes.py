@@ -167,6 +167,7 @@ def test_a_process_with_no_device_in_the_mesh_may_make_the_call_too(tmp_path):
 
 DIFFERENTIATING_ROWS = """
 import sys, jax, jax.numpy as jnp, numpy as np, meshcut
+from jax.experimental.jet import jet
 
 jax.distributed.initialize(sys.argv[2], 2, int(sys.argv[-1]))
 total = meshcut.jit(jnp.sum, mesh := jax.sharding.Mesh(jax.devices(), ("data",)), jax.P("data"))
@@ -178,6 +179,7 @@ for call in (
     lambda: jax.grad(lambda scale: scale * total(rows))(1.0),
     lambda: jax.grad(total)(whole),
     lambda: jax.jit(lambda: total(rows))(),
+    lambda: jet(total, (whole,), ((whole,),)),
 ):
     try:
         call()
@@ -190,7 +192,7 @@ for call in (
 def test_a_split_numpy_argument_is_refused_even_if_it_is_differentiated(tmp_path):
     (tmp_path / "script.py").write_text(DIFFERENTIATING_ROWS)
     for output in outputs(start_two(tmp_path / "script.py")):
-        assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused"] * 4 + ["ran"] * 2
+        assert re.findall("^= (.*)", output, re.MULTILINE) == ["refused"] * 4 + ["ran"] * 3
 
 
 TRANSFORMING_ROWS = """

@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+from jax.experimental.jet import jet
 from jax.experimental.layout import Format
 from jax.sharding import AxisType, Mesh, NamedSharding
 from jax.sharding import PartitionSpec as P
@@ -189,3 +190,14 @@ def test_arguments_on_the_mesh_may_be_narrower_than_a_byte(dtype):
     for x in (X, X + 1):
         np.testing.assert_array_equal(ours(weights, x), theirs(weights, x))
         np.testing.assert_array_equal(ours.lower(weights, x).compile()(weights, x), theirs(weights, x))
+
+
+def test_jet_passes_through_a_function_with_shardings():
+    split = NamedSharding(MESH, P("data"))
+    x, counts = jax.device_put((X, np.arange(8, dtype=np.int32)), split)
+
+    def series_under(jit):
+        function = jit(lambda x, counts: (jnp.sin(x) * x, counts), in_shardings=split, out_shardings=split)
+        return jet(lambda x: function(x, counts)[0], (x,), ((x, x),))[1]
+
+    np.testing.assert_allclose(series_under(meshcut.jit), series_under(jax.jit), rtol=1e-5, atol=1e-5)

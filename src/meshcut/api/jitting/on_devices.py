@@ -7,6 +7,7 @@ A call that communicates with other processes always reaches Python, because it 
 
 import functools
 import operator
+import sys
 import threading
 import types
 from collections import defaultdict
@@ -102,6 +103,7 @@ class JitFunction:
 
     def _on_miss(self, /, *args: Any, **kwargs: Any) -> tuple[Any, Any]:
         if not jax_compat.jit_would_execute():
+            _define_jet_rules()
             if jax.distributed.is_initialized():
                 return self._nested_and_guarded(Call(self._definition.parameters, args, kwargs)), None
             return self._nested(*args, **kwargs), None
@@ -241,6 +243,13 @@ class Compiled(_Stage):
 
     def _without_shortcut(self, /, *args: Any, **kwargs: Any) -> Any:
         return self._on_miss(*args, **kwargs)[0]
+
+
+def _define_jet_rules() -> None:
+    """Lets `jax.experimental.jet`, if it is in use, pass through the two identities that stand for shardings."""
+    if jet := sys.modules.get("jax.experimental.jet"):
+        for primitive in {jax.lax.sharding_constraint_p, host_arrays.global_array_p} - jet.jet_rules.keys():
+            jet.deflinear(primitive)
 
 
 def _agree(
