@@ -212,6 +212,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A job ended for good when its script's process was killed](killed_script_ends_the_job.md)
 - [A Slurm job ends for good if its script's shell is killed](killed_shell_ends_the_job.md)
 - [A resume missed an edit to a file of a large corpus](large_corpus_is_compared_by_size.md)
+- [A second host that came late got no copies](late_host_gets_no_copies.md)
 - [Two refusals that come late](late_refusals.md)
 - [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
 - [In a sweep, a library kept the first call's settings](library_keeps_the_old_copy_of_a_module.md)

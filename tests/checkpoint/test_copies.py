@@ -23,7 +23,7 @@ from meshcut.checkpoint import (
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.disks import Location, locate, name_disks
 from meshcut.checkpoint.replication.recount import ask_all, recount
-from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.membership import RETURN_S, Membership
 from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
@@ -213,6 +213,17 @@ def test_a_rank_that_is_held_back_for_two_other_hosts_goes_to_one_of_them():
     while membership.assign():
         pass
     assert [machine.name for machine in membership.machines()] == ["a", "e", "d"]
+
+
+def test_no_generation_is_ended_for_a_spare_that_could_not_be_given_a_rank_yet():
+    membership = Membership((0, 1), copies=2)
+    for name, device, ranks in [("a", "h:1", (0,)), ("b", "h:1", (1,)), ("c", "i:1", ())]:
+        facts = {"generation": 1, "program": "p", "led": True, "is_loaded": True, "location": Location(device, name)}
+        spare = membership.hear(0, Status(name, name, 1, ranks=ranks, **facts))
+        membership.assign()
+    assert not spare.ranks and not membership.giver_to_ready_spare("p")  # More agents of the last leader may return.
+    membership.lift_bars(RETURN_S)
+    assert membership.giver_to_ready_spare("p") and membership.assign() == [spare]
 
 
 def test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_device():

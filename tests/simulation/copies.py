@@ -127,14 +127,13 @@ class Copies(CopyService):
 
     def _place(self, placement: Placement, save: Save, rank: int, checksum: int) -> bool:
         here, *others = placement.ring(rank)
-        made = 1
+        disks = {here.disk}
         for machine in others:
-            if made < placement.copies:
+            if len(disks) < placement.copies and machine.disk not in disks:
                 with contextlib.suppress(rpc.ChannelClosed):
-                    made += self._have_pulled(
-                        reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)
-                    )
-        return made == placement.copies
+                    if self._have_pulled(reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)):
+                        disks.add(machine.disk)
+        return len(disks) == placement.copies
 
     def _have_pulled(self, other: "Copies", pull: peers.Pull) -> bool:
         """Has another machine make a copy, and returns whether it did. Its process may die or be paused halfway."""

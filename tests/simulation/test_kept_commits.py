@@ -336,3 +336,46 @@ def test_a_rehearsal_on_one_host_goes_on_with_its_spare():
         world.machines["host0"].power_off()
         world.run(15)
         assert world.commits[-1] > before + 10
+
+
+def before_the_last_host_comes(devices: tuple[str, ...], **settings) -> Scripted:
+    """A run of two ranks that has committed on the first two agents, while the third was switched off."""
+    world = Scripted(ranks=2, hosts=3, copies=2, last_step=10**6, **{"slots": 1, **settings})
+    for number, device in enumerate(devices):
+        world.machines[f"host{number}"].location = Location(device, str(number))
+    world.machines["host2"].power_off()
+    world.run(3)
+    assert world.commits
+    return world
+
+
+@pytest.mark.parametrize("devices", [("a:1", "a:1", "b:1"), ("a:1", "a:2", "b:1"), ("a:1", "a:1", "a:2")])
+@pytest.mark.parametrize("slots", [1, 2])
+def test_a_spare_that_comes_late_gets_copies_at_once_if_the_mesh_is_in_one_place(devices, slots):
+    with before_the_last_host_comes(devices, slots=slots) as world:
+        world.machines["host2"].power_on()
+        world.run(20)
+        assert "host2" in {machine.name for machine in world.open_log().placement.machines}
+        assert len(world.events("moved")) == len(world.events("resume")) == 1 and not world.events("abort")
+        steps = [event["step"] for event in world.events("step")]
+        assert steps == list(range(1, len(steps) + 1)) and world.commits[-1] > world.events("moved")[0]["step"]
+
+
+@pytest.mark.parametrize("devices", [("a:1", "b:1", "c:1"), ("a:1", "a:2", "a:3"), ("a:1", "a:1", "a:1")])
+def test_a_spare_whose_place_the_copies_do_not_need_disturbs_nobody(devices):
+    with before_the_last_host_comes(devices) as world:
+        world.machines["host2"].power_on()
+        world.run(20)
+        assert not world.events("moved") and not world.events("resume")
+
+
+def test_a_late_spare_in_another_place_waits_for_a_save_that_succeeds_and_the_steps_do_not():
+    with before_the_last_host_comes(("a:1", "a:1", "b:1")) as world:
+        world.machines["host0"].disk.full = 1
+        world.machines["host2"].power_on()
+        before = len(world.events("step"))
+        world.run(5)
+        assert len(world.events("step")) > before + 50 and not world.events("moved")
+        world.machines["host0"].disk.full = 0
+        world.run(10)
+        assert len(world.events("moved")) == 1 and not world.events("abort")
