@@ -983,9 +983,12 @@ Runs 19 and 22 were made after their fixes were written, on the older commit, to
 The slowest recovery took 26.9 s, and no worker passed 85% of `process_bytes`. It has only the 19 original scenarios, so it says nothing about the faults of the known issues, or those
 that only runs 17 to 23 have. Nothing that was changed after e10ceb53 has been through this check.
 
-## The checker on the jax engine, in part
+## The checker on the jax engine
 
-`python -m checker campaign --engine jax` was run on d2e87cd with seed 0, on three shared cores of a machine at loads of 130 to 240. **It did not finish:** there was time for 12 of its 39 runs.
+**The whole campaign,** `python -m checker campaign --engine jax --lanes 10`, was run on b72e954f with seed 0, at loads of 61 to 105. Its 39 runs had **149 faults and no violation.**
+The slowest of the 89 aborts took 8.67 s, and bits were compared 5,852 times. The judge could not check one fault that found nothing to strike, or 10 digests and one export of steps that the undisturbed run does not show.
+
+Before that, the same campaign was started on d2e87cd with seed 0, on three shared cores of a machine at loads of 130 to 240. **It did not finish:** there was time for 12 of its 39 runs.
 Those had 55 faults, and the judge found no violation. The undisturbed runs come last, so their bits were not compared.
 
 An earlier start had four runs at a time, two builds and other tests on the same three cores, and was stopped. Four of its seven finished runs were flagged. Three of those gave up
@@ -993,3 +996,40 @@ waiting for a first commit, or for a restarted machine. The fourth was flagged t
 
 On stand-ins, the three runs of `tests/accelerators/test_campaign.py` had 10 faults, and no violation before the comparison with an undisturbed run. In an earlier start, at a
 low priority on those cores, two of them gave up waiting for their first commit.
+
+## A fourth independent check
+
+The earlier limits, timing and workloads are unchanged. Every run is listed, and none was repeated until it passed. All have the seed 280101.
+
+| Run | Commit | Scenarios | Faults | Steps | Exports | Worst abort | Flagged |
+|---|---|---|--:|--:|--:|--:|---|
+| 26 | b72e954f, but see the mistake | all 19, unchanged | 81 | 4,613 | 379 | 7.3 s | none |
+| 27 | the same | 7 new ones | 17 | 1,379 | 111 | none timed | **lost commits**, which the judge saw as P47 and P56 |
+| 28 | b72e954f | 16 of the 73 that were added before | 66 | 4,111 | 310 | 12.0 s | **P42**, **P48** |
+| 29 | with the first form of the fix | `late-host` | 1 | 251 | 15 | none timed | none |
+| 30 | b25a9153 with the fix | `late-host` | 1 | 249 | 19 | none timed | none |
+
+**No run had a wrong bit.** Floats were within 2.3e-7, and no worker passed 85% of `process_bytes`, but for one that was inflated. In run 26 the judge caught 15 of 15 doctored records.
+The runs had ten of 32 cores, at loads of up to 197. A process beside them never overslept, or waited for a sync, for over 0.15 s. Runs 27, 29 and 30 had no busy processes of their own.
+
+| Broken | What the record showed | Standing |
+|---|---|---|
+| P26, P33 | A second host joined after the first had filled the mesh, and got no copies. The first host's device was then lost, and every commit with it. The commands ended with code 1 and named the shards. | New, and [fixed](bugs/late_host_gets_no_copies.md) |
+| P42 | Large packets were lost, and then the leader's machine, all workers and all agents paused in turn. On the jax engine the abort took 12.0 s. The native engine, and three other chains of pauses on both, were in time. | [Known](bugs/second_fault_hides_lost_large_packets.md), but later than was seen before |
+| P48 | On stand-ins, the first step came 15 to 22 s after four resumes. | [Known](bugs/gpu_workers_compile_in_every_recovery.md) |
+
+The new scenarios have:
+
+- disks from an earlier etcd cluster, which had the same addresses and a longer run of the same name. One of three members, or two of five, return with them after all were down, or after others had missed commits.
+  With three members, one also returns while one or both of the others run on;
+- edits to `batch` between resumes of a run whose batches have taken over 10 s, on both engines. Three that change one earlier batch were refused with code 2, and changed no file. After a comment, or an edit to a batch that is yet to come, the run went on with the same bits;
+- machines that share a boot ID and a device, and so are one host. The second host is lost, perhaps the leader or the whole first host restarts, and then the first host's device is lost, before or after the second returns.
+  The run waited, and lost nothing, on both engines;
+- the second host that comes late.
+
+Run 28 has etcd with TLS, lost holders, `--from-step`, NaNs under either policy, other data, trips that change after hashing, stand-ins, three faults at a time, floods, loaders, decay, and cuts behind brief pauses.
+
+**A mistake.** For 17 s of runs 26 and 27, a draft of that fix lay in the tree that they ran from. Commands that started then may have loaded it, as in `large`, `shared-network` and `etcd-away`.
+All that it adds is a move, and neither run has a `moved` event. `late-host` had ended by then. Run 28 had a tree of its own.
+
+**Not checked:** the other 57 added scenarios, for lack of processor time; real GPUs, Slurm, jumps of the clock, and any job but one.
