@@ -44,6 +44,15 @@ def test_a_missed_deadline_that_recurs_first_moves_the_machine_that_the_others_w
     assert_goes_on(world)
 
 
+def test_a_deadline_that_is_missed_before_the_stall_limit_first_moves_the_machine_whose_batch_is_stuck():
+    world = running(ranks=12, hosts=13, slots=1, step_deadline_s=10.0, last_step=10**6)
+    world.machines["host11"].stuck_batch = 100
+    world.run(30)
+    assert [event["cause"] for event in world.events("failure")] == ["deadline"] * 2
+    assert "host11" not in {worker.machine.name for worker in world.running_workers()}
+    assert_goes_on(world)
+
+
 def test_a_step_that_is_too_long_everywhere_is_not_tried_without_each_machine_of_a_large_mesh():
     world = Scripted(ranks=12, hosts=13, slots=1, step_deadline_s=20.0, step_s=1e6)
     world.run(400)
