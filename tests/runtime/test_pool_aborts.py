@@ -369,3 +369,29 @@ def test_a_load_that_hangs_is_found(in_workers):
     in_workers("import time, meshcut.backends.xla.gloo_client as c\nc.GlooClient.load = lambda *_: time.sleep(100)")
     with LocalPool("jax") as workers, pytest.raises(MeshcutError, match="No worker can go on"):
         workers.load(bundle_of("jax", jnp.sum))
+
+
+def test_workers_that_are_slow_to_find_each_other_are_not_deadlocked(in_workers):
+    """For 10 s the relays pass on two bytes a second, as they do when they seldom get a core."""
+    in_workers(
+        "import asyncio, functools, time\n"
+        "receive, began = asyncio.SelectorEventLoop.sock_recv, functools.cache(time.monotonic)\n"
+        "async def trickle(loop, sock, size):\n"
+        "    is_slow = time.monotonic() < began() + 10\n"
+        "    return await asyncio.sleep(0.5 * is_slow, await receive(loop, sock, 1 if is_slow else size))\n"
+        "asyncio.SelectorEventLoop.sock_recv = trickle"
+    )
+    with LocalPool("jax") as workers:
+        workers.load(bundle_of("jax", jnp.sum))
+        assert workers.call([X])[0] == X.sum(dtype=np.int32)
+
+
+def test_a_worker_that_hangs_before_it_joins_the_others_is_found(in_workers):
+    """So the coordination service must send nothing while the others wait."""
+    in_workers(
+        "import time, meshcut.backends.xla.device as d\n"
+        "join = d.join_group\n"
+        "d.join_group = lambda place, rank, *rest: time.sleep(100) if rank else join(place, rank, *rest)"
+    )
+    with LocalPool("jax") as workers, pytest.raises(MeshcutError, match="No worker can go on"):
+        workers.load(bundle_of("jax", jnp.sum))
