@@ -9,6 +9,7 @@ from meshcut.rpc.links import Traffic
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from tests.simulation.children import ChildProcess, WorkerProcess
+from tests.simulation.network import Condition
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
 
@@ -109,6 +110,18 @@ def test_lost_data_aborts_in_time_although_a_second_fault_delays_the_news(monkey
         {"leader pauses": leader, "sender pauses": sender, "its agent pauses": sender.machine.agent}[second].pause()
     world.run(4)
     assert aborted_ranks(world, began + 10) == [0, 1, 2, 3][second == "sender pauses" :]
+
+
+def test_lost_data_aborts_other_machines_in_time_although_the_senders_last_reports_came_late(monkeypatch):
+    world = Scripted(step_s=40.0)
+    world.run(3)
+    began, sender = lose_data(world, monkeypatch, others_deliver_s=0), world.worker(0).machine
+    world.run(2)
+    world.network.conditions = [Condition(sender.name, None, delay_s=2.5)]
+    world.run(3)
+    sender.power_off()
+    world.run(10)
+    assert aborted_ranks(world, began + 10) == [2, 3]
 
 
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
