@@ -38,6 +38,7 @@ from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinato
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
+from meshcut.runtime.services.event_loop import mirror_events
 from meshcut.runtime.telemetry import events
 from tests.checkpoint.support import run_of, small_schema, start_run
 
@@ -275,6 +276,18 @@ def test_a_standby_that_restarts_gets_the_history_again_however_much_it_had_ackn
                 await service.close()
 
     asyncio.run(scenario())
+
+
+def test_a_history_with_large_metrics_is_mirrored_in_parts_that_a_slow_link_delivers_in_time(tmp_path):
+    """The standby answers only whole messages, and after 10 s without an answer the leader starts again."""
+    lines = [events.encode_event("step", {"step": step, "metrics": {"x": [0.5] * 10_000}}) for step in range(100)]
+    events.append_lines(tmp_path, b"".join(lines))
+    channel = mock.Mock(closed=False, drain=mock.AsyncMock())
+    channel.send.side_effect = lambda _: setattr(channel, "closed", True)
+    asyncio.run(mirror_events(events.EventTail(tmp_path), channel, lambda _: True))
+    parts = [call.args[0].lines for call in channel.send.call_args_list]
+    assert [line for part in parts for line in part] == lines
+    assert max(len(b"".join(part)) for part in parts) < 1 << 18
 
 
 EMPTY_COMMIT = s.WriteCommit(1, (shard_file.NO_FILE,) * 4, "digest")

@@ -5,6 +5,7 @@ The state machines do no I/O. A service turns what happens into events, and carr
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import sys
 import time
@@ -24,7 +25,8 @@ logger = logging.getLogger(__name__)
 TICK_S = 0.1
 ADJUST_WINDOWS_EVERY_S = 0.5
 MIRROR_EVERY_S = 0.1
-MIRROR_LINES = 4096
+MIRROR_PART_BYTES = 1 << 17
+"""A standby answers only whole messages, so even a slow link must deliver each in a few seconds."""
 FIRST_REDIAL_S = 0.02
 LAST_REDIAL_S = 0.5
 
@@ -123,7 +125,8 @@ async def mirror_events(tail: EventTail, channel: rpc.Channel, wanted: Callable[
     with contextlib.suppress(rpc.ChannelClosed):
         while not channel.closed:
             lines = await asyncio.to_thread(lambda: list(filter(wanted, tail.read())))
-            for start in range(0, len(lines), MIRROR_LINES):
-                channel.send(EventLines(lines[start : start + MIRROR_LINES]))
+            placed = zip(itertools.accumulate(map(len, lines)), lines, strict=True)
+            for _, part in itertools.groupby(placed, key=lambda each: each[0] // MIRROR_PART_BYTES):
+                channel.send(EventLines([line for _, line in part]))
                 await channel.drain()
             await asyncio.sleep(MIRROR_EVERY_S)
