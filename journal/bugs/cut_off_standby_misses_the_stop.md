@@ -5,8 +5,14 @@ The standby took the lead, and a minute later it still said that it was waiting 
 
 **Cause.** Only a message tells of a stop, or of an error that ends the run. The log shows a finished run, but a stopped one looks as if its leader had died.
 
-**Fix.** None was built. It needs a new kind of entry in the log, which only a standby that started before it obeys. A second review judged that to be
-riskier than the bug:
+**Fix.** One was built, in about 40 lines, and not kept. A leader with standbys that stops or fails began one more generation in the log, under a name that
+means "ended", so the format stayed as it was. A standby looked for that before each claim and every 10 s, and obeyed it only if agents had told it of an earlier
+generation. So a command that started later ignored it.
+
+**What failed.** In the simulator it ended the standby in all of 64 schedules, where 12 end today. But it stopped a resume. The leader's command was stopped and
+started again while the standby's machine, whose workers the mesh needs, was cut off. Today that run trains on when the cut heals. With the entry, the standby
+left with its workers, and the run waited for a machine in all six cases. A standby cannot know that a command is about to start. It also still missed the end
+if the log was full or away, and its outcome was not the leader's whole one. An earlier review had foreseen some of that:
 
 - It cannot be complete. A run may end because its log is full or away, and then writes no entry. To the standby that is a dead leader, which it must replace.
 - Every stopped run would end with an entry that is no commit, so damage to that one entry would refuse a resume, and earlier releases could not read the log.

@@ -36,3 +36,10 @@ short estimate keeps the timeout at 1 s for all its neighbours.
 
 Nothing was changed. Leaving a link's silence out of leases would make a cut plus a second fault late. A longer first timeout would hold up the whole
 mesh for every packet that is really lost, and starve links behind a tiny queue for longer. Gloo's packets cannot be made smaller.
+
+In the simulator, with one machine behind the queue, a round trip of 3.5 s was borne and one of 4 s was not. That now holds even if the links are never silent,
+since [leases count unanswered data too](second_fault_hides_lost_large_packets.md). Before that change, such links bore 6 s. It was kept, because links behind a
+real queue do fall silent. No lease can do better: when it ends, the machine has heard just what it would have if the link had failed and the leader had then died.
+A leader behind 200 kbit/s and an endless queue also lost its leases, after 8 s, on both engines.
+
+`test_a_queue_in_which_the_workers_data_waits_too_…` in `tests/simulation/test_outages.py` shows this at 4.5 s, and is expected to fail there.

@@ -10,7 +10,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from tests.simulation.children import ChildProcess, WorkerProcess
 from tests.simulation.network import Condition
-from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
+from tests.simulation.test_scripted_faults import BEYOND_THE_LEASES, Scripted, aborted_ranks, assert_goes_on, running
 
 
 def fail_while(world: Scripted, is_faulty, fault: m.Fault) -> None:
@@ -146,6 +146,25 @@ def test_data_that_is_only_late_leaves_a_lease_room_for_a_pause_of_the_leader(mo
     world.run(4)
     world.coordinator_hosts[0].coordinator.wake()
     world.run(10)
+    assert not world.events("abort")
+
+
+@pytest.mark.parametrize("is_silent", [True, False], ids=["silent", "only unanswered"])
+@pytest.mark.parametrize("round_trip_s", [3.0, pytest.param(4.5, marks=BEYOND_THE_LEASES)])
+def test_a_queue_in_which_the_workers_data_waits_too_only_delays(monkeypatch, round_trip_s, is_silent):
+    """Rank 0 sends to host1, and waits one round trip for the answer. Leases wait in the same queue."""
+    world = Scripted(step_s=60.0)
+    for delay_s in (0.0, 1.0, round_trip_s / 2, round_trip_s / 2):
+        world.network.conditions = [Condition(*ends, delay_s=delay_s) for ends in (("host1", None), (None, "host1"))]
+        world.run(3)
+    began = lose_data(world, monkeypatch, others_deliver_s=-world.kernel.now)  # The others have sent nothing so far.
+    if is_silent:
+        world.data_plane.cut(world.machines["host0"], began)
+    world.run(round_trip_s)
+    monkeypatch.undo()
+    if is_silent:
+        world.data_plane.mend(world.machines["host0"])
+    world.run(15)
     assert not world.events("abort")
 
 
