@@ -12,5 +12,5 @@ A new loader first repeats its predecessor's last batch. A configuration file ma
 
 **Cost.** A resume makes one whole batch in the command, so a `Stream` is replayed twice. A refusal takes one more start of Python. Not measured.
 
-**What failed.** Still open: an edit to a user's own data that spares the first and the last batch. Noticing it means making every batch of the run again. Hashing each file
+**What failed.** This left an edit to a user's own data that spares the first and the last batch, until [its files were watched](own_data_is_not_watched.md). Noticing it means making every batch of the run again. Hashing each file
 that the job opens would refuse honest jobs, which also read logs, credentials and files of their own machine. An edit to later batches alone is no mixture: it gives one run on the new data.

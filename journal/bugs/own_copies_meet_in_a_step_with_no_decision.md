@@ -12,4 +12,4 @@ With disturbed bits, so were `sqrt(h - min(h))` and a dozen others, or they were
 **Cost.** Such steps are now numbered, and save what others already did. For six small attention layers with GELU, a hand-written flash attention keeps its scores, and `peak_bytes` rose by 15 to 18% with no cap.
 A checkpoint that saves matmuls rose by 8%, and a plain checkpoint not at all. A cap of a third of that peak was still met. Their plans and fingerprints change. Time was not measured.
 
-**What failed.** A table that depends on no argument and leads to no decision is [still left as written](guard_shared_between_copies_side_by_side.md), and is a known issue.
+**What failed.** A table that depends on no argument and leads to no decision was [still left as written](guard_shared_between_copies_side_by_side.md), until [a later fix](forward_pass_computes_a_value_twice.md).

@@ -19,4 +19,4 @@ Loaders that round floats differently now end a run. Hashing takes the loader's 
 
 **What failed.** Hashes from the command cannot be the loaders' reference, as the sample was: it runs other BLAS kernels, so an honest `x @ w` in `batch`
 differs. So loaders are compared only with loaders, and a fresh run is not compared with a command's machine that has no workers.
-Still open: rows of a user's own `Rows` that one machine alone loads. Nothing can be compared with them unless every row is loaded twice, and we promise that it is not.
+This left the rows of a user's own `Rows` that one machine alone loads. Nothing can be compared with them unless every row is loaded twice, which [a later fix](own_data_is_not_watched.md) does where files may differ.
