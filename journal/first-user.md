@@ -57,8 +57,9 @@ fields and the examples' tables of sizes, and they were left alone.
 At b72e954f, an independent review began from a fresh clone and an empty home directory, as a user without root, on Python 3.11.
 `make demo`, `pip install .` and every command in the README and the tutorial worked as written. So did those in the pages on commands,
 data, `meshcut.jit`, the API, monitoring, the doctor and the examples, and on loopback those for agents, a standby, a trial of etcd, `serve` and
-`calibrate`. A run with a killed worker ended with the digest of an undisturbed one, and two agents with that of one. Slurm, the accelerators' compilers
-and TensorBoard's viewer were not tried, and the ViT ran for 2 steps and not 50. Of about 60 everyday mistakes, none gave a traceback.
+`calibrate`. A run with a killed worker ended with the digest of an undisturbed one, and two agents with that of one. `make demo`, the README and the tutorial
+also worked on Python 3.13, where `pip install .` takes JAX 0.12.2. `--target h100` planned, and `tensorboard --inspect` read the curves.
+Slurm and the TPU's compiler were not tried, and the ViT ran for 2 steps and not 50. Of about 60 everyday mistakes, none gave a traceback.
 
 | What happened | Now |
 |---|---|
