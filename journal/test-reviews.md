@@ -228,3 +228,13 @@ Someone who wrote neither read them, and tried their faults on real processes wi
 |---|---|
 | `test_a_second_founding_gives_way_…` replaces the expected failure that forbade the founding | Justified, and as strict about the commit. The old test forbade what no member can tell from an honest first start of two. The new one has the same faults, and asks each of the three for the commit. It does not check that the second cluster refuses a run, on which the fix rests; `test_new_founds_nothing_while_the_only_member_with_data_is_down` does. A writer that kept trying throughout lost nothing. |
 | `test_the_only_copy_of_another_history_…` puts a run into the second cluster | As strict. Without a run that cluster now gives way, and the line under test would never be reached. The assertion is the same, and the test above covers the former case. Both clusters having runs was tested only with a running majority, though. With all members stopped, [commits were lost](bugs/etcd_disk_of_an_earlier_cluster_outvotes_commits.md). |
+
+## Three tests of the check of a job's reads
+
+Someone who wrote neither the fix nor the tests read the changes of 3e9826f2, and tried the same faults as an unprivileged owner.
+
+| Change | Verdict |
+|---|---|
+| The test of a file that appears just before `os.open` accepts `FileNotFoundError` | Sound. It was an expected failure, and has the same race. The file exists by the time of the call, so only the guard can raise that error, and the file is never opened. The call that may create the file stays an expected failure. |
+| The test of a stranger's empty file makes a real call | Stricter. It was an expected failure with one mode. The refusal comes before the call, so `fs.protected_regular` has no say. Its lock had only `O_CREAT`, which hid [a false refusal](bugs/check_of_reads_misjudges_libraries_and_locks.md). |
+| `test_honest_reads_pass_the_guard` puts its `site-packages` on `sys.path` | Justified. The old case was a stranger's folder that merely had that name, which another test demands be refused. Every other read is kept, and a link and metadata are added. The reviewer then moved that folder among those that the user chose, since one that the job adds is now refused. |

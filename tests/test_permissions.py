@@ -6,6 +6,7 @@ import importlib.util
 import os
 import py_compile
 import shutil
+import site
 import stat
 import subprocess
 import sys
@@ -28,6 +29,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend import guarded_imports
 from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.load import read_job_file
+from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.hardware import read_target
 from meshcut.runtime.input.hashing import batch_totals
 from meshcut.runtime.telemetry.events import append_lines
@@ -253,13 +255,92 @@ def test_a_strangers_file_that_appears_just_before_os_open_is_not_opened(scratch
         os.close(os.open(scratch / "data", flags))
 
 
-@pytest.mark.parametrize("mode", ["a+", "w+"])
+@LOSES_A_RACE
+def test_a_strangers_folder_that_becomes_a_file_just_before_os_open_is_not_opened(scratch, monkeypatch):
+    as_stranger('mkdir "$1/data"', scratch)
+    is_folder = os.path.isdir
+
+    def look_too_early(path):
+        if (answer := is_folder(path)) and path == str(scratch / "data"):
+            as_stranger('rmdir "$1"; echo 7 > "$1"', path)
+        return answer
+
+    monkeypatch.setattr(os.path, "isdir", look_too_early)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        os.close(os.open(scratch / "data", os.O_RDONLY))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the path that is opened is judged.")
+@pytest.mark.parametrize("how", ["resolve", "chdir", "dir_fd"])
+def test_a_strangers_link_is_refused_although_the_job_follows_it_first(scratch, tmp_path, monkeypatch, how):
+    (tmp_path / "data").touch()
+    os.chown(tmp_path / "data", STRANGER, STRANGER)  # This stands for their home.
+    (link := scratch / "corpus").symlink_to(tmp_path)
+    os.lchown(link, STRANGER, STRANGER)
+    with pytest.raises(BadInput, match="Another user"), contextlib.ExitStack() as stack, guarding_reads():
+        if how == "resolve":
+            (link / "data").resolve().read_text()
+        elif how == "chdir":
+            monkeypatch.chdir(link)
+            Path("data").read_text()
+        else:
+            stack.callback(os.close, folder := os.open(link, os.O_RDONLY))
+            os.close(os.open("data", os.O_RDONLY, dir_fd=folder))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="They pass for an import, or for the kernel's.")
+@pytest.mark.parametrize("how", ["lazy loader", "get_data", "descriptor"])
+def test_a_strangers_file_is_refused_however_python_reaches_it(scratch, monkeypatch, how):
+    as_stranger('echo "X = 7" > "$1/config.py"', scratch)
+    spec = importlib.util.spec_from_file_location("config", scratch / "config.py")
+    with pytest.raises(BadInput, match="Another user"), contextlib.ExitStack() as stack, guarding_reads():
+        if how == "lazy loader":
+            monkeypatch.setitem(sys.modules, spec.name, module := importlib.util.module_from_spec(spec))
+            importlib.util.LazyLoader(spec.loader).exec_module(module)
+            assert module.X
+        elif how == "get_data":
+            spec.loader.get_data(spec.origin)
+        else:
+            stack.callback(os.close, folder := os.open(scratch, os.O_RDONLY))
+            Path(f"/proc/self/fd/{folder}/config.py").read_text()
+
+
+@pytest.mark.parametrize("mode", ["a+", "w+", "r+"])
 def test_a_strangers_empty_file_which_they_can_fill_after_the_check_is_refused(scratch, mode):
     as_stranger('touch "$1/data" "$1/gpu.lock"; chmod 666 "$1"/*', scratch)
     with pytest.raises(BadInput, match="Another user"), guarding_reads():
         (scratch / "data").open(mode).close()
     with guarding_reads():  # A real call would depend on `fs.protected_regular`.
         sys.audit("open", str(scratch / "gpu.lock"), mode, os.O_RDWR | os.O_CREAT)
+
+
+def test_a_lock_that_another_user_has_made_can_be_opened_and_held(scratch):
+    as_stranger('touch "$1/gpu.lock"; chmod 666 "$1/gpu.lock"', scratch)
+    with contextlib.ExitStack() as stack, recording_files(OpenedFiles()):
+        stack.callback(os.close, os.open(scratch / "gpu.lock", os.O_RDWR))
+
+
+def test_a_strangers_site_packages_is_not_trusted_because_the_job_adds_it(scratch, monkeypatch):
+    as_stranger('mkdir "$1"; echo "import sys; sys.exit()" > "$1/hook.pth"', folder := scratch / "site-packages")
+    monkeypatch.setattr(guarded_imports, "_chosen", set(sys.path))
+    monkeypatch.setattr(sys, "path", list(sys.path))
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        site.addsitedir(str(folder))
+
+
+@pytest.mark.parametrize("view", ["site-packages", "lib"])
+def test_a_package_whose_files_are_links_into_a_colleagues_store_reads_its_own(scratch, monkeypatch, view):
+    """Spack's views are laid out so, and environments that uv links to its cache."""
+    as_stranger('mkdir -p "$1"; cd "$1"; touch __init__.py vocabulary ../metadata', scratch / "store/theirs")
+    shutil.copytree(scratch / "store", scratch / view, copy_function=os.symlink)
+    monkeypatch.setattr(guarded_imports, "_chosen", {str(scratch / view)})
+    module = types.SimpleNamespace(__file__=str(scratch / view / "theirs/__init__.py"))
+    monkeypatch.setitem(sys.modules, "theirs", module)
+    with guarding_reads():
+        for folder in (view, "store"):
+            (scratch / folder / "theirs/vocabulary").read_text()
+        if view == "site-packages":
+            (scratch / view / "metadata").read_text()
 
 
 @pytest.mark.parametrize("folder", ["x.dist-info", "lib/site-packages"])
@@ -298,11 +379,13 @@ def test_a_strangers_module_is_not_loaded_by_its_path(scratch, monkeypatch):
         load_by_path(scratch / "config.py", monkeypatch)
 
 
-def test_ones_own_module_is_loaded_by_its_path_without_a_strangers_bytecode(scratch, monkeypatch):
+@pytest.mark.parametrize("has_prefix", [False, True])
+def test_ones_own_module_is_loaded_by_its_path_without_a_strangers_bytecode(scratch, monkeypatch, has_prefix):
+    monkeypatch.setattr(sys, "pycache_prefix", str(scratch / "bytecode") if has_prefix else None)
     (source := scratch / "config.py").write_text("WHOSE = 'theirs'")
     py_compile.compile(source, scratch / "code", invalidation_mode=PycInvalidationMode.UNCHECKED_HASH)
     source.write_text("WHOSE = 'ours'")
-    as_stranger('cd "$1"; mkdir __pycache__; cp code "$2"', scratch, importlib.util.cache_from_source(source))
+    as_stranger('cd "$1"; mkdir -p "${2%/*}"; cp code "$2"', scratch, importlib.util.cache_from_source(source))
     with guarding_reads():
         assert load_by_path(source, monkeypatch).WHOSE == "ours"
 
@@ -386,8 +469,8 @@ def test_honest_reads_pass_the_guard(scratch, monkeypatch):
     as_stranger(f'cd "$1"; for file in {files}; do mkdir -p $(dirname $file); echo 7 > $file; done', scratch)
     monkeypatch.chdir(scratch)
     (scratch / "venv/lib64").symlink_to("lib")
-    monkeypatch.syspath_prepend(scratch / "venv/lib64/site-packages")
-    monkeypatch.setattr(guarded_imports, "_chosen", {str(scratch / "lib")})  # It was on PYTHONPATH.
+    chosen = {str(scratch / "lib"), str(scratch / "venv/lib64/site-packages")}  # They were on PYTHONPATH.
+    monkeypatch.setattr(guarded_imports, "_chosen", chosen)
     theirs = types.ModuleType("theirs")
     theirs.__file__ = str(scratch / "lib/theirs/__init__.py")
     monkeypatch.setitem(sys.modules, "theirs", theirs)

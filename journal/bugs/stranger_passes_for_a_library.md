@@ -15,7 +15,7 @@ A verdict is kept for the folder's inode, owner and mode. While a job's code run
 A stranger's empty file passes only if it is named like a lock.
 
 **Test.** Ten in `tests/test_permissions.py`, from `test_a_strangers_file_that_appears_just_before_os_open_is_not_opened` on. That one now accepts `FileNotFoundError`, since the file is never opened.
-`test_honest_reads_pass_the_guard` now puts its `site-packages` on `sys.path`.
+`test_honest_reads_pass_the_guard` now has its `site-packages` among the user's folders. [A second review](check_of_reads_misjudges_libraries_and_locks.md) attacked this fix.
 
 **Cost.** One more `stat` for each file that a job opens; not measured. A lock that is shared between users in a public directory needs `lock`, `lck`, `mutex` or `.pid` in its name, or `MESHCUT_TRUSTED_USERS`.
 

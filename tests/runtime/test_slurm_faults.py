@@ -605,6 +605,18 @@ def test_with_no_watcher_a_job_that_loses_its_first_node_at_once_is_requeued(tmp
             raise StillQueued
 
 
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
+def test_a_second_job_for_the_same_log_is_refused_before_the_first_has_started(tmp_path):
+    with Site(tmp_path, None) as site:
+        slurm, held = site.start(2, local_disks=True), (*ONE_NODE, "--etcd-name", "sweep", "--sbatch=--hold")
+        Job(site, *held)
+        try:
+            assert "in use by Slurm job" in site.refusal(*held, name="other")
+        finally:
+            if len(slurm.run("squeue", "--noheader").splitlines()) == 2:
+                raise StillQueued
+
+
 class EndedEarly(Exception):
     """A known issue has ended a job for good."""
 

@@ -66,7 +66,8 @@ def check_read(path: str, flags: int, found: os.stat_result, is_code: bool = Fal
     in_the_open = _is_open(os.path.dirname(path))
     if not found.st_mode & stat.S_IWOTH and not in_the_open:
         return  # Every link has that bit. This spares most of a dataset's files a walk along their path.
-    starts_empty = flags & os.O_TRUNC or (flags & os.O_CREAT and stat.S_ISREG(found.st_mode) and not found.st_size)
+    is_empty = stat.S_ISREG(found.st_mode) and not found.st_size
+    starts_empty = flags & os.O_TRUNC or (flags & (os.O_CREAT | os.O_RDWR) and is_empty)
     if starts_empty and (not in_the_open or is_trusted(found.st_uid) or _LOCK.search(os.path.basename(path))):
         return
     if stat.S_ISDIR(found.st_mode) and not (in_the_open and belongs_to_a_stranger(path)):
@@ -142,7 +143,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
         if mode or not os.path.isdir(path):  # Only `os.open` can open a directory, as `shutil.rmtree` does.
             check_read(path, flags, found, is_code)
     except BadInput as refusal:
-        if is_code and "/__pycache__/" in path:
+        if is_code and path.endswith(".pyc"):
             raise PermissionError(str(refusal)) from None  # Python then compiles the source.
         for refused in list(_refusals.values()):
             refused[:1] = [refusal]
@@ -161,14 +162,21 @@ def _import_functions(frame: FrameType | None) -> Iterator[str]:
 
 
 def _belongs_to_a_library(path: str, is_code: bool) -> bool:
-    """Returns whether a file is part of code that the user already runs, as from a colleague's folder on PYTHONPATH."""
-    places = list(_places_of_libraries(path, is_code))
-    return any(_is_inside(path, place) for place in itertools.chain(places, map(os.path.realpath, places)))
+    """Returns whether a file is part of code that the user already runs, as from a colleague's folder on PYTHONPATH.
+
+    Neither `..` nor a link may lead out of the user's own code, except into a library.
+    """
+    named = list(_places_of_libraries(path, is_code))
+    places = {place.removesuffix("/__init__.py") for place in itertools.chain(named, map(os.path.realpath, named))}
+    around = _places_around(path, places)
+    if any(exposure(place) or installed_path(f"{place}/any") for place in around):
+        return True  # Imports follow an installer's links too.
+    return bool(around and _places_around(os.path.realpath(path), places))
 
 
 def _places_of_libraries(path: str, is_code: bool) -> Iterator[str]:
     """Yields their files and folders. A module that is being loaded by its path does not vouch for itself."""
-    yield from (os.path.abspath(entry) for entry in sys.path if installed_path(os.path.abspath(entry) + "/any"))
+    yield from (folder for folder in chosen_folders() if installed_path(f"{folder}/any"))
     if (metadata := _METADATA.match(path)) and os.path.abspath(metadata[1]) in chosen_folders():
         yield metadata[0]
     if is_code:
@@ -176,11 +184,8 @@ def _places_of_libraries(path: str, is_code: bool) -> Iterator[str]:
     for module in [vars(module) for module in list(sys.modules.values()) if hasattr(module, "__dict__")]:
         file = module.get("__file__")
         if isinstance(file, str) and os.path.isabs(file) and not (is_code and path in (file, module.get("__cached__"))):
-            yield file.removesuffix("/__init__.py")
+            yield file
 
 
-def _is_inside(path: str, place: str) -> bool:
-    """Returns whether a path stays in a library's place. Neither `..` nor a link may lead out of a safe one."""
-    if not f"{os.path.normpath(path)}/".startswith(f"{os.path.normpath(place)}/"):
-        return False
-    return bool(exposure(place)) or f"{os.path.realpath(path)}/".startswith(f"{os.path.realpath(place)}/")
+def _places_around(path: str, places: set[str]) -> list[str]:
+    return [place for place in places if f"{os.path.normpath(path)}/".startswith(f"{os.path.normpath(place)}/")]
