@@ -84,6 +84,14 @@ def test_drawn_models(seed):
 ONCE_FALSELY_REFUSED = {309042: (0, 2), 311014: (0, 2), 312029: (6, 7)}
 ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,), 1200009: (0, 1)}
 """For each seed, the case that failed, after the one that its cap is a share of."""
+STILL_FALSELY_REFUSED = {1200207: (0, 2)}
+STILL_RUNAWAY = {1200104: (3, 4)} | dict.fromkeys([1200073, 1200193, 1200276, 1200310, 1200337, 1200376], (0, 2))
+
+
+def failures_of(seed, falsely_refused, runaway):
+    task = partial(run_part_of_seed, (falsely_refused | runaway)[seed], seed in falsely_refused)
+    (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
+    return [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES]
 
 
 @pytest.mark.long
@@ -91,9 +99,13 @@ ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,), 1200009: (0, 1)}
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
     if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
         request.applymarker(pytest.mark.xfail(reason="a known issue", strict=False))
-    task = partial(run_part_of_seed, (ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)[seed], seed in ONCE_FALSELY_REFUSED)
-    (result,) = run_in_processes(task, [seed], 1, RUNAWAY_S, 1)
-    assert [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES] == []
+    assert failures_of(seed, ONCE_FALSELY_REFUSED, ONCE_RUNAWAY) == []
+
+
+@pytest.mark.xfail(reason="a known issue, which takes minutes to show, so it runs only with --runxfail", run=False)
+@pytest.mark.parametrize("seed", STILL_FALSELY_REFUSED | STILL_RUNAWAY)
+def test_a_small_model_of_a_later_campaign_is_planned_soon_and_is_not_refused_if_it_fits(seed):
+    assert failures_of(seed, STILL_FALSELY_REFUSED, STILL_RUNAWAY) == []
 
 
 @pytest.mark.long
