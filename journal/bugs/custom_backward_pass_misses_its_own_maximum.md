@@ -7,14 +7,17 @@
 gradients, and took for one every value of the backward pass that no `jax.checkpoint` had marked. The analysis of copies already knew better: what a backward pass feeds to a function
 that is not linear is an activation. The test mode spares the backward pass in the same way, which is why only an undisturbed case could show it.
 
-Trying other spellings with every reader disturbed showed two more gaps:
+Trying other spellings with every reader disturbed showed three more gaps:
 
 - Exact functions, such as `clip` and `max`, did not count as not linear.
+- What reached such a function only through a matmul was still taken for a gradient. With a user's own options, `(h - (h * mask).sum(-1)) @ w` then gave a wrong gradient in microbatches, where `jax.jit` was right.
 - A maximum that is taken row by row with `jnp.maximum`, in a loop or not, did not count as a selection, even in the forward pass. We could not make this one show without the test mode.
 
-**Fix.** Both analyses now ask `Harmless.is_gradient`, which knows the exact functions too. A `max` or `min` of two arrays is a selection.
+**Fix.** Both analyses now ask `Harmless.is_gradient`, which knows the exact functions too. The one that stores temporaries also looks behind matmuls. The analysis of copies does not, since for a
+`custom_vjp` that clips its gradient it would then keep activations. A `max` or `min` of two arrays is a selection.
 
-**Test.** `test_what_a_custom_backward_pass_computes_again_meets_its_own_maximum_exactly` and `test_a_large_array_meets_a_maximum_that_is_taken_row_by_row` in `tests/passes/test_meetings.py`.
+**Test.** `test_what_a_custom_backward_pass_computes_again_meets_itself_exactly` and `test_a_large_array_meets_a_maximum_that_is_taken_row_by_row` in `tests/passes/test_meetings.py`.
 
 **Cost.** Such a step stores a few more temporaries, which was not measured, and its run needs `--allow-change program` once. No golden plan changed.
-Of 150 fuzzed models, the first fix could reach only those with a `custom_vjp` layer and two others, and the second changed what one stores.
+Of 150 fuzzed models, asking `is_gradient` could reach only those with a `custom_vjp` layer and two others, and the new selections changed what one stores.
+Of 93 more, looking behind matmuls could reach only those with such a layer, and changed what one stores.

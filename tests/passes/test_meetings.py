@@ -345,13 +345,19 @@ def test_what_a_backward_pass_computes_again_behind_the_users_barrier_is_a_copy(
     assert_as_unfused(jax.value_and_grad(lambda weights, x: (stack(layer, x, weights) ** 2).mean()), [])
 
 
-@pytest.mark.parametrize("magnify", [is_near, lambda gap: jnp.clip(gap * 1e20, -1, 1)], ids=["curved", "clipped"])
-def test_what_a_custom_backward_pass_computes_again_meets_its_own_maximum_exactly(magnify, monkeypatch):
+MAGNIFIED = {
+    "curved": lambda e: is_near(DIFFERENCES["negated"](e)),
+    "clipped": lambda e: jnp.clip(DIFFERENCES["negated"](e) * 1e20, -1, 1),
+    "after a matmul": lambda e: is_near(DIFFERENCES["one term"](e) @ jnp.eye(WIDTH)),
+}
+
+
+@pytest.mark.parametrize("name", MAGNIFIED)
+def test_what_a_custom_backward_pass_computes_again_meets_itself_exactly(name, monkeypatch):
     """The test mode would spare the backward pass, so here it gives every reader of every array other bits."""
 
     def layer(x, w):
-        errors = lax.stop_gradient(SIZES["large"](x @ w))
-        return x + jnp.tanh(x @ w) * magnify(DIFFERENCES["negated"](errors))
+        return x + jnp.tanh(x @ w) * MAGNIFIED[name](lax.stop_gradient(SIZES["large"](x @ w)))
 
     monkeypatch.setattr("meshcut.backends.disturb._shared_arrays", lambda ops: {a for op in ops for a in op.results})
     assert_as_unfused(jax.grad(lambda weights, x: (scanned(recomputed_by_hand(layer), x, weights) ** 2).mean()), [])
