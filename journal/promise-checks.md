@@ -810,10 +810,12 @@ An earlier start was stopped after 8 and 10 faults to free the cores. Its one fl
 | Commit | Seed | Faults | Commits | Steps compared | Exports compared | Flags | Worst abort | Worst recovery |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | b72e954f | 3 | 52 | 335 and 372 | 1,866 | 149 | 0 | 8.6 s | 33 s |
+| b25a9153 | 4 | 52 | 342 and 367 | 1,929 | 145 | 0 | 8.6 s | 36 s |
 
-Every step, digest and export had the bits of an undisturbed run, and floats were within 2.9e-7 of `jax.jit`. All copies were made again, and both runs stopped in time and were resumed to their end.
+Every step, digest and export had the bits of an undisturbed run, and floats were within 2.9e-7 of `jax.jit`. All copies were made again, and each job stopped in time and was resumed to its end.
+The second row was run because etcd's members and the choice of devices had changed since the first. There was no other start.
 
-**Why `status` had been silent.** This time the kernel's counters were read for 98 of its commands. None used over 1.8 s of processor time, and three quarters of all their time went on waiting for a core. The slowest took 21 s.
+**Why `status` had been silent.** For the first row the kernel's counters were read for 98 of its commands. None used over 1.8 s of processor time, and three quarters of all their time went on waiting for a core. The slowest took 21 s.
 On its own, with 400 kept commits, it read the log in 1.1 s, and in at most 3 s with any one member of etcd paused. It asks no holder of shards. It does make a request for each kept commit, so it grows with `--keep 0`, but that is far from 95 s.
 The second rebuilding had three cores and tests at a higher priority, and its exports were slow at the same times. So starvation explains its flags, though no counters were kept then to prove it.
 
