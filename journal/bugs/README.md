@@ -167,14 +167,18 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A background thread that blocked during long arithmetic was found late](background_thread_found_late.md)
 - [A native worker that had blocked in a collective wrote no abort](blocked_native_worker_writes_no_abort.md)
 - [A worker whose blocked thread held the interpreter lock was never replaced](blocked_thread_that_holds_the_interpreter_lock.md)
+- [The check of a job's reads misjudged some libraries and locks](check_of_reads_misjudges_libraries_and_locks.md)
 - [The compile cache and etcd used a directory of another user's](compile_cache_and_etcd_trust_a_strangers_directory.md)
 - [A constant list in a rule that also kept a log was no part of the fingerprint](constant_beside_a_log_is_missed.md)
 - [Another process took a coordinator's port as a Slurm job started](coordinators_port_is_taken_as_a_job_starts.md)
 - [Two coordinators that each reached a mesh took turns for ever](coordinators_take_turns_for_ever.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
+- [On the jax engine, workers that were slow to find each other seemed deadlocked](crowded_jax_workers_seem_deadlocked.md)
+- [What a custom backward pass computed again could miss its own maximum](custom_backward_pass_misses_its_own_maximum.md)
 - [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
 - [A standby that was cut off as the run was stopped never ended (open)](cut_off_standby_misses_the_stop.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
+- [A delayed report put off the other machines' abort for lost large packets](delayed_report_hides_lost_large_packets.md)
 - [A coordinator that had often been replaced left a leaderless mesh idle for up to 21 minutes](deposed_coordinator_sleeps_through_its_rivals_death.md)
 - [Under `jax.grad`, a split NumPy argument was not refused](differentiated_numpy_argument_is_split.md)
 - [The doctor passed a worker whose integers were all wrong](doctor_reads_only_rank_0.md)
@@ -188,6 +192,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A member of etcd depended on its temporary directory](etcd_sockets_in_tmp.md)
 - [An event could reach another run's history](event_written_to_a_swapped_directory.md)
 - [An export could not reach an old commit that had been healed onto other machines](export_misses_a_healed_commit.md)
+- [An export to a directory that the user may not write to exited with 1](export_to_a_forbidden_directory.md)
 - [Every failed allocation was called a miscount](failed_allocation_always_called_a_miscount.md)
 - [A fingerprint depended on what the process had traced before](fingerprint_follows_a_cache_of_jaxs.md)
 - [The fingerprint of a rule missed lists, properties and class attributes](fingerprint_misses_lists_and_properties.md)
@@ -206,12 +211,14 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Idle connections keep new clients out of etcd](idle_connections_fill_etcd.md)
 - [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
 - [The jax engine sent more than `sent_bytes` (partly open)](jax_engine_sends_more_than_sent_bytes.md)
+- [`jet` raised on a `meshcut.jit` function with shardings](jet_raises_on_a_jit_with_shardings.md)
 - [`meshcut.jit` kept a bystander waiting, and dropped rows through `lower`](jit_bystander_waits_and_lower_drops_rows.md)
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
 - [A job with no file resumed on another corpus](job_object_resumes_on_another_corpus.md)
 - [A job ended for good when its script's process was killed](killed_script_ends_the_job.md)
 - [A Slurm job ends for good if its script's shell is killed](killed_shell_ends_the_job.md)
 - [A resume missed an edit to a file of a large corpus](large_corpus_is_compared_by_size.md)
+- [A history with large metrics never reached the standby](large_history_never_reaches_the_standby.md)
 - [A second host that came late got no copies](late_host_gets_no_copies.md)
 - [Two refusals that come late](late_refusals.md)
 - [A leader with a dead disk committed, and no history showed it](leaders_dead_disk_hides_its_events.md)
@@ -240,6 +247,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [`meshcut.jit` on workers and `check` waited for ever on a hang](pool_of_workers_hangs.md)
 - [A preloaded tcmalloc ended honest runs](preloaded_allocator_ends_an_honest_run.md)
 - [A job in /tmp still obeyed a stranger's files](python_call_imports_a_strangers_module.md)
+- [With three copies, a rank could be held back from every machine](rank_is_held_back_from_every_host.md)
 - [What a backward pass computed again behind the user's barrier did not count as a copy](recomputation_behind_a_barrier_is_no_copy.md)
 - [A requeued job was held up or refused for a new copy of its corpus](requeue_onto_a_new_copy_is_refused.md)
 - [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
@@ -248,6 +256,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
 - [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)
 - [A second fault put off the abort for lost large packets](second_fault_hides_lost_large_packets.md)
+- [A second Slurm job with the same `--etcd-name` ended the first](second_job_names_the_same_log.md)
 - [`meshcut serve` exited at its start, and worked on a second try](serve_finds_its_port_taken.md)
 - [A service that was killed while its command started ended the command](service_killed_while_its_command_starts.md)
 - [Silent connections kept new clients of etcd waiting](silent_connections_delay_new_clients.md)
@@ -256,11 +265,14 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A link of 10 Mbit/s behind a tiny queue aborts steps (open)](slow_link_tiny_queue_false_abort.md)
 - [A step was refused because its loops seemed not to pay](small_loops_were_never_built.md)
 - [A starting `train` waited for etcd only once, and waited for mistakes too](start_waits_for_etcd_only_once.md)
+- [`status` said that a run had no commit when it could not read the log](status_says_no_commit_without_its_log.md)
 - [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
 - [An agent that was told to stop during an outage of etcd never left](stopped_agent_waits_for_etcd_for_ever.md)
 - [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
 - [A stranger got past the check of a job's own reads](stranger_gets_past_the_check_of_reads.md)
+- [A stranger's file passed for a library's, or for one that had been checked](stranger_passes_for_a_library.md)
 - [A stranger's Slurm job blocked `submit`](strangers_slurm_job_blocks_submit.md)
+- [A stuck batch ended a run beside a free spare](stuck_batch_is_not_replaced_first.md)
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)

@@ -17,6 +17,8 @@ in that file and in `test_a_long_run_notices_an_edit_to_its_batch_and_is_not_hel
 **Cost.** A resume after any edit, even of a learning rate, takes as long as loading all earlier batches on one machine, and says so with an estimate. If that is
 longer than a Slurm job's time limit it is refused, since each allocation would begin it anew. Both name `--allow-change data`. So editing the files of a
 submitted job can delay or end it when it is requeued. The next commit records the new hash, and a recovery or a takeover compares nothing.
+With 2,000 earlier batches of 10 ms each, a resume after an edit took 22.9 s at 7b6d6779 and 2.0 s at b72e954f, by the medians of three alternating runs with equal digests.
+It took about 2 s on both with no edit, with a new comment, with `--allow-change data`, and the second time.
 Each command parses the job's source a few more times. None of this was measured. `Commit.data` has `syntax` in place of `batch code`.
 An older commit is compared by the text, so there a comment or a path counts, once.
 
