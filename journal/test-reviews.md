@@ -238,3 +238,15 @@ Someone who wrote neither the fix nor the tests read the changes of 3e9826f2, an
 | The test of a file that appears just before `os.open` accepts `FileNotFoundError` | Sound. It was an expected failure, and has the same race. The file exists by the time of the call, so only the guard can raise that error, and the file is never opened. The call that may create the file stays an expected failure. |
 | The test of a stranger's empty file makes a real call | Stricter. It was an expected failure with one mode. The refusal comes before the call, so `fs.protected_regular` has no say. Its lock had only `O_CREAT`, which hid [a false refusal](bugs/check_of_reads_misjudges_libraries_and_locks.md). |
 | `test_honest_reads_pass_the_guard` puts its `site-packages` on `sys.path` | Justified. The old case was a stranger's folder that merely had that name, which another test demands be refused. Every other read is kept, and a link and metadata are added. The reviewer then moved that folder among those that the user chose, since one that the job adds is now refused. |
+
+## The tests of what counts as an edit
+
+Someone who wrote none of them read the changes that came with the hash of a job's syntax, and ran edits through both versions.
+
+| Change | Verdict |
+|---|---|
+| The edits that `batch` can reach, and `test_an_edit_counts_however_…`, ask the hash of the syntax | The same edits, and four former expected failures, must still count. But the tests now hand the hash its text, and so no longer show that it is given every file. [One kind of module had been lost](bugs/edits_that_the_syntax_hash_missed.md). It is found again, and has a test on real processes. |
+| For a `meshcut.Job` only four of those fourteen edits must change the hash of its functions | As strict. The other ten are constants, which never counted for a `meshcut.Job`. In a script they now do. |
+| `test_any_other_edit_does_not` holds only for a notebook, and a long run is now held up by an unrelated constant | Reversed on purpose, and recorded as a cost. It gives up time and no answer. A comment, a docstring and another node must still hold up nothing, and a path and a second resume are new. |
+| `test_a_corpus_is_not_read_…` compares the functions' hash | As strict. It has the same corpus and edit, and fewer things can make that hash differ. |
+| `test_an_edit_to_the_code_delays_…` is renamed, and the test of a split NumPy argument also runs `jet` | As strict. The first has the same body. The second keeps its four refusals. |

@@ -1,13 +1,16 @@
 """Which edits to a job count as edits, so that a resume makes its earlier batches again however long that takes."""
 
 import importlib.util
+import subprocess
 import sys
 import tracemalloc
 
 import numpy as np
 import pytest
 
+from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input.batch_code import hash_batch_code
+from meshcut.runtime.input.data_files import read_scripts
 from meshcut.runtime.input.job_code import JobCode, SourceFile
 from meshcut.runtime.input.job_syntax import hash_syntax
 
@@ -98,6 +101,52 @@ def test_a_library_counts_whether_or_not_the_caller_has_imported_it(tmp_path, mo
         in_a_notebook.hash
         != JobCode(job, modules | {"weights": SourceFile.read(tmp_path / "weights.py")}, tuple(modules)).hash
     )
+
+
+def test_a_module_that_is_run_by_its_path_counts_unless_the_job_has_generated_it(tmp_path, monkeypatch):
+    (tmp_path / "config.py").write_text("1")
+    with recording_files(OpenedFiles()) as opened:
+        (tmp_path / "generated.py").write_text("2")
+        for name in ("config", "generated"):
+            spec = importlib.util.spec_from_file_location(name, tmp_path / f"{name}.py")
+            monkeypatch.setitem(sys.modules, name, importlib.util.module_from_spec(spec))
+            spec.loader.exec_module(sys.modules[name])
+    assert [*read_scripts(opened, has_job_file=True).values()] == [b"1"]
+
+
+SCRIPT = """
+import pathlib, sys
+from meshcut.runtime.input.job_syntax import hash_syntax, texts_of_main_script
+from . import config
+
+for action in sys.argv[1:]:
+    if action == "edit":
+        pathlib.Path(config.__file__).write_text("SKIPPED = {1}")
+    else:
+        print(hash_syntax(texts_of_main_script(), [], {}))
+"""
+
+
+@pytest.fixture
+def run_script(tmp_path):
+    """Runs a module of a package, which edits another or makes a call, and returns the hash at its last call."""
+    (tmp_path / "package").mkdir()
+    for name, text in {"__init__": "", "script": SCRIPT, "config": "SKIPPED = {70}"}.items():
+        (tmp_path / f"package/{name}.py").write_text(text)
+    command = sys.executable, "-m", "package.script"
+    return lambda *actions: subprocess.check_output([*command, *actions], cwd=tmp_path).split()[-1]
+
+
+def test_a_scripts_relative_imports_count(run_script):
+    assert run_script("call") == run_script("call", "call", "edit") != run_script("call")
+
+
+READ_TOO_LATE = pytest.mark.xfail(strict=True, reason="Python keeps no text of a module (README, Known issues).")
+
+
+@pytest.mark.parametrize("before", [["call"], pytest.param([], marks=READ_TOO_LATE)])
+def test_a_script_that_is_edited_as_it_runs_does_not_pass_for_the_edited_one(run_script, before):
+    assert run_script(*before, "edit", "call") != run_script("call")
 
 
 @pytest.mark.parametrize("number", [108, 109, 111, 114])

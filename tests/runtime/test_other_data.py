@@ -254,6 +254,62 @@ def test_a_long_run_of_a_job_that_a_script_passes_notices_an_edit_to_a_constant(
     assert "at least one of batch(0) to batch(3)" in run(LONG_RUN.replace("{7}", "{1}"), 5).stderr
 
 
+def test_the_dry_run_behind_submit_says_why_it_takes_long(tmp_path, start):
+    (tmp_path / "job.py").write_text(LONG_RUN)
+    start(steps=3, mesh="data=1").result()
+    (tmp_path / "job.py").write_text(LONG_RUN.replace("{7}", "{70}"))
+    run = start("--dry-run", mesh="data=1")
+    assert run.result() and "--allow-change data" in run.errors
+
+
+BY_PATH = """
+import importlib.util, sys
+spec = importlib.util.spec_from_file_location("config", os.environ["DATA"] + "/config.py")
+sys.modules["config"] = config = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(config)
+SKIPPED = config.SKIPPED
+"""
+ONLY_IN_ONE_BATCH = """
+def batch(n):
+    if n == 1:
+        from library import SKIPPED
+        return np.int32(n not in SKIPPED)
+    return np.int32(n)
+"""
+
+
+@pytest.mark.parametrize("code", [BY_PATH, ONLY_IN_ONE_BATCH], ids=["by_path", "only_in_one_batch"])
+def test_a_long_run_notices_an_edit_to_a_module_outside_its_folder(tmp_path, monkeypatch, code):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "library"), prepend=os.pathsep)
+    monkeypatch.setenv("DATA", str(tmp_path / "library"))
+    (tmp_path / "library").mkdir()
+    (tmp_path / "library/library.py").write_text("from config import SKIPPED")
+    (tmp_path / "library/config.py").write_text("SKIPPED = {70}")
+    (tmp_path / "job").mkdir()
+    (job := tmp_path / "job/job.py").write_text(LONG_RUN + code)
+    with train(tmp_path / "run", job=job, mesh="data=1", steps=3) as run:
+        run.result()
+    (tmp_path / "library/config.py").write_text("SKIPPED = {1}")
+    with train(tmp_path / "run", job=job, mesh="data=1", steps=4) as run:
+        assert "at least one of batch(0) to batch(2)" in run.refusal()
+
+
+MAKES_A_CACHE = """
+if not os.path.exists(cache := os.environ["DATA"] + "/cache.npy"):
+    np.save(cache, __import__("tokenizer").TOKENS)
+np.load(cache)
+"""
+
+
+def test_a_long_run_is_not_held_up_by_a_module_that_only_made_its_cache(tmp_path, start):
+    (tmp_path / "tokenizer.py").write_text("TOKENS = [1]")
+    (tmp_path / "job.py").write_text(LONG_RUN + MAKES_A_CACHE)
+    start(steps=3, mesh="data=1").result()
+    (tmp_path / "data/made1").unlink()
+    start(mesh="data=1").result()
+    assert not (tmp_path / "data/made1").exists()
+
+
 @pytest.mark.xfail(strict=True, reason="A variable may differ on each node (README, Known issues).")
 def test_a_long_run_notices_a_variable_that_changes_its_earlier_batches(tmp_path, start, monkeypatch):
     (tmp_path / "job.py").write_text(LONG_RUN)

@@ -3,7 +3,9 @@
 import dataclasses
 import json
 import socket
+import sys
 import time
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -146,7 +148,7 @@ def train(
         copies=_if_given(copies),
     )
     if dry_run:
-        bundle = runtime.preview(training, cluster, print)
+        bundle = runtime.preview(training, cluster, partial(print, file=sys.stderr if as_json else sys.stdout))
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)

@@ -34,6 +34,8 @@ class OpenedFiles:
     """What it has written from the start, or moved into place."""
     code: dict[str, Stamp] = field(default_factory=dict)
     """The same for files of code, which are not among those read."""
+    loaded: set[str] = field(default_factory=set)
+    """Those of them that Python's own loaders have read, to run them as modules."""
     missing: set[str] = field(default_factory=set)
     """What it tried to read, and was not there."""
 
@@ -43,6 +45,7 @@ class OpenedFiles:
         self.written |= other.written
         self.made |= other.made
         self.code = other.code | self.code
+        self.loaded |= other.loaded
         self.missing |= other.missing
 
 
@@ -84,7 +87,9 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     with contextlib.suppress(OSError, TypeError, ValueError):  # An error here would fail the job's own call.
         caller = sys._getframe(1).f_globals.get("__name__", "")
         if (path := os.fsdecode(arguments[event == "os.rename"] or ".")).endswith(_CODE):
-            _note_code(os.path.abspath(importlib.util.source_from_cache(path) if path.endswith(".pyc") else path))
+            source = os.path.abspath(importlib.util.source_from_cache(path) if path.endswith(".pyc") else path)
+            is_written = path.endswith(".py") and (event == "os.rename" or bool(arguments[2] & os.O_ACCMODE))
+            _note_code(source, is_written, is_loaded=caller.endswith(("_bootstrap_external", "_importlib_external")))
         elif "importlib" in caller or caller in (__name__, "meshcut.corpus"):
             return
         elif event == "os.rename":
@@ -94,8 +99,12 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
             _note(path, arguments[2] if event == "open" else os.O_RDONLY)
 
 
-def _note_code(path: str) -> None:
+def _note_code(path: str, is_written: bool, is_loaded: bool) -> None:
     for opened in [] if installed_path(path) else list(_recordings):
+        if is_written:
+            opened.written.add(path)
+        if is_loaded:
+            opened.loaded.add(path)
         try:
             opened.code.setdefault(path, stamp_of(path))
         except FileNotFoundError:

@@ -21,6 +21,7 @@ import xxhash
 
 from meshcut.corpus import Source, Stamp, hash_file, stamp_of
 from meshcut.frontend.opened_files import OpenedFiles
+from meshcut.ir.fingerprint import is_users_module
 
 MOST_FILES = 4096
 MOST_HASHED_BYTES = 16 << 30
@@ -55,9 +56,15 @@ def hash_contents(opened: OpenedFiles, sources: Iterable[Source]) -> int:
     return hasher.intdigest()
 
 
-def read_scripts(opened: OpenedFiles) -> dict[str, bytes]:
-    """Returns, by their hashes, the files of code that were run by their paths, as a configuration may be."""
-    imported = {getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values())}
+def read_scripts(opened: OpenedFiles, has_job_file: bool) -> dict[str, bytes]:
+    """Returns, by their hashes, the files of code that were run by their paths, as a configuration may be.
+
+    What a job file imports is frozen. So a module that Python's own loader has read for it was run by its path too.
+    That leaves out those that it has generated, as TensorFlow does, with another text each time.
+    """
+    files = [(getattr(module, "__dict__", {}).get("__file__"), module) for module in list(sys.modules.values())]
+    by_path = opened.loaded - opened.written if has_job_file else set()
+    imported = {file for file, module in files if not (file in by_path and is_users_module(module))}
     scripts = {}
     for path in opened.code.keys() - imported:
         with contextlib.suppress(OSError):

@@ -104,14 +104,15 @@ class JobCode(msgspec.Struct, frozen=True):
         quoted = {name for text in self._own_texts() for name in re.findall(rb"""(?<=["'])\w+(?=["'])""", text)}
         return sorted((name, value) for name, value in environment.items() if os.fsencode(name) in quoted)
 
-    def reachable_texts(self) -> list[bytes]:
+    def reachable_texts(self, own_name: str = "") -> list[bytes]:
         """Returns the files that the job has imported, and those that their import statements lead to.
 
         That is the same whatever else the process has run. A library outside the job's folder may be a vast checkout,
-        so only the imports at the top of its files are followed.
+        so only the imports at the top of its files are followed. `own_name` is the job's, if it is in a package.
         """
         folder = Path(self.job_file.path).parent
-        found = {"": self.job_file} | {name: self.modules[name] for name in self.modules.keys() - self.imported_earlier}
+        found = {name: self.modules[name] for name in self.modules.keys() - self.imported_earlier}
+        found[own_name] = self.job_file
         unread, seen = list(found), set(found)
         while unread:
             source = found[importer := unread.pop()]
@@ -121,7 +122,7 @@ class JobCode(msgspec.Struct, frozen=True):
                 if file := _users_file(name, _find_without_importing(name)):
                     found[name] = self.modules.get(name) or SourceFile.read(file)
                     unread.append(name)
-        return [found[name].text for name in sorted(found)]
+        return [found.pop(own_name).text, *(found[name].text for name in sorted(found))]
 
     def _own_texts(self) -> list[bytes]:
         """Returns the files that the job imports or that lie in its folder, whatever else a command has imported."""

@@ -16,6 +16,8 @@ import xxhash
 
 from meshcut.runtime.input.job_code import JobCode, SourceFile
 
+_texts_at_first_call: dict[str, list[bytes]] = {}
+
 
 def hash_syntax(texts: Sequence[bytes], scripts: Sequence[bytes], settings: Mapping[str, object]) -> int:
     """Returns the hash of a job's modules, the other files of code that it has opened, and its settings.
@@ -30,10 +32,17 @@ def hash_syntax(texts: Sequence[bytes], scripts: Sequence[bytes], settings: Mapp
 
 
 def texts_of_main_script() -> list[bytes]:
-    """Returns the source of the script that made a `meshcut.Job`, and of its modules. A notebook has none."""
+    """Returns the source of the script that made a `meshcut.Job`, and of its modules. A notebook has none.
+
+    If that has been edited since an earlier call, the process may be running either text, so it returns both.
+    """
+    main = sys.modules.get("__main__")
     with contextlib.suppress(OSError):
-        if path := getattr(sys.modules.get("__main__"), "__file__", None):
-            return JobCode(SourceFile.read(Path(path).resolve()), {}).reachable_texts()
+        if path := getattr(main, "__file__", None):
+            name = getattr(getattr(main, "__spec__", None), "name", "")
+            texts = JobCode(SourceFile.read(Path(path).resolve()), {}).reachable_texts(name)
+            first = _texts_at_first_call.setdefault(path, texts)
+            return texts if texts == first else first + texts
     return []
 
 

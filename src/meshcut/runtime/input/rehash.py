@@ -15,11 +15,12 @@ from meshcut.errors import MeshcutError
 from meshcut.frontend import JobSpec, as_target, load_job
 from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input.data_files import hash_contents
+from meshcut.runtime.input.data_files import hash_contents, read_scripts
 from meshcut.runtime.input.hashing import commit_totals, hash_first_batch, histories
 from meshcut.runtime.input.job_code import JobCode
+from meshcut.runtime.input.job_syntax import hash_syntax
 from meshcut.runtime.os import processes
-from meshcut.runtime.protocol.batch_hashes import LATER_FILES
+from meshcut.runtime.protocol.batch_hashes import LATER_FILES, LATER_SYNTAX
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -28,7 +29,7 @@ class Request(msgspec.Struct, frozen=True):
     source: JobSource
     code: JobCode
     step: int | None
-    """None asks only for the hash of the files that it reads."""
+    """None asks only for the hashes of the files that it reads and of the code that it runs."""
     history_from: int | None = None
     """The first step of the history, if that is wanted too."""
 
@@ -48,6 +49,9 @@ def main(file: Path) -> int:
                     hash_first_batch(job)
             if request.step is None:
                 totals = {LATER_FILES: hash_contents(opened, sources)}
+                texts = JobCode.capture(source.path, request.code.job_file.text).reachable_texts()
+                scripts = read_scripts(opened, has_job_file=True)
+                totals[LATER_SYNTAX] = hash_syntax(texts, [*scripts.values()], source.settings)
             else:
                 totals = commit_totals(job, sources, request.step)
                 if request.history_from is not None:

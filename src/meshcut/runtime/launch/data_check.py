@@ -36,6 +36,7 @@ from meshcut.runtime.protocol.batch_hashes import (
     CODE,
     FILES,
     LATER_FILES,
+    LATER_SYNTAX,
     SOURCE,
     SYNTAX,
     History,
@@ -85,7 +86,7 @@ class DataCheck:
         self.origin: Totals = {FILES: data_files.hash_contents(opened, sources)}
         """What commits are to record of the job's files, and once `find_change` has been called, of its code."""
         self._may_have_made_a_cache = any(os.path.isfile(path) or os.path.isdir(path) for path in opened.made)
-        self._scripts = data_files.read_scripts(opened)
+        self._scripts = data_files.read_scripts(opened, has_job_file=text is not None)
         # A later batch may import more, and only a resume makes one.
         self._texts = texts_of_main_script() if text is None else JobCode.capture(path, text).reachable_texts()
         self._compared = compared
@@ -112,19 +113,9 @@ class DataCheck:
     ) -> str | None:
         """Describes how the data differs from the run's, if it does. It calls `check_the_rest` before long work."""
         committed = dict(self._start.commit.data) if self._start else {}
-        self.origin[SOURCE] = self._functions
+        self._hash_code(source, code, committed)
         if code:
-            parts = code.hash, sorted(source.settings.items()), sorted(self._scripts)
-            self.origin[SOURCE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
-            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((*parts, *code.variables_named_in(os.environ))).encode())
-            if LATER_FILES in committed and committed[FILES] == self.origin[FILES]:
-                self.origin[LATER_FILES] = committed[LATER_FILES]
-            elif self._may_have_made_a_cache:
-                self.origin |= _hash_as_a_loader(rehash.Request(source, code, step=None)) or {}
-        if code and SYNTAX in committed and committed[SOURCE] == self.origin[SOURCE]:
-            self.origin[SYNTAX] = committed[SYNTAX]  # Another release of Python may parse the same text differently.
-        else:
-            self.origin[SYNTAX] = self._functions ^ hash_syntax(self._texts, [*self._scripts.values()], source.settings)
+            self._hash_with_caches(source, code, committed)
         if not self._start:
             return self._change
         commit = self._start.commit
@@ -142,7 +133,10 @@ class DataCheck:
         if (change := confirmed(self._change, None)) or not history or (has_same_files and has_same_code):
             return change
         subject = SYNTAX if SYNTAX in committed else SOURCE  # An older commit may have neither.
-        is_edited = committed.get(subject, self.origin[subject]) != self.origin[subject]
+        is_edited = subject in committed and self.origin[subject] not in (
+            committed[subject],
+            committed.get(LATER_SYNTAX),
+        )
         cause = _FILE_CHANGED if not has_same_files else _JOB_EDITED if is_edited else ""
         steps = range(history.first, commit.step + 1)
         try:
@@ -150,6 +144,27 @@ class DataCheck:
         except _CannotRemake as error:
             return str(error)
         return confirmed(_compare(commit, totals), history.first)
+
+    def _hash_code(self, source: JobSource, code: JobCode | None, committed: Totals) -> None:
+        self.origin[SOURCE] = self._functions
+        if code:
+            frozen = {file.text for file in (code.job_file, *code.modules.values())}
+            not_yet_imported = (xxhash.xxh3_64_intdigest(text) for text in self._texts if text not in frozen)
+            parts = code.hash, sorted(source.settings.items()), sorted(self._scripts), *not_yet_imported
+            self.origin[SOURCE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
+            self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((*parts, *code.variables_named_in(os.environ))).encode())
+        if code and SYNTAX in committed and committed[SOURCE] == self.origin[SOURCE]:
+            self.origin[SYNTAX] = committed[SYNTAX]  # Another release of Python may parse the same text differently.
+        else:
+            self.origin[SYNTAX] = self._functions ^ hash_syntax(self._texts, [*self._scripts.values()], source.settings)
+
+    def _hash_with_caches(self, source: JobSource, code: JobCode, committed: Totals) -> None:
+        """Records what the next command will find once the job's caches are there, unless the commit already says."""
+        for subject, later in ((FILES, LATER_FILES), (SYNTAX, LATER_SYNTAX)):
+            if later in committed and committed[subject] == self.origin[subject]:
+                self.origin[later] = committed[later]
+        if self._may_have_made_a_cache and not self.origin.keys() >= {LATER_FILES, LATER_SYNTAX}:
+            self.origin |= _hash_as_a_loader(rehash.Request(source, code, step=None)) or {}
 
 
 def remake_history(

@@ -45,6 +45,8 @@ SYNTAX: Subject = ("origin", "syntax")
 """`SOURCE` without comments and paths. If that has changed, a resume makes them again however slow that is."""
 LATER_FILES: Subject = ("origin", "later files")
 """The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
+LATER_SYNTAX: Subject = ("origin", "later syntax")
+"""The same for `SYNTAX`, since the job no longer imports the modules that only make its caches."""
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
