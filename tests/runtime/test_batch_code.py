@@ -227,3 +227,8 @@ def test_the_text_of_a_corpus_in_memory_is_not_kept():
         assert tracemalloc.get_traced_memory()[1] < 20e6
     finally:
         tracemalloc.stop()
+
+
+def test_a_module_that_is_too_deep_to_parse_is_no_error_until_it_is_imported():
+    text = b"x = " + b"+".join([b"1"] * 12_000)
+    assert hash_syntax(JobCode(SourceFile.of("generated.py", text), {}).reachable_texts(), [], {})

@@ -295,7 +295,7 @@ def _names_imported_by(importer: str, source: SourceFile, only_top: bool = False
     """Returns every name in a file's import statements that may be a module's, with those of its packages."""
     package = importer if Path(source.path).stem == "__init__" else importer.rpartition(".")[0]
     names: list[str] = []
-    with contextlib.suppress(SyntaxError, ValueError):  # Importing it will say so, if that ever happens.
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError):  # Importing it will say so, if anyone does.
         tree = ast.parse(source.text)
         for node in tree.body if only_top else ast.walk(tree):
             if isinstance(node, ast.Import):
