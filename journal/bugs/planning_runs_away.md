@@ -36,3 +36,14 @@ Its trace is like that of 315001: ten builds of different programs, each some si
 
 The next campaign found another, the second case of seed 1200009, on 0.10.2. It is disturbed, and takes a gradient through a gradient. In a minute's profile, half of the time went to
 builds and half to exploring variants. We have tried no fix for it, and its test is expected to fail.
+
+**Later campaigns.** Of 550 models from seed 1200000 on, eight ran away, counting 1200009. Two of those are not disturbed, so the test mode is not the only cause. We traced three, on 0.10.2 and a busy machine, and have tried no fix,
+since a change to the search would have voided the campaign.
+
+| Seed | Disturbed | Where the time goes |
+|---|---|---|
+| 1200104 | No | A gradient penalty through a `custom_vjp`, in 8 microbatches on 2x3. Three quarters of the refusal go to nine builds of 1,400 to 1,700 operations. Those that recompute are the slowest, and need more memory than those that do not. |
+| 1200073 | Yes | A gradient through a gradient of six unrolled layers, on 4x2. Two thirds of the refusal go to four builds of about 2,500 operations. |
+| 1200337 | No | Not XLA, but one proposal. Microbatches leave dozens of loops, and recomputing all of them turns 4,168 operations into 261,572. Checking that graph for copies takes minutes. No limit counts a variant's size before it is checked, which is the next thing to try. |
+
+The others are 1200193, 1200276, 1200310 and 1200376, and from the next campaign 1300029 and 1300110. All are in `STILL_RUNAWAY`. Each would cost CI over 200 core-seconds, so their test is expected to fail and runs only with `pytest --runxfail`.
