@@ -18,6 +18,7 @@ Trying other spellings with every reader disturbed showed three more gaps:
 
 **Test.** `test_what_a_custom_backward_pass_computes_again_meets_itself_exactly` and `test_a_large_array_meets_a_maximum_that_is_taken_row_by_row` in `tests/passes/test_meetings.py`.
 
-**Cost.** Such a step stores a few more temporaries, which was not measured, and its run needs `--allow-change program` once. No golden plan changed.
+**Cost.** Such a step stores a few more temporaries, and its run needs `--allow-change program` once. Time was not measured. No golden plan changed.
+Of four small models with a `custom_vjp`, one needs more memory than before: it clips its gradient by value, and with recomputation takes 2.22 MB for 2.01.
 Of 150 fuzzed models, asking `is_gradient` could reach only those with a `custom_vjp` layer and two others, and the new selections changed what one stores.
 Of 93 more, looking behind matmuls could reach only those with such a layer, and changed what one stores.
