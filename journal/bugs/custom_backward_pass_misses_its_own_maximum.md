@@ -22,3 +22,7 @@ Trying other spellings with every reader disturbed showed three more gaps:
 Of four small models with a `custom_vjp`, one needs more memory than before: it clips its gradient by value, and with recomputation takes 2.22 MB for 2.01.
 Of 150 fuzzed models, asking `is_gradient` could reach only those with a `custom_vjp` layer and two others, and the new selections changed what one stores.
 Of 93 more, looking behind matmuls could reach only those with such a layer, and changed what one stores.
+
+An independent review found one larger cost. A `custom_vjp` that clips a gradient looks like one that clips a recomputed activation. If it reaches the loss through no matmul and no other sum of gradients,
+recomputation saves less: twelve such layers were planned in 103 MB and not 69, and the least cap without microbatches became 93 MB. With a head, as in a language model, the plan was the same.
+It is kept, because without it `clip((y * y * 1.3 - saved_minimum) * 1e20)` in a backward pass was a third off in microbatches.

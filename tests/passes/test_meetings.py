@@ -442,6 +442,34 @@ def test_a_product_is_rounded_alike_for_a_difference_and_for_a_matmul(monkeypatc
     assert not np.any(function(draw(32, 32), draw(64, 32), np.eye(32, dtype=np.float32)))
 
 
+SPARED = {
+    "argument": lambda w, x: x,
+    "gradient": lambda w, x: jax.grad(lambda x: jnp.sin(x @ w).sum())(x),
+}
+
+
+@pytest.mark.parametrize("kind", SPARED)
+def test_the_square_of_an_argument_or_a_gradient_meets_that_of_its_maximum(kind, monkeypatch):
+    """The test mode would round the two squares differently, so this has XLA's own fusions."""
+
+    def count_maxima(w, x):
+        e = SPARED[kind](w, x)
+        return is_near(abs(e).max(0) ** 2 - e * e).sum()
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(count_maxima, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P(), jax.P("x")))
+    assert function(draw(24, 24), draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
+
+
+def test_a_gradient_is_not_stored_for_clipping_by_its_norm():
+    def step(w, x):
+        gradient = jax.grad(lambda w: jnp.sin(x @ w).sum() + (w * w).sum())(w)
+        return w - gradient / jnp.sqrt((gradient**2).sum())
+
+    graph = run_passes(as_written(step, WEIGHTS[0], BATCH).graph, [AddReshardPoints()])
+    assert not any(op.name == "materialize" for op in graph.ops)
+
+
 def test_the_operand_of_a_users_primitive_is_computed_once(monkeypatch):
     primitive = Primitive("keep_the_largest")
     primitive.def_abstract_eval(lambda h: h)
