@@ -343,6 +343,16 @@ def test_a_package_whose_files_are_links_into_a_colleagues_store_reads_its_own(s
             (scratch / view / "metadata").read_text()
 
 
+def test_a_colleagues_package_reads_its_own_file_without_a_look_at_every_module(scratch, monkeypatch):
+    as_stranger('mkdir "$1"; cd "$1"; touch __init__.py vocabulary', scratch / "theirs")
+    monkeypatch.setitem(sys.modules, "theirs", types.SimpleNamespace(__file__=str(scratch / "theirs/__init__.py")))
+    resolved, resolve = [], os.path.realpath
+    monkeypatch.setattr(os.path, "realpath", lambda path, **how: resolved.append(path) or resolve(path, **how))
+    with guarding_reads():
+        (scratch / "theirs/vocabulary").read_text()
+    assert pytest.__file__ not in resolved
+
+
 @pytest.mark.parametrize("folder", ["x.dist-info", "lib/site-packages"])
 def test_a_strangers_file_is_refused_whatever_they_call_its_folder(scratch, folder):
     as_stranger('mkdir -p "$1"; echo 7 > "$1/data"', scratch / folder)

@@ -5,7 +5,6 @@ Python's audit events show each file that is opened through Python, and permissi
 
 import contextlib
 import functools
-import itertools
 import os
 import posix
 import re
@@ -167,7 +166,12 @@ def _belongs_to_a_library(path: str, is_code: bool) -> bool:
     Neither `..` nor a link may lead out of the user's own code, except into a library.
     """
     named = list(_places_of_libraries(path, is_code))
-    places = {place.removesuffix("/__init__.py") for place in itertools.chain(named, map(os.path.realpath, named))}
+    # Resolving the path of every module is slow, and few files need that.
+    return _stays_among(path, named) or _stays_among(path, [*named, *map(os.path.realpath, named)])
+
+
+def _stays_among(path: str, files_and_folders: list[str]) -> bool:
+    places = {place.removesuffix("/__init__.py") for place in files_and_folders}
     around = _places_around(path, places)
     if any(exposure(place) or installed_path(f"{place}/any") for place in around):
         return True  # Imports follow an installer's links too.
@@ -188,4 +192,5 @@ def _places_of_libraries(path: str, is_code: bool) -> Iterator[str]:
 
 
 def _places_around(path: str, places: set[str]) -> list[str]:
-    return [place for place in places if f"{os.path.normpath(path)}/".startswith(f"{os.path.normpath(place)}/")]
+    inner = f"{os.path.normpath(path)}/"
+    return [place for place in places if inner.startswith(f"{os.path.normpath(place)}/")]
