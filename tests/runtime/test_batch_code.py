@@ -1,5 +1,7 @@
 """Which edits to a job count as edits, so that a resume makes its earlier batches again however long that takes."""
 
+import ast
+import gc
 import importlib.util
 import subprocess
 import sys
@@ -232,3 +234,14 @@ def test_the_text_of_a_corpus_in_memory_is_not_kept():
 def test_a_module_that_is_too_deep_to_parse_is_no_error_until_it_is_imported():
     text = b"x = " + b"+".join([b"1"] * 12_000)
     assert hash_syntax(JobCode(SourceFile.of("generated.py", text), {}).reachable_texts(), [], {})
+
+
+def test_a_start_parses_a_file_only_twice_and_with_the_collector_paused(tmp_path, monkeypatch):
+    """A large checkout takes seconds each time, and most of those went to the collector."""
+    path, text = str(tmp_path / "job.py"), f"PLACE = {str(tmp_path)!r}".encode()
+    parsed, parse = [], ast.parse
+    with monkeypatch.context() as patch:
+        patch.setattr(ast, "parse", lambda text: parsed.append((text, gc.isenabled())) or parse(text))
+        hash_syntax(JobCode.capture(path, text).reachable_texts(), [], {})
+        JobCode.capture(path, text)
+    assert [was_collecting for each, was_collecting in parsed if each == text] == [False, False]

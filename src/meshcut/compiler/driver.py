@@ -7,10 +7,8 @@
 A stored plan skips the search, and a cached bundle skips the backend too.
 """
 
-import gc
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -33,6 +31,7 @@ from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend import Job, JobSpec, as_target, load_job
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
+from meshcut.garbage import without_garbage_collection
 from meshcut.ir.settings import own_settings
 from meshcut.passes.base import sharing_work
 from meshcut.sharding import Mesh
@@ -41,19 +40,7 @@ from meshcut.target import Accelerator
 logger = logging.getLogger(__name__)
 
 
-@contextmanager
-def _without_garbage_collection() -> Iterator[None]:
-    """Pauses Python's cycle collector, which would scan a large graph's millions of live objects again and again."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
-
-
-@_without_garbage_collection()
+@without_garbage_collection()
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
     options = _settled(options)
@@ -62,7 +49,7 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
-@_without_garbage_collection()
+@without_garbage_collection()
 def is_plan_for(plan_file: bytes, job: Job, ignore_constraints: bool) -> bool:
     """Returns whether a job traces to the very program that a stored plan was made for."""
     plan = PlanFile.decode(plan_file)
@@ -103,7 +90,7 @@ def compile_function(
     return _compile({"call": traced}, Mesh.of(mesh), options.cap_bytes(), options)
 
 
-@_without_garbage_collection()
+@without_garbage_collection()
 def compile_for_jax_arrays(
     traced: TracedFunction, mesh: Mesh, options: Options, backend: BuildingBackend, host_state: tuple[int, ...]
 ) -> Compiled:

@@ -10,6 +10,7 @@ its own. `job_imports` sees to that.
 
 import ast
 import contextlib
+import functools
 import hashlib
 import importlib.abc
 import importlib.machinery
@@ -32,6 +33,7 @@ from typing import Any
 
 import msgspec
 
+from meshcut.garbage import without_garbage_collection
 from meshcut.runtime.os.processes import process_age_s
 
 
@@ -294,16 +296,22 @@ def _loaded_specs() -> dict[str, importlib.machinery.ModuleSpec]:
 def _names_imported_by(importer: str, source: SourceFile, only_top: bool = False) -> set[str]:
     """Returns every name in a file's import statements that may be a module's, with those of its packages."""
     package = importer if Path(source.path).stem == "__init__" else importer.rpartition(".")[0]
+    return set(_parse_imports(source.text, package, only_top))
+
+
+@functools.lru_cache(maxsize=4096)  # A start asks three times, and a large checkout takes seconds to parse.
+@without_garbage_collection()
+def _parse_imports(text: bytes, package: str, only_top: bool) -> frozenset[str]:
     names: list[str] = []
     with contextlib.suppress(SyntaxError, ValueError, RecursionError):  # Importing it will say so, if anyone does.
-        tree = ast.parse(source.text)
+        tree = ast.parse(text)
         for node in tree.body if only_top else ast.walk(tree):
             if isinstance(node, ast.Import):
                 names += [alias.name for alias in node.names]
             elif isinstance(node, ast.ImportFrom) and node.level <= len(package.split(".")) * bool(package):
                 base = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
                 names += [f"{base}.{alias.name}" for alias in node.names]
-    return {name.rsplit(".", cuts)[0] for name in names for cuts in range(name.count(".") + 1)}
+    return frozenset(name.rsplit(".", cuts)[0] for name in names for cuts in range(name.count(".") + 1))
 
 
 def _find_without_importing(name: str) -> importlib.machinery.ModuleSpec | None:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import xxhash
 
+from meshcut.garbage import without_garbage_collection
 from meshcut.runtime.input.job_code import JobCode, SourceFile
 
 _texts_at_first_call: dict[str, list[bytes]] = {}
@@ -46,6 +47,7 @@ def texts_of_main_script() -> list[bytes]:
     return []
 
 
+@without_garbage_collection()
 def _hash_tree(text: bytes, with_docstrings: bool) -> int:
     try:
         with warnings.catch_warnings(action="ignore"):  # Running the file has given them already.
