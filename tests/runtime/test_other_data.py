@@ -310,6 +310,23 @@ def test_a_long_run_is_not_held_up_by_a_module_that_only_made_its_cache(tmp_path
     assert not (tmp_path / "data/made1").exists()
 
 
+GENERATES_CODE = """
+import runpy
+with open(generated := f"{os.environ['DATA']}/generated{os.getpid()}.py", "w") as file:
+    file.write(f"HERE = {generated!r}")
+runpy.run_path(generated)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its text may choose the data (README, Known issues).")
+def test_a_long_run_is_not_held_up_by_code_that_it_generates_anew_at_each_start(tmp_path, start):
+    (tmp_path / "job.py").write_text(LONG_RUN + GENERATES_CODE)
+    start(steps=3, mesh="data=1").result()
+    (tmp_path / "data/made1").unlink()
+    start(mesh="data=1").result()
+    assert not (tmp_path / "data/made1").exists()
+
+
 @pytest.mark.xfail(strict=True, reason="A variable may differ on each node (README, Known issues).")
 def test_a_long_run_notices_a_variable_that_changes_its_earlier_batches(tmp_path, start, monkeypatch):
     (tmp_path / "job.py").write_text(LONG_RUN)
