@@ -250,3 +250,13 @@ Someone who wrote none of them read the changes that came with the hash of a job
 | `test_any_other_edit_does_not` holds only for a notebook, and a long run is now held up by an unrelated constant | Reversed on purpose, and recorded as a cost. It gives up time and no answer. A comment, a docstring and another node must still hold up nothing, and a path and a second resume are new. |
 | `test_a_corpus_is_not_read_…` compares the functions' hash | As strict. It has the same corpus and edit, and fewer things can make that hash differ. |
 | `test_an_edit_to_the_code_delays_…` is renamed, and the test of a split NumPy argument also runs `jet` | As strict. The first has the same body. The second keeps its four refusals. |
+
+## Three later changes to the tests of a job's reads
+
+Someone who wrote neither the fix nor the tests read those of b203cdbc, and ran the old tests on the new code and these three on the old.
+
+| Change | Verdict |
+|---|---|
+| The test of a stranger's empty file also opens it with `r+` | Stricter. Both former modes stay. The old code passes too, as it should: the case shows that the new leave for `O_RDWR` admits only locks. |
+| The test of a stranger's bytecode also runs under `pycache_prefix` | Stricter. Without a prefix the stranger makes the same folder and file as before. With one the old code fails. |
+| `test_honest_reads_pass_the_guard` has its `site-packages` among the folders that the user chose | Justified. It is the only old test that the new code fails, and only because it added that folder as a job would, which a new test demands be refused. Every read is kept. It sets the folders itself, so a real run with a colleague's `site-packages` on `PYTHONPATH` was tried, and it trained and resumed. |
