@@ -5,6 +5,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -263,6 +264,12 @@ def test_a_commit_writes_again_the_records_that_its_readers_need(tmp_path, damag
         for kept in range(1, step + 1):
             with read_saved(tmp_path, kept) as reader:
                 assert_holds_step(reader)
+
+
+def test_a_run_that_an_earlier_version_spread_over_hosts_is_still_no_rehearsal(tmp_path):
+    log, _ = run_with_steps(tmp_path, 0, keep=2)
+    log.record_placement(msgspec.convert({"type": "placement", "machines": [], "is_spread": True}, Placement))
+    assert open_log(tmp_path).spread == 2
 
 
 def test_a_damaged_placement_does_not_keep_a_run_from_resuming(tmp_path):

@@ -116,6 +116,8 @@ class Placement(msgspec.Struct, frozen=True, tag="placement"):
     copies: int = 2
     spread: int = 0
     """The most hosts on which the run has had its copies. It is no rehearsal of those, and needs as many devices."""
+    is_spread: bool = False
+    """What an earlier version wrote in place of `spread`, for two hosts or more."""
 
     def ring(self, rank: int) -> list[Machine]:
         """Returns all machines, starting with the rank's own. Ranks of an earlier, larger mesh wrap around."""
