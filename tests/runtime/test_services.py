@@ -34,7 +34,7 @@ from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, StandingBy, Status, Timing
+from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Outcome, StandingBy, Status, Timing
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService, answer
@@ -310,6 +310,38 @@ def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
 
     monkeypatch.setattr(checkpoint.CommitLog, "commit", commit_and_sleep)
     assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
+
+
+@pytest.mark.parametrize(
+    ("copies", "effects", "reported"),
+    [
+        (None, [], [1]),
+        (2, [], []),
+        (2, [s.Record("commit", {"step": 2}), s.Record("commit", {"step": 3})], [1, 2, 3]),
+        (2, [s.Conclude(Outcome(1))], [1]),
+        (2, [s.Conclude(Outcome(1, unverified="too few machines have come"))], []),
+    ],
+)
+def test_a_new_leader_reports_the_commit_that_it_finds_only_once_that_has_its_copies(
+    tmp_path, copies, effects, reported
+):
+    """The lead may have changed because a disk was lost, and a reported commit must outlast the loss of another."""
+
+    async def scenario() -> None:
+        log = start_run(tmp_path, small_schema())
+        log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
+        config, secret = CoordinatorConfig("program", (0,), 1, copies=copies), rpc.Secret.generate()
+        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), Welcome(log.identity))
+        with open_listener(rpc.Address()) as listener:
+            service = CoordinatorService(setup, listener)
+            service.feed = service.finish = lambda _: None
+            await service._ask_log(s.BeginGeneration("", True))
+            for effect in effects:
+                service.perform(effect)
+            await service.close()
+
+    asyncio.run(scenario())
+    assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == reported
 
 
 @pytest.mark.parametrize("is_disk_stuck", [False, True])
