@@ -438,6 +438,20 @@ def test_a_longer_log_of_an_earlier_cluster_at_the_same_addresses_outvotes_no_co
         eventually(lambda: list(cluster.data_dir(0).glob("kept-*")))
 
 
+def test_an_earlier_cluster_that_ended_with_its_first_entry_outvotes_no_commit(cluster, tmp_path):
+    """etcd writes the mark that an entry is committed only with the next, so that log names no history."""
+    lengthen_the_log(cluster, has_runs=False)
+    client.EtcdLog(cluster.settings(name="earlier")).create(0, b"")
+    backup = found_anew(cluster, tmp_path)
+    cluster.kill(0, 1, 2)
+    (file,) = wal.files(backup)
+    os.truncate(file, next(record.end for record in wal._intact_records(file.read_bytes()) if b"/log/" in record.data))
+    restore_member_0(cluster, backup)
+    with supervised(cluster, 0, 1, 2):
+        cluster.wait_for(0, 1, 2)
+        assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
+
+
 @pytest.mark.parametrize("has_runs", [True, False])
 def test_a_member_that_is_rejoining_lets_no_earlier_clusters_log_start(cluster, tmp_path, has_runs):
     """Member 1 has the only copy of the commit, and says nothing, whether it is down or its etcd still runs."""
@@ -460,6 +474,13 @@ def test_a_member_starts_beside_one_that_is_rejoining_once_the_third_approves(cl
     with serving_log_end(wal.GIVEN_UP, members.addresses[2], members.tls, None), supervised(cluster, 0):
         etcd = members.client(members.addresses[:1])
         eventually(lambda: not members.needs_rebuilding(members.addresses[1], data) and has_majority(etcd))
+
+
+def test_a_member_that_missed_every_run_starts_only_once_it_has_heard_all(cluster):
+    """The silent one may have runs, and stop to rebuild. The two would then take turns at starting for ever."""
+    cluster.kill(0, 1, 2)
+    assert decide(cluster, wal.NO_LOG, None) is None
+    assert decide(cluster, wal.NO_LOG, wal.LogEnd(1, 1))
 
 
 def test_a_cluster_that_was_rebuilt_before_its_first_run_waits_for_every_member_too(cluster, tmp_path, monkeypatch):
