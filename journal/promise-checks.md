@@ -815,6 +815,11 @@ An earlier start was stopped after 8 and 10 faults to free the cores. Its one fl
 Every step, digest and export had the bits of an undisturbed run, and floats were within 2.9e-7 of `jax.jit`. All copies were made again, and each job stopped in time and was resumed to its end.
 The second row was run because etcd's members and the choice of devices had changed since the first. There was no other start.
 
+An independent review held these two rows against the records, the scripts and the judge. The figures are right, but for the commits, which count up to three events twice. **This is a rebuilding, and not the original run unchanged.** It also differs in these ways:
+its machines are processes on one, etcd's members have three machines of their own, and exports use the seven machines' directories, where the original had an eighth. Each fault waits until the run has committed again after the one before,
+so only the two pairs overlap, whereas the original's 100 s without a commit came under overlapping faults. Between the disk that was cut short and the one that was emptied came 27 commits or more, where the original had none.
+The judge excuses a reader that fails during a fault, as the promise does, and four or five exports and one `status` did in each job. At the end it exported 15 of each job's kept commits, and counted the files of the rest.
+
 **Why `status` had been silent.** For the first row the kernel's counters were read for 98 of its commands. None used over 1.8 s of processor time, and three quarters of all their time went on waiting for a core. The slowest took 21 s.
 On its own, with 400 kept commits, it read the log in 1.1 s, and in at most 3 s with any one member of etcd paused. It asks no holder of shards. It does make a request for each kept commit, so it grows with `--keep 0`, but that is far from 95 s.
 The second rebuilding had three cores and tests at a higher priority, and its exports were slow at the same times. So starvation explains its flags, though no counters were kept then to prove it.

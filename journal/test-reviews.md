@@ -260,3 +260,13 @@ Someone who wrote neither the fix nor the tests read those of b203cdbc, and ran 
 | The test of a stranger's empty file also opens it with `r+` | Stricter. Both former modes stay. The old code passes too, as it should: the case shows that the new leave for `O_RDWR` admits only locks. |
 | The test of a stranger's bytecode also runs under `pycache_prefix` | Stricter. Without a prefix the stranger makes the same folder and file as before. With one the old code fails. |
 | `test_honest_reads_pass_the_guard` has its `site-packages` among the folders that the user chose | Justified. It is the only old test that the new code fails, and only because it added that folder as a job would, which a new test demands be refused. Every read is kept. It sets the folders itself, so a real run with a colleague's `site-packages` on `PYTHONPATH` was tried, and it trained and resumed. |
+
+## Earlier clusters of etcd, and three copies
+
+Someone who wrote none of them read the changes of 983cd399 and 37b410de to existing tests.
+
+| Change | Verdict |
+|---|---|
+| `test_a_longer_log_of_an_earlier_cluster_…` shares its set-up, and has a case without runs | Stricter. The case with runs has the same 40 entries, faults and assertions. Its earlier log now also has a higher term, so it would win even if the new cluster had needed more elections. |
+| `OnDevices` takes the number of copies, and a host for each device | As strict. Every earlier caller names three devices, and so gets the same two ranks, three hosts and two copies. |
+| `test_a_machine_that_was_blamed_keeps_a_rank_…` sets `spread` in place of `was_spread` | As strict. Two is what true meant, and the assertions are the same. |

@@ -187,6 +187,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A long run resumed after an edit that changed its earlier batches](edit_to_batch_in_a_long_run.md)
 - [The hash of `batch`'s code overlooked ordinary edits](edit_to_batch_is_overlooked.md)
 - [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)
+- [Two members of etcd took turns at starting, and never met](etcd_members_take_turns_at_starting.md)
 - [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
 - [A member that had never run helped to found a second cluster](etcd_never_started_member_founds_again.md)
 - [A member of etcd depended on its temporary directory](etcd_sockets_in_tmp.md)
@@ -232,6 +233,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
+- [A new leader reported a commit that had only one copy](new_leader_reports_a_commit_with_one_copy.md)
 - [A resume on another mesh traced the step with the old mesh's globals](old_mesh_leaks_into_the_resumed_step.md)
 - [An older copy that decayed was found only when it was read](older_copy_decays_unseen.md)
 - [A tight cap gave one microbatch for each row](one_microbatch_for_each_row.md)

@@ -26,3 +26,8 @@ An earlier disk, a good one and a member that is rejoining have no majority, so 
 
 **What failed.** The first form took every log that did not say it had runs for one without. A member of an earlier version says neither, so its better log would have lost. An existing test showed that.
 Rebuilding the cluster whenever a member lacks the hash was weighed and not built, since a rebuilt cluster has one voter for a moment, and no disk need have been lost here.
+
+**Third fix.** An independent attack found one more log with no hash: that of an earlier cluster which ended just after a run's first entry, as when a Slurm job gets no further than noting its allocation.
+etcd writes the mark that an entry is committed only with the next one. With a higher term that log started, and the cluster served nothing in 120 s. It now counts as one with no run.
+That gives up no step, since a step's commit comes after several entries. The test is `test_an_earlier_cluster_that_ended_with_its_first_entry_outvotes_no_commit`. It costs nothing more.
+The second fix had also [made an honest cluster stall](etcd_members_take_turns_at_starting.md).

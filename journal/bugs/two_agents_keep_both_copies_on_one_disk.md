@@ -43,8 +43,11 @@ It costs that wait, which `--copies 1` ends, and one optional field in a placeme
 makes that read-only, and expects three agents on the host's own device to go on. So a run that never leaves one host is still not covered.
 
 **Fifth fix.** That wait knew only of one device. With `--copies 3`, a run on three hosts that lost one went on with two devices, and the loss of those two disks would have taken its later commits.
-The placement now has the number of hosts that the copies have had, and the run waits for as many devices. A run of the commit before is covered from its next generation.
+The placement now has the number of hosts that the copies have had, and the run waits for as many devices.
 The test is `test_a_run_that_has_had_three_hosts_waits_rather_than_keep_three_copies_on_two_devices`. It costs that wait, which a lower `--copies` ends.
 
 **Why the rest cannot be fixed.** On one device every placement is lost with that device, so the only safe thing is to commit nothing. A rehearsal must commit, and it has the same flags, boot ID and device as a real run on one host.
 Addresses do not tell them apart either, since a real run may use loopback, and a rehearsal network namespaces. A flag that declares a rehearsal would, but every existing script and trial would then be refused until it was edited.
+
+**What the fifth fix broke.** It no longer read the placement's earlier field. An independent attack ran a job on two hosts at b72e954f, upgraded, and started only one host's agents. They committed on their one device.
+The earlier field now counts as two hosts, which `test_a_run_that_an_earlier_version_spread_over_hosts_is_still_no_rehearsal` checks. It costs 18 bytes in each placement.
