@@ -270,3 +270,13 @@ Someone who wrote none of them read the changes of 983cd399 and 37b410de to exis
 | `test_a_longer_log_of_an_earlier_cluster_…` shares its set-up, and has a case without runs | Stricter. The case with runs has the same 40 entries, faults and assertions. Its earlier log now also has a higher term, so it would win even if the new cluster had needed more elections. |
 | `OnDevices` takes the number of copies, and a host for each device | As strict. Every earlier caller names three devices, and so gets the same two ranks, three hosts and two copies. |
 | `test_a_machine_that_was_blamed_keeps_a_rank_…` sets `spread` in place of `was_spread` | As strict. Two is what true meant, and the assertions are the same. |
+
+## The move to a late host, and the count of hosts
+
+Someone who wrote neither the fixes nor the tests read the changes of b95d3fea and 37b410de. 73cb9310, a8983d6d, e2c7c801 and a631efe3 only add tests.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `_place` passes over a disk that has a copy | Sound. `CopyService._replicate_shard` does the same, and also tries a disk's next machine if the first fails. It still needs `copies` successes, now on distinct disks. Where no location is set, every machine is its own disk, so the seeded schedules are as they were. |
+| `OnDevices` takes its ranks, hosts and copies from its arguments | The same. Its earlier callers give three devices, and get the two ranks and two copies that they had. |
+| `test_a_machine_that_was_blamed_keeps_a_rank_…` sets `spread` from `next_spread` | The same. It follows a renaming, the count of 2 means what `True` did, and no assertion changed. |

@@ -10,8 +10,8 @@ and it fetches copies of the kept commits. If the save fails, the steps go on, a
 
 **Test.** `test_a_spare_that_comes_late_gets_copies_at_once_if_the_mesh_is_in_one_place`, and the two after it.
 
-**Cost.** One more commit and one restore, with a `moved` and a `resume` event; not measured. From then on the run has had several hosts, so it waits rather than commit on one device.
-That holds even if the late host then proves unable to run the job, and `--copies 1` ends the wait. No format or protocol changes.
+**Cost.** One more commit and one restore, with a `moved` and a `resume` event; not measured. Once it has committed there, the run has had several hosts, so it waits rather than commit on one device.
+At first that held even if the late host could not run the job, which was [a new bug](faulty_late_host_stops_the_run.md). No format or protocol changes.
 
 **What remains.** Until the second host has joined, all copies are on one device, which is a [known issue](../../README.md#known-issues).
 

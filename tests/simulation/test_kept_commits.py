@@ -15,8 +15,10 @@ from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
 from meshcut.runtime.protocol.messages import Outcome
 from tests.checkpoint.support import Node
 from tests.simulation.kernel import sleep
+from tests.simulation.network import Condition
 from tests.simulation.oracle import Oracle, Violation
-from tests.simulation.test_scripted_faults import Scripted
+from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
+from tests.simulation.world import Machine
 
 
 class Rerun(Scripted):
@@ -379,3 +381,73 @@ def test_a_late_spare_in_another_place_waits_for_a_save_that_succeeds_and_the_st
         world.machines["host0"].disk.full = 0
         world.run(10)
         assert len(world.events("moved")) == 1 and not world.events("abort")
+
+
+def cut_copies(world: Scripted, spare: Machine) -> None:
+    pairs = [pair for name in ("host0", "host1") for pair in ((name, spare.name), (spare.name, name))]
+    world.network.conditions = [Condition(*pair, cut=True) for pair in pairs]
+
+
+FLAWS_OF_A_SPARE = {
+    "no data": lambda world, spare: setattr(spare, "has_data", False),
+    "another corpus": lambda world, spare: setattr(spare, "corpus", 5),
+    "a full disk": lambda world, spare: setattr(spare.disk, "full", 1),
+    "cut data links": lambda world, spare: world.data_plane.cut(spare, world.kernel.now),
+    "cut copy links": cut_copies,
+    "a shared directory": lambda world, spare: setattr(spare, "location", Location("b:1", "0")),
+}
+
+
+def before_a_faulty_host_comes(flaw: str, **settings) -> Scripted:
+    world = before_the_last_host_comes(("a:1", "a:1", "b:1"), step_s=0.5, commit_every=2, stall_limit_s=15, **settings)
+    FLAWS_OF_A_SPARE[flaw](world, world.machines["host2"])
+    world.machines["host2"].power_on()
+    return world
+
+
+@pytest.mark.parametrize("flaw", FLAWS_OF_A_SPARE)
+def test_a_run_goes_back_to_its_one_host_if_the_spare_that_came_late_is_of_no_use(flaw):
+    with before_a_faulty_host_comes(flaw) as world:
+        world.run(100)
+        assert world.commits[-1] > 50 and not world.outcomes
+        assert len(world.events("failure")) <= len(world.events("moved")) <= 2
+        assert_goes_on(world)
+
+
+@pytest.mark.parametrize("flaw", ["a full disk", "cut copy links"])
+def test_a_new_leader_does_not_wait_for_a_late_host_on_which_nothing_was_committed(flaw):
+    with before_a_faulty_host_comes(flaw, num_coordinators=2) as world:
+        while "host2" not in world.open_log().last_ranks:
+            world.run(0.01)
+        world.coordinator_hosts[0].power_off()
+        world.run(100)
+        assert world.commits[-1] > 50 and not world.outcomes
+
+
+def test_a_late_host_that_has_been_mended_gets_copies_and_is_then_waited_for():
+    with before_a_faulty_host_comes("no data", num_coordinators=2) as world:
+        world.run(10)
+        world.machines["host2"].has_data = True
+        world.run(40)
+        assert len(world.events("moved")) == 2 and "host2" in world.open_log().last_ranks
+        world.machines["host2"].power_off()
+        world.coordinator_hosts[0].power_off()
+        world.run(1)
+        before = world.commits[-1]
+        world.run(30)
+        assert world.commits[-1] == before and "share one device" in world.events("waiting")[-1]["reason"]
+
+
+def test_a_spare_that_mounts_a_working_agents_directory_does_not_keep_the_copies_from_another_host():
+    with Scripted(ranks=3, hosts=5, slots=1, copies=2, last_step=10**6) as world:
+        places = [("a:1", "0"), ("a:1", "1"), ("a:1", "2"), ("b:1", "0"), ("c:1", "4")]
+        for number, place in enumerate(places):
+            world.machines[f"host{number}"].location = Location(*place)
+        late = [world.machines["host3"], world.machines["host4"]]
+        for machine in late:
+            machine.power_off()
+        for machine in late:
+            world.run(3)
+            machine.power_on()
+        world.run(3)
+        assert world.open_log().last_ranks.keys() == {"host0", "host1", "host4"}

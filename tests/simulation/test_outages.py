@@ -236,3 +236,15 @@ def test_an_agent_that_is_told_to_stop_waits_for_the_log_only_until_the_stall_li
     assert not world.events("agent_quit")
     world.run(3)
     assert [event["host"] for event in world.events("agent_quit")] == ["host0"]
+
+
+def test_a_machine_that_dies_whenever_it_works_and_is_back_before_it_is_missed_gives_way_to_a_spare():
+    world = running(hosts=3)
+    machine = world.worker(0).machine
+    for _ in range(2000):
+        if any(worker.machine is machine for worker in world.running_workers()):
+            machine.power_off()
+            machine.power_on()
+        world.run(0.01)
+    assert len(world.events("failure")) == 2
+    assert_goes_on(world)

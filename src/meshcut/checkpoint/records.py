@@ -116,6 +116,8 @@ class Placement(msgspec.Struct, frozen=True, tag="placement"):
     copies: int = 2
     spread: int = 0
     """The most hosts on which the run has had its copies. It is no rehearsal of those, and needs as many devices."""
+    next_spread: int = 0
+    """What `spread` is once a commit has followed. Until then a host that is new may prove to be of no use."""
     is_spread: bool = False
     """What an earlier version wrote in place of `spread`, for two hosts or more."""
 
