@@ -248,3 +248,16 @@ def test_a_machine_that_dies_whenever_it_works_and_is_back_before_it_is_missed_g
         world.run(0.01)
     assert len(world.events("failure")) == 2
     assert_goes_on(world)
+
+
+def test_a_spare_that_never_loads_does_not_give_the_ranks_back_to_a_machine_whose_links_are_cut():
+    world = Scripted(ranks=2, hosts=4, slots=1, step_s=0.5, commit_every=2, stall_limit_s=10)
+    world.machines["host2"].blocked_stage = "load"
+    world.machines["host3"].power_off()
+    world.run(3)
+    world.data_plane.cut(world.machines["host1"], world.kernel.now)
+    world.run(20)
+    world.machines["host3"].power_on()
+    world.run(15)
+    assert {worker.machine.name for worker in world.running_workers()} == {"host0", "host3"}
+    assert_goes_on(world)

@@ -51,6 +51,8 @@ class Latecomers:
         for member, since in self._late_since.items():
             reason = f"its workers have not become ready in {now - since:.0f} s, so a spare takes over"
             self._effects.append(Record("slow", {"host": member.status.machine, "reason": reason}))
-        self._membership.hand_over(late, spares, committed - 1)
+        # One that was left out for a fault stays behind the other spares, and still comes before the late machines.
+        unblamed = [one for one in spares if not self._membership.was_left_out(one)]
+        self._membership.hand_over(late, unblamed, committed - 1)
         self._late_since = {}
         return True
