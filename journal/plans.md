@@ -30,6 +30,29 @@ backward pass and not in the forward one. Other kinds of fresh start did not hel
 gets twice as many, having no seeds, and this one sends **76.5 GB** (c77205c) for about a second more of search. That is one case, and the search is
 still not exact at this size.
 
+## The README's figures
+
+`benchmarks/published_models.py` made them again at 5ab567f7, whose compiler is that of 89faad7d, on JAX 0.10.2. Every row fits 32 GB on 64x8, and none of
+the README's figures moved. JAX's own, the accelerators' and the script's other rows were not made again.
+
+| GB for each device | held | sent |
+|---|--:|--:|
+| the decoder, with its checkpoint | 28.3 | 133.3 |
+| without it | 27.5 | 564.2 |
+| the same, with `--microbatches 1` | 28.3 | 121.2 |
+| without it, unrolled | 27.4 | 575.7 |
+| without it, with sequences of 32,768 | 27.5 | 1,007.0 |
+| Hugging Face Llama 8B | 27.3 | 146.4 |
+| Hugging Face Llama 70B | 27.6 | 2,630.3 |
+| Hugging Face T5 | 31.4 | 466.1 |
+| Hugging Face Whisper | 27.9 | 91.1 |
+| MaxText 8B | 27.8 | 40.6 |
+| MaxText 8B, flash attention | 27.5 | 42.5 |
+| MaxText 8B, with sequences of 32,768 | 31.7 | 115.0 |
+| MaxText 70B | 27.5 | 622.6 |
+| MaxText Mixtral, dense | 26.4 | 75.8 |
+| MaxText Mixtral, sparse | 23.1 | 331.8 |
+
 ## Time to plan
 
 One run each from an empty cache, on a quiet 32-CPU AMD EPYC machine, at commit 4adb4fa. It includes building the executable.

@@ -15,3 +15,6 @@ The first analysis is unchanged, so this only adds stores.
 the golden plans, and those of the 18B decoder, MaxText's Llama 8B and Hugging Face's did not change.
 
 **What failed.** Following arguments through every operation changed what one fuzzed model in six stores, mostly at a residual connection on the step's input.
+
+**Review.** An independent review found no regression, and [one case that this fix misses](sliced_argument_misses_its_own_maximum.md). Of 27 plans with weight normalization, quantised weights, Muon, Shampoo and the like,
+one grew, by 0.2%, and two shrank. Answers held under caps, in microbatches and in stages. The search for such meetings takes up to about twice as long as before, and grows no faster with the graph.

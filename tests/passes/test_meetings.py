@@ -461,6 +461,16 @@ def test_the_square_of_an_argument_or_a_gradient_meets_that_of_its_maximum(kind,
     assert function(draw(24, 24), draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)  # It needs a fused multiply-add.
+def test_the_square_of_an_argument_meets_that_of_its_maximum_in_microbatches(monkeypatch):
+    def count_maxima(x):
+        return is_near(abs(x).max(0) ** 2 - x * x).sum()
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(count_maxima, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),), microbatches=2)
+    assert function(draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
+
+
 def test_a_gradient_is_not_stored_for_clipping_by_its_norm():
     def step(w, x):
         gradient = jax.grad(lambda w: jnp.sin(x @ w).sum() + (w * w).sum())(w)
