@@ -7,7 +7,7 @@ and then waited for ever. If the spare's links were cut, the run ended after ten
 
 **Fix.** Hosts beyond those that a run began on count only once a commit has followed their placement, which the log shows to any later leader. If the mesh fails before that, and still fits where it was,
 one added machine loses its ranks, and the failure does not count against the run. Its device is tried again after 30 s, and after four times as long each time, up to 30 min.
-A spare that uses a working agent's directory is no other place, and is the last to get ranks.
+A spare that uses a working agent's directory is no other place, and is the last to get ranks [while the copies need one](spare_that_shares_a_directory_is_passed_over.md).
 
 **Test.** `test_a_run_goes_back_to_its_one_host_if_the_spare_that_came_late_is_of_no_use`, and the three after it.
 

@@ -451,3 +451,14 @@ def test_a_spare_that_mounts_a_working_agents_directory_does_not_keep_the_copies
             machine.power_on()
         world.run(3)
         assert world.open_log().last_ranks.keys() == {"host0", "host1", "host4"}
+
+
+def test_a_spare_that_shares_a_directory_replaces_a_faulty_machine_if_the_copies_need_no_other_place():
+    with Scripted(ranks=2, hosts=3, slots=1, copies=1, last_step=10**6) as world:
+        for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("b:1", "1")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.run(3)
+        world.machines["host0"].has_data = False
+        world.run(10)
+        assert world.open_log().last_ranks.keys() == {"host1", "host2"}
+        assert_goes_on(world)
