@@ -344,6 +344,28 @@ def test_a_new_leader_reports_the_commit_that_it_finds_only_once_that_has_its_co
     assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == reported
 
 
+@pytest.mark.xfail(strict=True, reason="a new leader looks only for the event of the latest commit")
+def test_every_commit_is_reported_although_two_leaders_in_a_row_die_just_after_one(tmp_path):
+    async def scenario() -> None:
+        log = start_run(tmp_path, small_schema())
+        config, secret = CoordinatorConfig("program", (0,), 2, copies=2), rpc.Secret.generate()
+        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), Welcome(log.identity))
+        for step in (1, 2):
+            log.refresh()
+            log.begin_generation("one that dies")
+            log.commit(step, EMPTY_COMMIT.checksums)
+            with open_listener(rpc.Address()) as listener:
+                service = CoordinatorService(setup, listener)
+                service.feed = service.finish = lambda _: None
+                await service._ask_log(s.BeginGeneration("", True))
+                if step == 2:
+                    service.perform(s.Conclude(Outcome(step)))
+                await service.close()
+
+    asyncio.run(scenario())
+    assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == [1, 2]
+
+
 @pytest.mark.parametrize("is_disk_stuck", [False, True])
 def test_no_agent_hears_of_a_move_before_it_is_recorded_unless_the_disk_is_stuck(tmp_path, monkeypatch, is_disk_stuck):
     """Workers leave a generation for a move without an `abort`, so nothing else says that they have."""
