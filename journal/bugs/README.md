@@ -262,7 +262,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [`meshcut serve` exited at its start, and worked on a second try](serve_finds_its_port_taken.md)
 - [A service that was killed while its command started ended the command](service_killed_while_its_command_starts.md)
 - [Silent connections kept new clients of etcd waiting](silent_connections_delay_new_clients.md)
-- [In microbatches, an argument can miss its own maximum (open)](sliced_argument_misses_its_own_maximum.md)
+- [In microbatches, an argument could miss its own maximum](sliced_argument_misses_its_own_maximum.md)
 - [A slow member is not heard about an entry that another has lost](slow_etcd_member_is_not_heard.md)
 - [A GPU that computes slowly is not named (open)](slow_gpu_is_not_named.md)
 - [A link of 10 Mbit/s behind a tiny queue aborts steps (open)](slow_link_tiny_queue_false_abort.md)

@@ -461,7 +461,6 @@ def test_the_square_of_an_argument_or_a_gradient_meets_that_of_its_maximum(kind,
     assert function(draw(24, 24), draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)  # It needs a fused multiply-add.
 def test_the_square_of_an_argument_meets_that_of_its_maximum_in_microbatches(monkeypatch):
     def count_maxima(x):
         return is_near(abs(x).max(0) ** 2 - x * x).sum()
