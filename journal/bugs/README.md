@@ -163,11 +163,14 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 
 - [A cap is refused that the plan for a much larger cap would fit](a_larger_caps_plan_fits_a_refused_cap.md)
 - [A resume missed an edit to a primitive's lowering for GPUs](accelerator_lowering_is_no_part_of_the_program.md)
+- [A large argument or a gradient could miss its own maximum](argument_or_gradient_misses_its_own_maximum.md)
 - [The model fuzzer called a right refusal false](as_written_was_judged_falsely_refused.md)
 - [A background thread that blocked during long arithmetic was found late](background_thread_found_late.md)
 - [A native worker that had blocked in a collective wrote no abort](blocked_native_worker_writes_no_abort.md)
 - [A worker whose blocked thread held the interpreter lock was never replaced](blocked_thread_that_holds_the_interpreter_lock.md)
 - [The check of a job's reads misjudged some libraries and locks](check_of_reads_misjudges_libraries_and_locks.md)
+- [Two checks slowed the start of honest jobs](checks_slowed_a_start.md)
+- [A commit has no event if two leaders in a row die just after a commit](commit_event_lost_with_two_leaders.md)
 - [The compile cache and etcd used a directory of another user's](compile_cache_and_etcd_trust_a_strangers_directory.md)
 - [A constant list in a rule that also kept a log was no part of the fingerprint](constant_beside_a_log_is_missed.md)
 - [Another process took a coordinator's port as a Slurm job started](coordinators_port_is_taken_as_a_job_starts.md)
@@ -186,6 +189,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A dying fork server failed two calls](dying_fork_server_fails_two_calls.md)
 - [A long run resumed after an edit that changed its earlier batches](edit_to_batch_in_a_long_run.md)
 - [The hash of `batch`'s code overlooked ordinary edits](edit_to_batch_is_overlooked.md)
+- [The hash of a job's syntax missed four kinds of edit, and held up a job that nobody had edited](edits_that_the_syntax_hash_missed.md)
 - [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)
 - [Two members of etcd took turns at starting, and never met](etcd_members_take_turns_at_starting.md)
 - [A lost majority needs every member, and the log in etcd only grows](etcd_needs_every_member_and_only_grows.md)
@@ -195,6 +199,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [An export could not reach an old commit that had been healed onto other machines](export_misses_a_healed_commit.md)
 - [An export to a directory that the user may not write to exited with 1](export_to_a_forbidden_directory.md)
 - [Every failed allocation was called a miscount](failed_allocation_always_called_a_miscount.md)
+- [A faulty host that came late stopped a healthy run](faulty_late_host_stops_the_run.md)
 - [A fingerprint depended on what the process had traced before](fingerprint_follows_a_cache_of_jaxs.md)
 - [The fingerprint of a rule missed lists, properties and class attributes](fingerprint_misses_lists_and_properties.md)
 - [A finished Slurm job kept its nodes if its command hung as it exited](finished_job_hangs_until_its_time_limit.md)
@@ -203,6 +208,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [On GPUs a flipped bit was found late in a step that ran slower than predicted (partly open)](flipped_bit_on_gpus_found_late.md)
 - [A flood of TLS handshakes kept new clients out, long after it had ended](flood_of_handshakes_blocks_new_clients.md)
 - [What the forward pass computed twice did not always meet itself exactly](forward_pass_computes_a_value_twice.md)
+- [Code that a job generates anew at each start counts as an edit](generated_code_counts_as_an_edit.md)
 - [Gloo deadlocked while connecting if a connection's first bytes came in pieces](gloo_drops_a_fragmented_connection.md)
 - [On the jax engine, a peer that was 30 s late for its first collective aborted the step](gloo_gives_up_on_a_late_peer.md)
 - [GPU workers compile again in every recovery (open)](gpu_workers_compile_in_every_recovery.md)
@@ -227,6 +233,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A batch loader built another job than the command](loader_builds_another_job_than_the_command.md)
 - [A log file on a mount that hung kept a command from restarting its processes](log_file_on_a_hung_mount_blocks_supervision.md)
 - [On a GPU, one operation of over 6.5 s is taken for a hang (open)](long_operation_on_a_gpu.md)
+- [A machine that died whenever it worked was never replaced](machine_that_restarts_quickly_is_never_replaced.md)
 - [Many equal values were merged slowly](many_equal_values_are_merged_slowly.md)
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
@@ -267,6 +274,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A GPU that computes slowly is not named (open)](slow_gpu_is_not_named.md)
 - [A link of 10 Mbit/s behind a tiny queue aborts steps (open)](slow_link_tiny_queue_false_abort.md)
 - [A step was refused because its loops seemed not to pay](small_loops_were_never_built.md)
+- [A faulty machine kept its ranks beside a spare that shared a directory](spare_that_shares_a_directory_is_passed_over.md)
 - [A starting `train` waited for etcd only once, and waited for mistakes too](start_waits_for_etcd_only_once.md)
 - [`status` said that a run had no commit when it could not read the log](status_says_no_commit_without_its_log.md)
 - [An agent that was told to stop waited an hour for a save that was stuck](stopped_agent_waits_for_a_stuck_save.md)
@@ -281,6 +289,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
+- [A spare that never became ready gave its ranks back to the faulty machine](unready_spare_clears_the_blame.md)
 - [A user's lowering that rejects float32 ended the compilation](users_lowering_rejects_float32.md)
 - [A user's primitive with a 16-bit result was refused](users_primitive_with_narrow_result_refused.md)
 - [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
