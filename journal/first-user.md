@@ -67,7 +67,7 @@ Slurm and the TPU's compiler were not tried, and the ViT ran for 2 steps and not
 | An export to a forbidden directory exited with 1 | [With 2](bugs/export_to_a_forbidden_directory.md) |
 | The README and the tutorial trained different jobs in `runs/first`, so whoever followed both in one folder was refused | The tutorial has its own directory |
 | Nothing said that the examples' commands need Flax, that TensorBoard's viewer is a further package, or that a trial of etcd with one agent needs `--copies 1` | The pages do |
-| Ctrl-C in the first 0.1 s, while Python imports the command, prints Python's traceback. From 0.2 s on it exited with 130 and none | Left: nothing has been started by then |
+| Ctrl-C in the first 0.1 s, while Python imports the command, prints Python's traceback. From 0.2 s on it exited with 130 and none | [Left](bugs/ctrl_c_during_imports_prints_a_traceback.md): nothing has been started by then |
 | A job that imports a missing package is told its name and line, and then to make the code run under `jax.jit` | Left |
 
 ## Wrong answers found by reading

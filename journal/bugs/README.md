@@ -177,6 +177,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Two coordinators that each reached a mesh took turns for ever](coordinators_take_turns_for_ever.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
 - [On the jax engine, workers that were slow to find each other seemed deadlocked](crowded_jax_workers_seem_deadlocked.md)
+- [Ctrl-C while the command is imported prints a traceback (open)](ctrl_c_during_imports_prints_a_traceback.md)
 - [What a custom backward pass computed again could miss its own maximum](custom_backward_pass_misses_its_own_maximum.md)
 - [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
 - [A standby that was cut off as the run was stopped never ended (open)](cut_off_standby_misses_the_stop.md)
@@ -261,6 +262,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A requeued job was held up or refused for a new copy of its corpus](requeue_onto_a_new_copy_is_refused.md)
 - [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
 - [A standby that had restarted got no history](restarted_standby_gets_no_history.md)
+- [An agent that keeps restarting keeps the copies from its device (open)](restarting_agent_keeps_copies_from_its_device.md)
 - [A resume could stand for hours, in silence or for nothing](resume_stands_for_earlier_batches.md)
 - [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
 - [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)
@@ -287,6 +289,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
+- [Two agents in one directory end a run that has enough others (open)](two_agents_in_one_directory_end_the_run.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
 - [A spare that never became ready gave its ranks back to the faulty machine](unready_spare_clears_the_blame.md)

@@ -3,6 +3,7 @@
 **How it showed.** `test_no_cap_is_refused_that_the_plan_for_a_much_…` shows it with a mocked builder. Planning the model of the fuzzer's seed 309042 under every round cap gave a real case on JAX 0.10.2:
 40,000 bytes were refused, with a suggestion of 43,600, and the plan for 60,000 needed 34,730.
 A later campaign of 550 models found one more, which is open: seed 1200207, with disturbed bits, is refused 45,172 bytes, and fits in 43,868 with `microbatches=1`. The suggested cap of 47,600 fits.
+The next found seed 1300208, also disturbed. It is refused 60,306 bytes, and fits in 59,188 with `microbatches=8`.
 
 **Cause.** That case was not luck. The smallest plans leave out any tiling whose estimated saving was under 64 bytes for each added operation. Here the loops were estimated to save 3 kB, and saved 25.
 In general, only a build shows what a plan needs, and a refusal builds a limited number.
@@ -10,7 +11,7 @@ In general, only a build shows what a plan needs, and a refusal builds a limited
 **Fix.** For the real case, [those loops are now built last](small_loops_were_never_built.md), and it fits in 33,468 bytes. In general, none yet.
 
 **Test.** The mocked test, which is expected to fail. The real case is `test_a_cap_is_not_refused_if_loops_save_…`, which passes.
-Seed 1200207 is in `STILL_FALSELY_REFUSED` in `tests/fuzz/models/test_models.py`. It takes minutes, so it runs only with `pytest --runxfail`.
+Seeds 1200207 and 1300208 are in `STILL_FALSELY_REFUSED` in `tests/fuzz/models/test_models.py`. They take minutes, so they run only with `pytest --runxfail`.
 
 **Cost.** None.
 

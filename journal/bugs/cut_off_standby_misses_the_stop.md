@@ -22,7 +22,7 @@ if the log was full or away, and its outcome was not the leader's whole one. An 
 The standby's own command was never told to stop. It says what it waits for, and ends at its own SIGTERM. In the simulator, with either kind of storage,
 starting the other commands again resumed the run, and both coordinators ended with the last step committed.
 
-**Test.** `test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too` in `tests/simulation/test_scripted_faults.py`, which is expected to fail.
+**Test.** `test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too` and `test_a_standby_that_is_still_starting_…` in `tests/simulation/test_scripted_faults.py`, which are expected to fail.
 
 **A standby that is still starting.** One once ended 17.8 s after a stop, where its recorder waited 15. It had been planning for 53 s on starved cores, and ended rightly with 143 five seconds after that.
 A standby whose tracing was held up on purpose did the same: its agent hears of the stop, and the command acts on that once it has compiled. No time is promised, and its own SIGTERM needs no such wait.

@@ -29,4 +29,5 @@ Hashing whatever modules a process has loaded would hold up an unedited job, bec
 **What remains.** The 10 s still hold for environment variables, for settings that are absolute paths, for the values that a `meshcut.Job` gets from a notebook or
 from its script's arguments, and for a module that is imported by a computed name, or by an indented `import` of a library outside the job's folder, unless building a job file or its `batch(0)` first imports it.
 All of those may differ in a job that nobody has edited, and only making every batch again [tells the two apart](own_data_is_not_watched.md).
-`test_a_long_run_notices_a_variable_that_changes_its_earlier_batches` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.
+If only a later batch of a job file imports such a module, no hash changes, so the batches are not made again even in a short run.
+`test_a_long_run_notices_a_variable_that_changes_its_earlier_batches`, `test_a_resume_notices_any_other_choice_…` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.

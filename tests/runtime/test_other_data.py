@@ -335,6 +335,47 @@ def test_a_long_run_notices_a_variable_that_changes_its_earlier_batches(tmp_path
     assert start(mesh="data=1").wait() == 2
 
 
+BY_A_SETTING = """
+def build(mesh, data, build=build):
+    SKIPPED.add(int(data[1:]))
+    return build(mesh)
+"""
+BY_A_COMPUTED_NAME = """
+data_check.QUICK_S = 10  # This one is missed in a short run too.
+
+def batch(n):
+    return np.int32(__import__("CONFIG".lower()).SKIPPED != n if n == 1 else n)
+"""
+TRAINS = "meshcut.train(build({'d': 1}), {'d': 1}, steps=int(os.environ['STEPS']), run_dir='run')"
+TRAIN_FILE = "-m meshcut.cli train job.py --mesh d=1 --steps STEPS --run-dir run"
+UNHASHED = {
+    "path": (BY_A_SETTING, f"{TRAIN_FILE} --set data=/CHOICE"),
+    "computed_name": (BY_A_COMPUTED_NAME, TRAIN_FILE),
+    "argument": (f"import sys\nSKIPPED = {{int(sys.argv[1])}}\n{TRAINS}", "job.py CHOICE"),
+    "launcher": (f"SKIPPED = {{CHOICE}}\n{TRAINS}", "launcher.py"),
+}
+"""For each way to choose the skipped step that counts as no edit, the job's last lines and Python's arguments."""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is taken for no edit (README, Known issues).")
+@pytest.mark.parametrize("way", UNHASHED)
+def test_a_resume_notices_any_other_choice_that_changes_its_earlier_batches(tmp_path, way):
+    code, arguments = UNHASHED[way]
+    (tmp_path / "launcher.py").write_text("exec(open('job.py').read())")
+
+    def run(skipped, steps):
+        (tmp_path / "config.py").write_text(f"SKIPPED = {skipped}")
+        (tmp_path / "job.py").write_text(LONG_RUN + code.replace("CHOICE", skipped))
+        command = [sys.executable, *arguments.replace("CHOICE", skipped).replace("STEPS", steps).split()]
+        environment = os.environ | {"DATA": str(tmp_path), "STEPS": steps}
+        return subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+
+    assert run("70", "3").returncode == 0
+    if (resumed := run("1", "4")).returncode == 0:
+        pytest.fail("The run went on, although batch(1) has changed.")
+    assert "at least one of batch(0) to batch(2)" in resumed.stderr
+
+
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])
 def test_a_resume_is_not_refused_for_the_commands_own_rounding_or_for_what_the_mesh_changes(start, kind, mesh):
     start(steps=2, kind=kind).result()

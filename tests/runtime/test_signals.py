@@ -1,6 +1,8 @@
 """A stop signal interrupts the command wherever it lands."""
 
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -19,3 +21,17 @@ def test_a_signal_that_lands_in_a_destructor_still_interrupts(capsys):
         time.sleep(30)
     assert signals.received == signal.SIGINT
     assert not capsys.readouterr().err
+
+
+INTERRUPTED_IN_AN_IMPORT = """
+import runpy, signal, sys
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sys.addaudithook(lambda event, details: event == "import" and details[0] == "typer" and signal.raise_signal(2))
+runpy.run_module("meshcut.cli", run_name="__main__")
+"""
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_ctrl_c_while_the_command_is_imported_prints_no_traceback():
+    command = sys.executable, "-c", INTERRUPTED_IN_AN_IMPORT, "--version"
+    assert "KeyboardInterrupt" not in subprocess.run(command, capture_output=True, text=True).stderr

@@ -462,3 +462,36 @@ def test_a_spare_that_shares_a_directory_replaces_a_faulty_machine_if_the_copies
         world.run(10)
         assert world.open_log().last_ranks.keys() == {"host1", "host2"}
         assert_goes_on(world)
+
+
+KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("flaw", ["has no data", pytest.param("dies", marks=KNOWN_ISSUE)])
+def test_a_faulty_agent_does_not_keep_the_copies_from_a_sound_one_on_its_device(flaw):
+    with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6, step_s=1.0, commit_every=5) as world:
+        for number, device in enumerate(["a:1", "a:1", "b:1", "b:1"]):
+            world.machines[f"host{number}"].location = Location(device, str(number))
+        faulty, sound = world.machines["host2"], world.machines["host3"]
+        faulty.has_data = flaw != "has no data"
+        faulty.power_off()
+        sound.power_off()
+        world.run(10)
+        faulty.power_on()
+        sound.power_on()
+        for _ in range(2000):
+            if flaw == "dies" and any(worker.machine is faulty for worker in world.running_workers()):
+                faulty.power_off()
+                world.run(6)
+                faulty.power_on()
+            world.run(0.1)
+        assert "host3" in world.open_log().last_ranks
+
+
+@KNOWN_ISSUE
+def test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others():
+    with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6) as world:
+        for number, place in enumerate([("a:1", "0"), ("b:1", "0"), ("c:1", "2"), ("d:1", "3")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.run(10)
+        assert not world.outcomes and world.commits

@@ -295,6 +295,21 @@ def test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too():
     assert world.outcome(1) == world.outcome(0) is not None
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_standby_that_is_still_starting_as_the_run_is_stopped_ends_too():
+    world = Scripted(num_coordinators=2)
+    leader, standby = world.coordinator_hosts
+    standby.power_off()
+    world.run(3)
+    standby.power_on()
+    standby.coordinator.pause()
+    leader.coordinator.feed(s.Stop())
+    world.run(3)
+    standby.coordinator.wake()
+    world.run(60)
+    assert world.outcome(1) == world.outcome(0) is not None
+
+
 def test_stopping_commits_every_step_that_was_reported():
     world = running(commit_every=None)
     world.coordinator_hosts[0].coordinator.feed(s.Stop())

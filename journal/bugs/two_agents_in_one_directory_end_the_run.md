@@ -1,0 +1,15 @@
+# Two agents in one directory end a run that has enough others (open)
+
+**How it showed.** In a random schedule of the simulator. A spare on another host mounted a working agent's directory, and all machines lost power. When they returned, those two got both ranks, and the run
+ended with exit code 1 for too few disks. Three agents with directories of their own were connected. No commit was lost. It happens at a first start too.
+
+**Cause.** A spare is passed over only if its directory is that of an agent which has ranks already. When no agent has any, both can get some, and `cannot_keep_copies` then looks only at the working agents.
+
+**Fix.** None was tried: it was found too late to test one. The message names both agents, and says what to do.
+
+**Test.** `test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others` in `tests/simulation/test_kept_commits.py`, which is expected to fail.
+
+**Cost.** None.
+
+**A case beside it that is no bug.** A late agent with another corpus got a rank before the first commit, and the run ended after three tries, naming the machines. Only a commit records which corpus is the run's,
+so that is [what is documented](../../docs/data.md#a-run-keeps-to-its-data) for machines that disagree.
