@@ -32,7 +32,7 @@ still not exact at this size.
 
 ## The README's figures
 
-`benchmarks/published_models.py` made them again at 5ab567f7, whose compiler is that of 89faad7d, on JAX 0.10.2. Every row fits 32 GB on 64x8, and none of
+`benchmarks/published_models.py` made them again with the compiler of 89faad7d, and once more with that of 00f85a15, on JAX 0.10.2. Every row fits 32 GB on 64x8, and none of
 the README's figures moved. JAX's own, the accelerators' and the script's other rows were not made again.
 
 | GB for each device | held | sent |

@@ -26,3 +26,5 @@ Of 93 more, looking behind matmuls could reach only those with such a layer, and
 An independent review found one larger cost. A `custom_vjp` that clips a gradient looks like one that clips a recomputed activation. If it reaches the loss through no matmul and no other sum of gradients,
 recomputation saves less: twelve such layers were planned in 103 MB and not 69, and the least cap without microbatches became 93 MB. With a head, as in a language model, the plan was the same.
 It is kept, because without it `clip((y * y * 1.3 - saved_minimum) * 1e20)` in a backward pass was a third off in microbatches.
+
+**Review.** An independent review ran six such layers, scanned and unrolled, under caps of 35% to 80% of their peaks. With microbatches, tiles or recomputation, every answer agreed with eager JAX.

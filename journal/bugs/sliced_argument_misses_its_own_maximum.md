@@ -11,3 +11,6 @@ and XLA left one of them unrounded.
 **Test.** `test_the_square_of_an_argument_meets_that_of_its_maximum_in_microbatches` in `tests/passes/test_meetings.py`.
 
 **Cost.** Such a step stores a few more temporaries, and its run needs `--allow-change program` once.
+
+**Review.** An independent review found no regression, and [an older fault next door](fixed_index_misses_its_own_array.md). Of 16 small steps that combine slices or gathers of one array, 13 store the same as before.
+Two, which blend gathered rows, hold 128 bytes more, and one holds 9% less. The README's plans [kept their figures](../plans.md#the-readmes-figures).

@@ -470,6 +470,16 @@ def test_the_square_of_an_argument_meets_that_of_its_maximum_in_microbatches(mon
     assert function(draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)  # It needs a fused multiply-add.
+def test_the_product_of_an_array_meets_that_of_its_first_row(monkeypatch):
+    def count_first(x):
+        return is_near(x * 1.3 - x[0] * 1.3).sum()
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(count_first, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),))
+    assert function(np.arange(1, 64 * 24 + 1, dtype=np.float32).reshape(64, 24) + 0.1) == pytest.approx(24, abs=1e-3)
+
+
 def test_a_gradient_is_not_stored_for_clipping_by_its_norm():
     def step(w, x):
         gradient = jax.grad(lambda w: jnp.sin(x @ w).sum() + (w * w).sum())(w)
