@@ -1040,3 +1040,26 @@ Run 28 has etcd with TLS, lost holders, `--from-step`, NaNs under either policy,
 All that it adds is a move, and neither run has a `moved` event. `late-host` had ended by then. Run 28 had a tree of its own.
 
 **Not checked:** the other 57 added scenarios, for lack of processor time; real GPUs, Slurm, jumps of the clock, and any job but one.
+
+## The check after the last fixes
+
+All runs were made at d907cb36 with the seed 280102, each once. The limits, timing, workloads and judge are those of the fourth check, and nothing in the tree was edited meanwhile.
+
+| Run | Scenarios | Faults | Steps | Exports | Worst abort | Worst recovery | Flagged |
+|---|---|--:|--:|--:|--:|--:|---|
+| 31 | all 19, unchanged | 81 | 4,481 | 419 | 7.4 s | 42 s | none |
+| 32 | the 7 of run 27 | 17 | 1,446 | 119 | none timed | 30 s | none |
+| 33 | 6 of those of run 28 | 22 | 1,943 | 132 | 8.5 s | 31 s | none |
+| 34 | 6 more of those | 23 | 1,505 | 118 | 4.9 s | 20 s | none |
+
+**No run had a wrong bit, a lost commit or a late abort.** Floats were within 2.3e-7, and no worker passed 85% of `process_bytes`, but for one that was inflated. In run 31 the judge caught 15 of 15 doctored records.
+The runs overlapped, on 20 of 32 cores that they shared with the full CI, at loads of up to 247. So the times are no measurements. From the third minute on, a process beside them never overslept, or waited for a sync, for over 0.1 s.
+Runs 32 and 34 had no busy processes of their own.
+
+- Run 32 has the host that comes late, which lost every commit in run 27 and none now.
+- Run 33 has etcd with TLS, lost holders, `--from-step`, other data, several faults at a time, and the lost large packets behind pauses that took 12.0 s in run 28. They were in time with this seed, which does not show [that issue](bugs/second_fault_hides_lost_large_packets.md) to be gone.
+- Run 34 has NaNs under either policy, loaders, decay, floods, a search for the secret, and trips that change after hashing.
+
+**A review of d0e6d6c7,** by reading and in the simulator, found no way to lose data. It found [one more way for two agents in one directory to end a run](bugs/two_agents_in_one_directory_end_the_run.md), which b72e954f has too.
+
+**Not checked:** the other 61 added scenarios, among them the stand-ins that broke P48 in run 28; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.

@@ -2,12 +2,14 @@
 
 **How it showed.** In a random schedule of the simulator. A spare on another host mounted a working agent's directory, and all machines lost power. When they returned, those two got both ranks, and the run
 ended with exit code 1 for too few disks. Three agents with directories of their own were connected. No commit was lost. It happens at a first start too.
+An independent review also saw it after two of three machines were lost in turn. Such a spare took the ranks of both, ahead of a sound one.
 
 **Cause.** A spare is passed over only if its directory is that of an agent which has ranks already. When no agent has any, both can get some, and `cannot_keep_copies` then looks only at the working agents.
+Nor is it passed over [while the copies need no other place](spare_that_shares_a_directory_is_passed_over.md), and once it works it can get more ranks. b72e954f ends that run too, but from ebfd2101 until d0e6d6c7 it went on.
 
 **Fix.** None was tried: it was found too late to test one. The message names both agents, and says what to do.
 
-**Test.** `test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others` in `tests/simulation/test_kept_commits.py`, which is expected to fail.
+**Test.** `test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others` in `tests/simulation/test_kept_commits.py`, and the one after it, which are expected to fail.
 
 **Cost.** None.
 

@@ -495,3 +495,23 @@ def test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others():
             world.machines[f"host{number}"].location = Location(*place)
         world.run(10)
         assert not world.outcomes and world.commits
+
+
+@KNOWN_ISSUE
+def test_a_spare_that_mounts_a_working_agents_directory_does_not_end_a_run_that_loses_two_machines():
+    with Scripted(ranks=3, hosts=5, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
+        for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("d:1", "1"), ("e:1", "4")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        spares = [world.machines["host3"], world.machines["host4"]]
+        spares[0].slots = 2
+        for spare in spares:
+            spare.power_off()
+        world.run(4)
+        for spare in spares:
+            spare.power_on()
+        world.run(3)
+        for name in ("host0", "host2"):
+            before = world.commits[-1]
+            world.machines[name].power_off()
+            world.run(20)
+            assert not world.outcomes and world.commits[-1] > before
