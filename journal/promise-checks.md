@@ -1063,3 +1063,15 @@ Runs 32 and 34 had no busy processes of their own.
 **A review of d0e6d6c7,** by reading and in the simulator, found no way to lose data. It found [one more way for two agents in one directory to end a run](bugs/two_agents_in_one_directory_end_the_run.md), which b72e954f has too.
 
 **Not checked:** the other 61 added scenarios, among them the stand-ins that broke P48 in run 28; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.
+
+### The campaigns and the scripts on that code
+
+Each was run once at d907cb36, beside the full CI, at loads of up to about 220.
+
+| | Runs | Faults | Violations | Worst abort | Not checked |
+|---|--:|--:|--:|--:|---|
+| The checker's campaign, native engine, seed 0 | 38 | 152 | 0 | 8.7 s | 10 digests, and one fault that met no running step |
+| The same, jax engine | 39 | 148 | 0 | 8.7 s | 11 digests, and two faults that found nothing to strike |
+
+Of the 138 reproductions of known bugs, 135 exited with 0 on JAX 0.10.2. One of the other three needs JAX 0.12.2, and [two cannot set up their fault](promises.md#the-scripts-that-did-not-exit-with-0).
+The 36 for answers and memory all exited with 0 on JAX 0.12.2. So did the 60 older reproductions, on 0.10.2 but for the two that need the newest.
