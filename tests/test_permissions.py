@@ -4,6 +4,7 @@ import contextlib
 import functools
 import importlib.util
 import os
+import pickle
 import py_compile
 import shutil
 import site
@@ -26,7 +27,7 @@ from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
 from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
-from meshcut.frontend import guarded_imports
+from meshcut.frontend import followed_links, guarded_imports
 from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.load import read_job_file
 from meshcut.frontend.opened_files import OpenedFiles, recording_files
@@ -43,7 +44,8 @@ pytestmark = pytest.mark.needs("other users")
 
 
 @pytest.fixture
-def scratch():
+def scratch(monkeypatch):
+    monkeypatch.setattr(followed_links, "_names", {})
     with public_directory() as folder:
         yield folder
 
@@ -270,7 +272,6 @@ def test_a_strangers_folder_that_becomes_a_file_just_before_os_open_is_not_opene
         os.close(os.open(scratch / "data", os.O_RDONLY))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the path that is opened is judged.")
 @pytest.mark.parametrize("how", ["resolve", "chdir", "dir_fd"])
 def test_a_strangers_link_is_refused_although_the_job_follows_it_first(scratch, tmp_path, monkeypatch, how):
     (tmp_path / "data").touch()
@@ -288,8 +289,123 @@ def test_a_strangers_link_is_refused_although_the_job_follows_it_first(scratch, 
             os.close(os.open("data", os.O_RDONLY, dir_fd=folder))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="They pass for an import, or for the kernel's.")
-@pytest.mark.parametrize("how", ["lazy loader", "get_data", "descriptor"])
+@pytest.fixture
+def their_home(scratch, tmp_path) -> Path:
+    """Returns the folder that a stranger's link, `corpus` in the public directory, leads to."""
+    (home := tmp_path / "home").mkdir()
+    for name in ("data", "theirs.py"):
+        (home / name).write_text("7")
+    (tmp_path / "more").write_text("7")
+    (home / "onward").symlink_to("../more")
+    for path in (home, *home.iterdir(), tmp_path / "more"):
+        os.lchown(path, STRANGER, STRANGER)
+    as_stranger('ln -s "$2" "$1/corpus"', scratch, home)
+    return home
+
+
+@pytest.mark.parametrize("rest", ["data", "onward"])
+def test_a_strangers_link_is_remembered_for_later_batches_although_it_is_gone(scratch, their_home, rest):
+    with guarding_reads():
+        folder = (scratch / "corpus").resolve()
+    as_stranger('rm "$1/corpus"', scratch)
+    with pytest.raises(BadInput, match=f"Another user.*by way of {scratch}/corpus/{rest}"), guarding_reads():
+        (folder / rest).resolve().read_text()
+
+
+@pytest.mark.processes
+def test_no_module_is_imported_from_where_a_strangers_link_has_led(scratch, their_home, tmp_path):
+    (their_home / "theirs.py").write_text("raise SystemExit('Their code ran.')")
+    start = f"import os, sys\nsys.path.append(os.path.realpath({str(scratch / 'corpus')!r}))\nimport theirs\n"
+    (job := tmp_path / "job.py").write_text(start + Path(JOB).read_text())
+    command = [sys.executable, "-Pc", f"import meshcut; meshcut.plan({str(job)!r}, mesh=dict(data=1, model=1))"]
+    said = subprocess.run(command, capture_output=True, text=True).stderr
+    assert "Meshcut does not import" in said and "Their code ran" not in said
+
+
+def test_a_job_may_follow_a_strangers_link_if_it_reads_nothing_of_theirs_there(scratch, their_home, monkeypatch):
+    as_stranger('ln -s / "$1/root"; ln -s loop "$1/loop"; ln -s /missing "$1/broken"', scratch)
+    (scratch / "own").write_text("7")
+    (their_home / "gpu.lock").touch()
+    with guarding_reads():
+        assert {str(their_home), "/", "/missing"} < {os.path.realpath(path) for path in scratch.iterdir()}
+        assert os.path.realpath(bytes(scratch / "corpus"), strict=True) == bytes(their_home)
+        monkeypatch.chdir(scratch / "corpus")
+        Path("log").write_text("7")
+        Path("gpu.lock").open("a+").close()
+        (scratch / "own").read_text()
+        monkeypatch.setenv("MESHCUT_TRUSTED_USERS", str(STRANGER))
+        Path("data").read_text()
+
+
+def test_a_colleagues_file_is_read_through_an_honest_link(scratch, their_home, monkeypatch):
+    (scratch / "own").symlink_to(their_home)
+    (scratch / "lab").mkdir()
+    (scratch / "lab/theirs").symlink_to(their_home)
+    os.lchown(scratch / "lab/theirs", STRANGER, STRANGER)
+    shutil.copy(their_home / "data", scratch / "lab")
+    os.chown(scratch / "lab/data", STRANGER, STRANGER)
+    (scratch / "public").symlink_to(scratch)
+    with guarding_reads():
+        for link in (scratch / "own", scratch / "lab/theirs"):
+            (link.resolve() / "data").read_text()
+        public = (scratch / "public").resolve()
+        (scratch / "public").unlink()
+        (public / "lab/data").read_text()
+    monkeypatch.setattr(guarded_imports, "_chosen", {str(scratch / "corpus/lib")})  # It was on PYTHONPATH.
+    with guarding_reads():
+        ((scratch / "corpus").resolve() / "data").read_text()
+
+
+def test_the_functions_that_follow_links_work_as_ever_under_the_guard(tmp_path, monkeypatch):
+    before = os.chdir, os.path.realpath
+    monkeypatch.chdir(tmp_path)
+    with contextlib.ExitStack() as stack, guarding_reads():
+        assert os.chdir in os.supports_fd
+        for function in (os.open, os.chdir, os.path.realpath):
+            assert pickle.loads(pickle.dumps(function)) == function
+        stack.callback(os.close, folder := os.open(".", os.O_RDONLY))
+        os.mkdir("gone")
+        os.chdir(path="gone")
+        os.rmdir(tmp_path / "gone")
+        os.chdir("..")
+        os.chdir(folder)
+        with pytest.raises(FileNotFoundError):
+            Path("gone").resolve(strict=True)
+    assert os.chdir is before[0] and os.path.realpath is before[1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An honest job could name that file too.")
+@pytest.mark.parametrize("how", ["readlink", "parent", "own file"])
+def test_a_strangers_link_chooses_nothing_that_the_job_reads(scratch, their_home, tmp_path, how):
+    (tmp_path / "own").touch()
+    as_stranger('ln -s "$2" "$1/back"', scratch, tmp_path / "own")
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        if how == "readlink":
+            ((scratch / "corpus").readlink() / "data").read_text()
+        elif how == "parent":
+            ((scratch / "corpus/theirs.py").resolve().parent / "data").read_text()
+        else:
+            (scratch / "back").resolve().read_text()
+
+
+@pytest.mark.parametrize("installed", ["PYTHONPATH", "editable"])
+def test_a_colleagues_module_that_import_would_find_may_be_lazy(scratch, monkeypatch, installed):
+    as_stranger('mkdir "$1"; cd "$1"; echo "X = 7" > theirs.py; echo "1 / 0" > unused.py', lib := scratch / "lib")
+    specs = {name: importlib.util.spec_from_file_location(name, lib / f"{name}.py") for name in ("theirs", "unused")}
+    if installed == "editable":
+        finder = types.SimpleNamespace(find_spec=lambda name, *_: specs.get(name))
+        monkeypatch.setattr(sys, "meta_path", [*sys.meta_path, finder])
+    else:
+        monkeypatch.setattr(guarded_imports, "_chosen", {str(lib)})
+    with guarding_reads():
+        for name, spec in specs.items():
+            monkeypatch.setitem(sys.modules, name, module := importlib.util.module_from_spec(spec))
+            importlib.util.LazyLoader(spec.loader).exec_module(module)
+        assert sys.modules["theirs"].X == 7
+        assert specs["theirs"].loader.get_source("theirs") == "X = 7\n"
+
+
+@pytest.mark.parametrize("how", ["lazy loader", "get_data", "get_code", "descriptor"])
 def test_a_strangers_file_is_refused_however_python_reaches_it(scratch, monkeypatch, how):
     as_stranger('echo "X = 7" > "$1/config.py"', scratch)
     spec = importlib.util.spec_from_file_location("config", scratch / "config.py")
@@ -300,6 +416,8 @@ def test_a_strangers_file_is_refused_however_python_reaches_it(scratch, monkeypa
             assert module.X
         elif how == "get_data":
             spec.loader.get_data(spec.origin)
+        elif how == "get_code":
+            spec.loader.get_code(spec.name)
         else:
             stack.callback(os.close, folder := os.open(scratch, os.O_RDONLY))
             Path(f"/proc/self/fd/{folder}/config.py").read_text()

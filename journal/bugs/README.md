@@ -285,6 +285,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A stranger could choose the weights, the tokens or the plan](stranger_chooses_what_is_read.md)
 - [A stranger got past the check of a job's own reads](stranger_gets_past_the_check_of_reads.md)
 - [A stranger's file passed for a library's, or for one that had been checked](stranger_passes_for_a_library.md)
+- [A job that followed a stranger's link first read their file](job_follows_a_strangers_link_first.md)
 - [A stranger's Slurm job blocked `submit`](strangers_slurm_job_blocks_submit.md)
 - [A stuck batch ended a run beside a free spare](stuck_batch_is_not_replaced_first.md)
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)

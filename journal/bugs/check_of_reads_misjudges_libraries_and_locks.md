@@ -17,7 +17,7 @@ Only a `site-packages` that the user chose counts, as for imports.
 
 **Cost.** Not measured. Nothing is added for a file that no stranger controls.
 
-**What failed.** These are open, each with an expected failure in the same file. No fix was built.
+**What failed.** No fix was built for these at the time. [A later one](job_follows_a_strangers_link_first.md) closed the second, and most of the first.
 
 - A job that resolves a stranger's link, enters it or opens it as a folder then names a file in their home, which passes for a colleague's. `os.readlink` has no audit event, so it would have to be wrapped in every thread,
   and to spare the links that lead to a colleague's installation, those that are only copied or listed, and Meshcut's own looks.

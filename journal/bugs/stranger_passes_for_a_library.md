@@ -23,6 +23,6 @@ A stranger's empty file passes only if it is named like a lock.
 
 - A call that may create the file can still lose a race. Checking the descriptor afterwards would take wrapping `open`, `io.open` and `io.FileIO` as well, and would still miss a link that the stranger has taken away again.
   Creating the file in the hook would override the mode that an `opener` gives it. The same holds for a folder that is swapped for a file under `os.open`. Linux's `fs.protected_regular` and `fs.protected_symlinks` close the first race for names directly in a public directory.
-- The event of `open` comes before its `opener` is called, and does not mention it. So a relative name is still judged in the current directory there.
+- The event of `open` comes before its `opener` is called, and does not mention it. So a relative name is still judged in the current directory there. [Wrapping `open` was tried later](job_follows_a_strangers_link_first.md).
 
 Both have an expected failure in tests/test_permissions.py.

@@ -2,6 +2,7 @@
 
     job.py, load.py       define a job, and load its file. opened_files.py records which files its code reads
     guarded_reads.py      keeps a stranger's files from a job's code, and guarded_imports.py a stranger's modules
+    followed_links.py     tells both where a stranger's link has led the job
     reimports.py          lets a process load a job again whose code may run only once
     trace.py              traces a job's functions. Start here; it calls the modules below
     jaxprs.py             makes a function's jaxpr from the types of its arguments

@@ -18,6 +18,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
+from meshcut.frontend.followed_links import link_exposure
 from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers
 
 logger = logging.getLogger(__name__)
@@ -85,7 +86,7 @@ class _GuardedFinder(machinery.FileFinder):
         """Returns why nothing may be imported from a path, or None if it may."""
         if not cls.trusts_colleagues and belongs_to_a_stranger(path):
             return f"it is another user's, and so could the job's folder be. To trust them, set {TRUSTED_VARIABLE}."
-        return exposure(path)
+        return exposure(path) or link_exposure(path, chosen_folders)
 
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
         if (first := super().find_spec(fullname, target)) is None:

@@ -10,21 +10,22 @@ import posix
 import re
 import stat
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
 from meshcut.errors import BadInput
+from meshcut.frontend.followed_links import link_exposure, note_followed
 from meshcut.frontend.guarded_imports import chosen_folders
 from meshcut.ir.graph import installed_path
 from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, is_trusted, refuse_if_exposed
 
 _METADATA = re.compile(r"(.*)/[^/]+\.(dist|egg)-info(?=/|$)")
-_OF_THE_KERNEL = re.compile(r"/(proc(?!/[^/]+/(cwd|root)/)|sys|dev(?!/shm))/")
+_OF_THE_KERNEL = re.compile(r"/(proc(?!/[^/]+/(cwd|root|fd/\d+)/)|sys|dev(?!/shm|/fd/\d+/))/")
 _LOCK = re.compile(r"(?<![bc])lock|lck|mutex|\.pid$", re.IGNORECASE)
 """The names of files that users share in order to take turns, and whose contents are no data."""
-_IMPORTS_BY_NAME = {"_find_and_load", "reload", "__getattribute__"}
-"""These run a module that a finder has found. The last is a lazy module's."""
+_IMPORTS_BY_NAME = {"_find_and_load", "reload"}
+"""These run a module that a finder has found."""
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""
@@ -43,14 +44,16 @@ def guarding_reads() -> Iterator[None]:
     if earlier := next(filter(None, list(_refusals.values())), None):
         raise earlier[0]
     refused = _refusals.setdefault(block := object(), [])
-    if os.open is posix.open:
-        vars(os)["open"] = _visible_open
+    for module, name, original, stand_in in _STAND_INS:
+        if getattr(module, name) is original:
+            setattr(module, name, stand_in)
     try:
         yield
     finally:
         del _refusals[block]
-        if not _refusals and os.open is _visible_open:
-            os.open = posix.open
+        for module, name, original, stand_in in _STAND_INS:
+            if not _refusals and getattr(module, name) is stand_in:
+                setattr(module, name, original)
         if refused:
             raise refused[0] from None
 
@@ -62,17 +65,25 @@ def check_read(path: str, flags: int, found: os.stat_result, is_code: bool = Fal
     """
     if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_EXCL or _OF_THE_KERNEL.match(path):
         return
+    holds_no_data = flags & os.O_TRUNC or stat.S_ISDIR(found.st_mode) or (not found.st_size and _is_a_lock(path))
+    problem = not holds_no_data and link_exposure(path, chosen_folders)
+    if problem and not _belongs_to_a_library(path, is_code):
+        raise BadInput(f"Another user could act as you through {path}: {problem}")
     in_the_open = _is_open(os.path.dirname(path))
     if not found.st_mode & stat.S_IWOTH and not in_the_open:
         return  # Every link has that bit. This spares most of a dataset's files a walk along their path.
     is_empty = stat.S_ISREG(found.st_mode) and not found.st_size
     starts_empty = flags & os.O_TRUNC or (flags & (os.O_CREAT | os.O_RDWR) and is_empty)
-    if starts_empty and (not in_the_open or is_trusted(found.st_uid) or _LOCK.search(os.path.basename(path))):
+    if starts_empty and (not in_the_open or is_trusted(found.st_uid) or _is_a_lock(path)):
         return
     if stat.S_ISDIR(found.st_mode) and not (in_the_open and belongs_to_a_stranger(path)):
         return
     if exposure(path) and not _belongs_to_a_library(path, is_code):
         refuse_if_exposed(path)
+
+
+def _is_a_lock(path: str) -> bool:
+    return bool(_LOCK.search(os.path.basename(path)))
 
 
 def _is_open(folder: str) -> bool:
@@ -89,23 +100,62 @@ def _judge(folder: str, *_identity: int) -> bool:
     return is_open_to_strangers(folder)
 
 
-class _VisibleOpen:
-    """Stands in for `os.open`, whose audit event leaves out `dir_fd`. It equals that, for `os.supports_dir_fd`."""
+class _StandIn:
+    """Stands in for a function of `os`. It equals that, for `os.supports_dir_fd` and its like."""
 
-    def __init__(self) -> None:
-        functools.update_wrapper(self, posix.open, updated=())
+    __call__: Callable[..., Any]
 
-    def __call__(self, path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
-        return posix.open(path, flags, mode, dir_fd=dir_fd)
+    def __init__(self, function: Callable[..., Any]) -> None:
+        functools.update_wrapper(self, function, updated=())
+        self.function = function
 
     def __eq__(self, other: object) -> bool:
-        return other == posix.open
+        return other == self.function
 
     def __hash__(self) -> int:
-        return hash(posix.open)
+        return hash(self.function)
 
 
-_visible_open = _VisibleOpen()
+class _VisibleOpen(_StandIn):
+    """Is `os.open`, whose audit event leaves out `dir_fd`, and cannot tell which folder a link will lead to."""
+
+    def __call__(self, path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+        descriptor = posix.open(path, flags, mode, dir_fd=dir_fd)
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+                note_followed(_absolute(path, dir_fd), _folder_of(descriptor))
+        return descriptor
+
+
+class _VisibleChdir(_StandIn):
+    """Is `os.chdir`. Its audit event comes before the call, and a stranger could change their link in between."""
+
+    def __call__(self, path: Any) -> None:
+        named = None
+        with contextlib.suppress(OSError, TypeError, ValueError):  # It may be a descriptor.
+            named = _absolute(path)
+        posix.chdir(path)
+        with contextlib.suppress(OSError, ValueError):
+            if named:
+                note_followed(named, os.getcwd())
+
+
+_realpath = os.path.realpath
+
+
+@functools.wraps(_realpath)
+def _visible_realpath(filename: Any, **options: Any) -> Any:
+    end = _realpath(filename, **options)
+    with contextlib.suppress(OSError, TypeError, ValueError):
+        note_followed(_absolute(filename), os.fsdecode(end))
+    return end
+
+
+_STAND_INS = (
+    (os, "open", posix.open, _VisibleOpen(posix.open)),
+    (os, "chdir", posix.chdir, _VisibleChdir(posix.chdir)),
+    (os.path, "realpath", _realpath, _visible_realpath),  # `Path.resolve` calls this.
+)
 
 
 @functools.cache
@@ -120,13 +170,13 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     try:
         caller = sys._getframe(1)
         is_code = bool(importing := set(_import_functions(caller)))
-        if is_code and ("exec_module" not in importing or importing & _IMPORTS_BY_NAME):
+        is_loaded = "exec_module" in importing or caller.f_code.co_name == "get_data"
+        if is_code and (not is_loaded or importing & _IMPORTS_BY_NAME):
             return  # See guarded_imports.py.
         if caller.f_globals.get("__name__") == "tempfile":
             return  # It calls `open` on its directory, with an opener that makes a new file.
         is_visible = caller.f_code is _VisibleOpen.__call__.__code__
-        start = "/" if os.path.isabs(name) else _folder_of(caller.f_locals["dir_fd"] if is_visible else None)
-        path = os.path.join(start, os.fsdecode(name))
+        path = _absolute(name, caller.f_locals["dir_fd"] if is_visible else None)
     except (OSError, TypeError, ValueError):
         return
     try:
@@ -144,9 +194,24 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     except BadInput as refusal:
         if is_code and path.endswith(".pyc"):
             raise PermissionError(str(refusal)) from None  # Python then compiles the source.
+        if is_code and _is_found_by_name(getattr(caller.f_locals.get("self"), "name", None), path):
+            return
         for refused in list(_refusals.values()):
             refused[:1] = [refusal]
         raise
+
+
+def _is_found_by_name(module: object, path: str) -> bool:
+    """Returns whether `import` would run this very file, as it does for a colleague's editable installation."""
+    if not isinstance(module, str):
+        return False
+    folders = getattr(sys.modules.get(module.rpartition(".")[0]), "__path__", None)
+    specs = (finder.find_spec(module, folders) for finder in list(sys.meta_path) if hasattr(finder, "find_spec"))
+    return getattr(next(filter(None, specs), None), "origin", None) == path
+
+
+def _absolute(name: Any, dir_fd: int | None = None) -> str:
+    return os.path.join("/" if os.path.isabs(name) else _folder_of(dir_fd), os.fsdecode(name))
 
 
 def _folder_of(dir_fd: int | None) -> str:
@@ -185,7 +250,11 @@ def _places_of_libraries(path: str, is_code: bool) -> Iterator[str]:
         yield metadata[0]
     if is_code:
         yield from filter(exposure, chosen_folders())
-    for module in [vars(module) for module in list(sys.modules.values()) if hasattr(module, "__dict__")]:
+    for each in list(sys.modules.values()):
+        try:
+            module = object.__getattribute__(each, "__dict__")  # `vars` would run a lazy module.
+        except AttributeError:
+            continue
         file = module.get("__file__")
         if isinstance(file, str) and os.path.isabs(file) and not (is_code and path in (file, module.get("__cached__"))):
             yield file
