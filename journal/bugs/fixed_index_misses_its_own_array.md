@@ -1,15 +1,22 @@
-# An array can miss a row of its own that is taken at a fixed index (open)
+# An array could miss a row of its own that was taken at a fixed index
 
-**How it showed.** In an independent review of [the fix before](sliced_argument_misses_its_own_maximum.md). `sqrt(t * 1.3 - t[0] * 1.3)` is NaN for a sorted `t`, and `t * t - t[0] ** 2` misses zero in its first row.
-It needs no mesh and no rewrite, and the first difference misses zero for an activation too. `jax.jit` gives the same, and so did b72e954f. Eager JAX is right. A row that `argmin`, `sort` or `top_k` chooses held.
+**How it showed.** In an independent review of [the fix before](sliced_argument_misses_its_own_maximum.md). `sqrt(t * 1.3 - t[0] * 1.3)` was NaN for a sorted `t`, and `t * t - t[0] ** 2` missed zero in its first row.
+It needed no mesh and no rewrite. `jax.jit` gives the same, and so did b72e954f. Eager JAX is right. So it was with `t[-1]`, `t[:, :1]`, `split` and `unstack`, with the diagonal of `t[:, None] * c - t * c`,
+and with ties in `t[1:] * c - t[:-1] * c` and `diff(t * c)`. `dynamic_slice` and `gather` held, with a constant or a traced index.
 
-**Cause.** `_Forks._selects` does not count a `slice` as a selection. So the products are not stored, and XLA leaves one of them unrounded.
+**Cause.** `_Forks._selects` did not count a cut at a fixed place as a selection. So the products were not stored, and XLA left one of them unrounded in a fused multiply-add.
 
-**Fix.** None has landed. A trial lets `_Forks._selects` count a `slice` that cuts a dimension down to one element. It cured every case above, passed the golden tests and `tests/passes/test_meetings.py` on JAX 0.10.2,
-and added at most 128 bytes to the peaks of 16 small, ordinary steps. It came too late for an attack of its own, and for the campaign of fuzzed models. It does not reach a longer slice.
+**Fix.** There are two rules.
 
-**Test.** `test_the_product_of_an_array_meets_that_of_its_first_row` in `tests/passes/test_meetings.py`, which is expected to fail.
+- A `slice`, `split` or `unstack` that cuts a dimension down to one element is a selection, unless the array is only taken apart, or the row is only joined to others again.
+- Two products are stored if one is subtracted from the other, one factor of each rearranges the same array, and the other factors are the same or scalars (`FloatFlow.twin_products`).
 
-**Cost.** None.
+Other products of two parts [can still miss a tie](shifted_products_miss_a_tie.md).
 
-**What failed.** Counting every `slice` cured the cases too, but failed at least four of those tests.
+**Test.** `test_the_product_of_an_array_meets_that_of_its_first_row` and `test_products_of_parts_of_an_array_keep_its_ties` in `tests/passes/test_meetings.py`. The two `test_nothing_is_stored_for_…` beside them guard the cost.
+
+**Cost.** A step with such a meeting stores the two products, and the array if it is computed. Its run needs `--allow-change program` once. No example stores anything more. The full-size plans of `decoder` (18B, on 64x8),
+`gqa_lm`, `vit`, `long_context` and `moe` kept their traffic and their peak to the byte. The README's published models were not planned again.
+
+**What failed.** Counting every `slice` stores more activations in `state_space`, and the rotary embeddings of `decoder`, `decoder_unrolled` and `gqa_lm`, so golden tests fail. Counting every cut to one element
+stores the images of `vit`, whose mixup rolls the batch by one.

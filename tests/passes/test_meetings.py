@@ -470,7 +470,6 @@ def test_the_square_of_an_argument_meets_that_of_its_maximum_in_microbatches(mon
     assert function(draw(64, 24) * 4) == pytest.approx(24, abs=1e-3)
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)  # It needs a fused multiply-add.
 def test_the_product_of_an_array_meets_that_of_its_first_row(monkeypatch):
     def count_first(x):
         return is_near(x * 1.3 - x[0] * 1.3).sum()
@@ -478,6 +477,62 @@ def test_the_product_of_an_array_meets_that_of_its_first_row(monkeypatch):
     monkeypatch.delenv("MESHCUT_DISTURB")
     function = meshcut.jit(count_first, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),))
     assert function(np.arange(1, 64 * 24 + 1, dtype=np.float32).reshape(64, 24) + 0.1) == pytest.approx(24, abs=1e-3)
+
+
+TIED = np.repeat(np.repeat(draw(16, 6) * 100 + 500, 4, 0), 4, 1)
+SCALES = draw(24) + 3
+OF_PARTS = {
+    "last row": lambda t: t * t - t[-1] ** 2,
+    "column": lambda t: t * 1.3 + t[:, :1] * -1.3,
+    "column of a product": lambda t: t * 1.3 - (t * 1.3)[:, :1],
+    "split": lambda t: t * 1.3 + jnp.split(t, [1])[0] * -1.3,
+    "unstack": lambda t: t * 1.3 + jnp.unstack(t)[0] * -1.3,
+    "two rows": lambda t: t[1] * 1.3 - t[0] * 1.3,
+    "neighbours": lambda t: t[1:] * 1.3 - t[:-1] * 1.3,
+    "neighbours, with a shared factor": lambda t: t[1:] * SCALES - t[:-1] * SCALES,
+    "neighbours in a product": lambda t: jnp.diff(t * 1.3),
+    "rolled": lambda t: t * 1.3 - jnp.roll(t, 1, 0) * 1.3,
+    "strides": lambda t: t[::2] ** 2 - t[1::2] ** 2,
+    "all pairs": lambda t: t[:, None] / 1.3 - t / 1.3,
+}
+STILL_FUSED = {
+    "two sliced factors": lambda t: t[1:] * jnp.sqrt(t)[1:] - t[:-1] * jnp.sqrt(t)[:-1],
+    "a sum": lambda t: t[1:] * 1.3 + t[:-1] * -1.3,
+}
+NEEDS_A_FUSED_ADD = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("name", [*OF_PARTS, *(pytest.param(each, marks=NEEDS_A_FUSED_ADD) for each in STILL_FUSED)])
+@pytest.mark.parametrize("is_argument", [True, False])
+def test_products_of_parts_of_an_array_keep_its_ties(name, is_argument, monkeypatch):
+    def ties(x):
+        return is_near((OF_PARTS | STILL_FUSED)[name](x if is_argument else x + 0.37))
+
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(ties, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),))
+    expected = ties(jnp.asarray(TIED))
+    assert expected.max() == 1
+    np.testing.assert_allclose(function(TIED), expected, atol=1e-3)
+
+
+@pytest.mark.parametrize("halves", [lambda h: jnp.split(h, 2, -1), lambda h: jnp.unstack(h.reshape(8, -1, 2), axis=-1)])
+def test_nothing_is_stored_for_a_rotation_or_for_queries_and_keys(halves):
+    def step(w, x, table):
+        h = (x @ w + 0.1).reshape(8, 2, -1)
+        (first, second), (cos, sin), keys = halves(h[:, 0]), halves(table), h[:, 1]
+        return jnp.concatenate([first * cos - second * sin, second * cos + first * sin], -1) @ keys.T
+
+    graph = run_passes(as_written(step, draw(16, 32), draw(8, 16), draw(8, 16)).graph, [AddReshardPoints()])
+    assert not any(op.name == "materialize" for op in graph.ops)
+
+
+def test_nothing_is_stored_for_a_blend_of_neighbours():
+    def mixup(x):
+        x = x / 127.5 - 1
+        return 0.7 * x + 0.3 * jnp.roll(x, 1, 0)
+
+    graph = run_passes(as_written(mixup, TIED).graph, [AddReshardPoints()])
+    assert not any(op.name == "materialize" for op in graph.ops)
 
 
 def test_a_gradient_is_not_stored_for_clipping_by_its_norm():

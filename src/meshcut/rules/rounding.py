@@ -122,6 +122,16 @@ def picks_elements(op: Op) -> bool:
     return name_of(op) in _PICKS or name_of(op) in ("dynamic_slice", "gather")
 
 
+def is_cut(op: Op) -> bool:
+    """Returns whether an operation takes parts of an array at fixed places."""
+    return name_of(op) in ("slice", "split", "unstack")
+
+
+def is_product(op: Op) -> bool:
+    """Returns whether XLA may fuse an operation into a sum that reads it, and so leave its result unrounded."""
+    return name_of(op) in ("div", "integer_pow", "mul", "square")
+
+
 def zeros_kept_from(op: Op) -> list[Value]:
     """Returns the operands of which a row of zeros can make part of the result exactly zero, in any arithmetic."""
     name = name_of(op)
