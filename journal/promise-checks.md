@@ -1075,3 +1075,33 @@ Each was run once at d907cb36, beside the full CI, at loads of up to about 220.
 
 Of the 138 reproductions of known bugs, 135 exited with 0 on JAX 0.10.2. One of the other three needs JAX 0.12.2, and [two cannot set up their fault](promises.md#the-scripts-that-did-not-exit-with-0).
 The 36 for answers and memory all exited with 0 on JAX 0.12.2. So did the 60 older reproductions, on 0.10.2 but for the two that need the newest.
+
+## A fifth independent check
+
+All runs were made at 8c232e7d with the seed 280103, each once. The earlier limits, timing and workloads are unchanged, and so is the judge.
+The scenarios of run 27 were lost with a machine, so the host that comes late was written anew.
+
+| Run | Scenarios | Faults | Steps | Exports | Worst abort | Worst recovery | Flagged |
+|---|---|--:|--:|--:|--:|--:|---|
+| 35 | all 19, unchanged | 81 | 4,348 | 413 | 7.6 s | 27 s | none |
+| 36 | 6 new ones | 6 | 1,297 | 84 | 0.1 s | 24 s, and two never | **P33**, **P47**, **P56**, **P59** |
+| 37 | 2 more new ones | 2 | 183 | 12 | 0.1 s | 1 s | **P59**, twice |
+| 38 | 7 that were added before | 26 | 1,662 | 178 | 7.2 s | 39 s | **P48** |
+| 39 | 5 more of those | 22 | 1,237 | 163 | 5.0 s | 46 s | none |
+
+**Every flag is a bug that was known at that commit, and one of them lost commits.** No step, digest or export differed from the undisturbed run's. Floats were within 2.3e-7, and no worker
+passed 85% of `process_bytes`, but for one that was inflated. In run 35 the judge caught 15 of 15 doctored records. The runs overlapped, on ten of 32 cores, beside the full CI at loads of up to 127.
+A process beside them never overslept, or waited for a sync, for over 0.15 s. Only run 35 had busy processes of its own.
+
+| Broken | What the record showed | The bug |
+|---|---|---|
+| P33, P47, P56 | A late host had two sound agents, and one that died whenever it worked. Both moves went to that one. The first host's device was lost 98 s after the first move, and **every commit with it**. | [A restarting agent](bugs/restarting_agent_keeps_copies_from_its_device.md) |
+| P47, P56 | A spare that mounted a working agent's directory took the ranks of two lost machines, ahead of a sound spare. The run ended with code 1. | [Two agents in one directory](bugs/two_agents_in_one_directory_end_the_run.md) |
+| P59 | A resume **went on with code 0** after an edit, to a module imported by a computed name, that changed `batch(4)`. It did so in a short and a long run if only that batch imports the module, and in a long run if all later ones do. | [An edit to `batch`](bugs/edit_to_batch_in_a_long_run.md) |
+| P48 | On stand-ins, no step came for 15 to 18 s after three resumes. | [Workers compile again](bugs/gpu_workers_compile_in_every_recovery.md) |
+
+- Three of run 36 held: a sound host that comes late before the first one's device is lost; the same on the jax engine, with the late host away at the loss; and the edit in a short run whose later batches all import the module.
+  That refusal is why run 37 was added.
+- Run 38 has etcd with TLS, stand-ins, `--from-step` and NaNs under either policy. Run 39 has loaders and an edited job file, lost holders, decay, other data and a cut of the port for copies.
+
+**Not checked:** the other 61 added scenarios; the rest of run 27, such as disks from an earlier etcd cluster; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.
