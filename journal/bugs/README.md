@@ -264,7 +264,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A requeued job was held up or refused for a new copy of its corpus](requeue_onto_a_new_copy_is_refused.md)
 - [The ledger ended runs for workspaces that were not counted](reserved_workspace_ends_honest_run.md)
 - [A standby that had restarted got no history](restarted_standby_gets_no_history.md)
-- [An agent that keeps restarting keeps the copies from its device (open)](restarting_agent_keeps_copies_from_its_device.md)
+- [An agent that kept restarting kept the copies from its device](restarting_agent_keeps_copies_from_its_device.md)
 - [A resume could stand for hours, in silence or for nothing](resume_stands_for_earlier_batches.md)
 - [A reused import ran with the last call's settings](reused_import_runs_stale_code.md)
 - [A resume missed an edit to a configuration in Python that the job ran by its path](script_run_by_path_is_not_watched.md)

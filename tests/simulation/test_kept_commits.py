@@ -464,10 +464,7 @@ def test_a_spare_that_shares_a_directory_replaces_a_faulty_machine_if_the_copies
         assert_goes_on(world)
 
 
-KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("flaw", ["has no data", pytest.param("dies", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("flaw", ["has no data", "dies"])
 def test_a_faulty_agent_does_not_keep_the_copies_from_a_sound_one_on_its_device(flaw):
     with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6, step_s=1.0, commit_every=5) as world:
         for number, device in enumerate(["a:1", "a:1", "b:1", "b:1"]):
@@ -486,6 +483,39 @@ def test_a_faulty_agent_does_not_keep_the_copies_from_a_sound_one_on_its_device(
                 faulty.power_on()
             world.run(0.1)
         assert "host3" in world.open_log().last_ranks
+
+
+@pytest.mark.parametrize("away_s", [0.5, 6])
+@pytest.mark.parametrize("other", ["dies", "has no data", "has no data and restarts"])
+def test_the_agents_of_a_device_take_turns_until_a_move_to_it_succeeds(other, away_s):
+    """The sound agent dies too, but only the first time, so it must not stay behind those that always fail."""
+    with Scripted(ranks=2, hosts=5, slots=1, copies=2, last_step=10**6, step_s=2.0, commit_every=5) as world:
+        for number, device in enumerate(["a:1", "a:1", "b:1", "b:1", "b:1"]):
+            world.machines[f"host{number}"].location = Location(device, str(number))
+        late = sound, dying, faulty = [world.machines[f"host{number}"] for number in (2, 3, 4)]
+        faulty.has_data = other == "dies"
+        for machine in late:
+            machine.power_off()
+        world.run(15)
+        for machine in late:
+            machine.power_on()
+        doomed = {sound, dying, faulty} if other == "dies" else {sound, dying}
+
+        def restart(machine: Machine) -> None:
+            machine.power_off()
+            world.operator.later(away_s, machine.power_on)
+
+        for tick in range(3000):
+            for machine in doomed & {worker.machine for worker in world.running_workers()}:
+                restart(machine)
+                doomed -= {machine} & {sound}
+            if other.endswith("restarts") and tick % 400 == 399:
+                restart(faulty)
+            world.run(0.25)
+        assert len(world.events("moved")) == 4 and "host2" in world.open_log().last_ranks
+
+
+KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 
 
 @KNOWN_ISSUE
