@@ -292,7 +292,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
-- [Two agents in one directory end a run that has enough others (open)](two_agents_in_one_directory_end_the_run.md)
+- [Two agents in one directory end a run that has enough others (open for spares that were blamed)](two_agents_in_one_directory_end_the_run.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
 - [A spare that never became ready gave its ranks back to the faulty machine](unready_spare_clears_the_blame.md)

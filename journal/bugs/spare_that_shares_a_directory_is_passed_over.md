@@ -9,4 +9,4 @@ and a third machine crashed, lacked the data or had a full disk. That machine go
 
 **Test.** `test_a_spare_that_shares_a_directory_replaces_a_faulty_machine_if_the_copies_need_no_other_place`.
 
-**Cost.** Such a spare can again be preferred to a sound one, as at b72e954f, and a second loss [can then end the run](two_agents_in_one_directory_end_the_run.md).
+**Cost.** Such a spare can again be preferred to a sound one, as at b72e954f, and a second loss [can then end the run](two_agents_in_one_directory_end_the_run.md) if that one has been blamed.

@@ -515,10 +515,6 @@ def test_the_agents_of_a_device_take_turns_until_a_move_to_it_succeeds(other, aw
         assert len(world.events("moved")) == 4 and "host2" in world.open_log().last_ranks
 
 
-KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-
-
-@KNOWN_ISSUE
 def test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others():
     with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6) as world:
         for number, place in enumerate([("a:1", "0"), ("b:1", "0"), ("c:1", "2"), ("d:1", "3")]):
@@ -527,7 +523,6 @@ def test_two_agents_in_one_directory_do_not_end_a_run_that_has_enough_others():
         assert not world.outcomes and world.commits
 
 
-@KNOWN_ISSUE
 def test_a_spare_that_mounts_a_working_agents_directory_does_not_end_a_run_that_loses_two_machines():
     with Scripted(ranks=3, hosts=5, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
         for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("d:1", "1"), ("e:1", "4")]):
@@ -545,3 +540,56 @@ def test_a_spare_that_mounts_a_working_agents_directory_does_not_end_a_run_that_
             world.machines[name].power_off()
             world.run(20)
             assert not world.outcomes and world.commits[-1] > before
+
+
+def in_places(*places: tuple[str, str], copies: int = 2) -> Scripted:
+    """A run that is about to start, with a rank for each copy, and agents on these devices and directories."""
+    world = Scripted(ranks=copies, hosts=len(places), slots=1, copies=copies, last_step=10**6, stall_limit_s=15)
+    for number, place in enumerate(places):
+        world.machines[f"host{number}"].location = Location(*place)
+    return world
+
+
+def test_the_agent_that_makes_way_for_another_directory_is_not_the_only_one_on_its_host():
+    with in_places(("a:1", "0"), ("b:1", "0"), ("a:1", "2")) as world:
+        world.run(5)
+        assert world.commits and world.open_log().last_ranks.keys() == {"host1", "host2"}
+
+
+def test_three_agents_in_one_directory_make_way_for_two_spares():
+    with in_places(("a:1", "0"), ("b:1", "0"), ("c:1", "0"), ("d:1", "3"), ("e:1", "4"), copies=3) as world:
+        world.run(5)
+        assert world.commits and world.open_log().last_ranks.keys() == {"host0", "host3", "host4"}
+
+
+def test_agents_in_one_directory_still_end_a_run_that_has_no_other():
+    with in_places(("a:1", "0"), ("b:1", "0"), ("c:1", "0")) as world:
+        world.run(5)
+        assert "use one directory" in world.outcomes[0].error
+
+
+@pytest.mark.parametrize("has_another_spare", [False, True])
+def test_a_run_waits_for_a_spare_with_another_directory_or_takes_the_next(has_another_spare):
+    with in_places(("a:1", "0"), ("b:1", "0"), ("c:1", "2"), *[("d:1", "3")] * has_another_spare) as world:
+        world.machines["host2"].blocked_stage = "fork"
+        world.run(20)
+        assert not world.outcomes and world.events("slow")[0]["host"] == "host2"
+        assert bool(world.commits) == has_another_spare
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_two_agents_in_one_directory_make_way_for_a_machine_that_was_blamed_and_has_been_mended():
+    with Scripted(ranks=3, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
+        for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("d:1", "1")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        twin, blamed = world.machines["host3"], world.machines["host2"]
+        twin.slots = 2
+        twin.power_off()
+        world.run(4)
+        twin.power_on()
+        blamed.has_data = False
+        world.run(15)
+        blamed.has_data = True
+        world.machines["host0"].power_off()
+        world.run(20)
+        assert not world.outcomes
