@@ -189,6 +189,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [`submit --dry-run --etcd` failed where Slurm is installed but does not answer](dry_run_needs_slurms_controller.md)
 - [A dying fork server failed two calls](dying_fork_server_fails_two_calls.md)
 - [A long run resumed after an edit that changed its earlier batches](edit_to_batch_in_a_long_run.md)
+- [A resume missed an edit to a module that only a later batch imports](resume_misses_a_module_imported_late.md)
 - [The hash of `batch`'s code overlooked ordinary edits](edit_to_batch_is_overlooked.md)
 - [The hash of a job's syntax missed four kinds of edit, and held up a job that nobody had edited](edits_that_the_syntax_hash_missed.md)
 - [A disk from an earlier cluster outvoted the present one's commits](etcd_disk_of_an_earlier_cluster_outvotes_commits.md)

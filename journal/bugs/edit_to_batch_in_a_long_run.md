@@ -25,9 +25,12 @@ An older commit is compared by the text, so there a comment or a path counts, on
 **What failed.** A hash of the code and the constants that `batch` can reach [missed edits](edit_to_batch_is_overlooked.md) in two reviews running.
 The program's fingerprint reads every array, and so a whole corpus. Comparing a sample of earlier batches would miss one skipped step.
 Hashing whatever modules a process has loaded would hold up an unedited job, because a later batch or the caller may have imported more.
+Counting a variable that the source names, an absolute path and whatever a `meshcut.Job` may have been given as edits was tried too. It caught all of the cases below but the notebook's, which was not run.
+But it made every earlier batch again when an unedited job had only another node's name or scratch folder, which failed `test_a_long_run_is_held_up_once_…` and `test_a_long_run_of_a_job_that_a_script_passes_…`.
+Under Slurm that would refuse such a job as soon as its loading so far outlasted one allocation.
 
-**What remains.** The 10 s still hold for environment variables, for settings that are absolute paths, for the values that a `meshcut.Job` gets from a notebook or
-from its script's arguments, and for a module that is imported by a computed name, or by an indented `import` of a library outside the job's folder, unless building a job file or its `batch(0)` first imports it.
-All of those may differ in a job that nobody has edited, and only making every batch again [tells the two apart](own_data_is_not_watched.md).
-If only a later batch of a job file imports such a module, no hash changes, so the batches are not made again even in a short run.
-`test_a_long_run_notices_a_variable_that_changes_its_earlier_batches`, `test_a_resume_notices_any_other_choice_…` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.
+**What remains.** The 10 s still hold for environment variables, for settings that are absolute paths, and for the values that a `meshcut.Job` gets from a notebook,
+from its script's arguments or from a text that a launcher runs. All of those may differ in a job that nobody has edited, and only making every batch again [tells the two apart](own_data_is_not_watched.md):
+a job that reads `NODE` for a log's name and one that reads it to skip a step show the same to any check that leaves that step out.
+Modules that are imported by a computed name have [a file of their own](resume_misses_a_module_imported_late.md).
+`test_a_long_run_notices_a_variable_that_changes_its_earlier_batches`, four cases of `test_a_resume_notices_any_other_choice_…` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.

@@ -23,6 +23,13 @@ once it has its caches also hashes the code that it then runs. With `--json` a d
 **Cost.** `Commit.data` has `later syntax` if the job made a cache. A job of the first two kinds makes its batches again once if an older version wrote its commit, and so does the next
 command after an edit of the fourth. After a change of Python the first new comment or path counts as an edit, since syntax trees differ between releases. Time was not measured.
 
-**What failed.** Nothing was found that tells what text a script's modules ran, since Python keeps none. So a constant that is edited between the import and the first call is still recorded
-as if it had run, and that case of the last test is expected to fail. Going by the files' times would hold up, at every resume, each script that generates a module or is copied to a node
-whose clock differs. Reading the files of the calling frames would cover a launcher, but one that pickles the job runs its old text, so an edit would hold that up for nothing. Neither was built.
+**An edit before the first call.** Python keeps no text of a module, so a constant that was edited between its import and the first call was recorded as if it had run.
+Now a file that has changed since the process began is compared with what Python does keep: the script with the code that is still running, and a module with the time and size in its bytecode.
+If they differ, the hash matches no text's, so this command and the next each make the earlier batches again. That costs one `stat` for each loaded module, once in a process.
+Two more cases of `test_a_script_that_is_edited_as_it_runs_…` show it.
+
+**What failed.** A module's edit is still missed if no bytecode is written, or if another process has since written it anew. The last case of that test is expected to fail.
+Going by the files' times alone was tried. It passed that case, but took a script that generates a module and then imports it for edited, and so failed `test_a_script_that_generates_a_module_…`.
+Nothing records when a module was imported, so times cannot tell the two apart.
+Reading the files of the calling frames would cover some launchers, but one that pickles the job runs its old text, so an edit would hold that up for nothing, and a text given to `exec` has no file. That was not built.
+[Counting every launched job as edited](edit_to_batch_in_a_long_run.md) was, and held up unedited ones.

@@ -117,21 +117,29 @@ def test_a_module_that_is_run_by_its_path_counts_unless_the_job_has_generated_it
 
 
 SCRIPT = """
-import pathlib, sys
+import pathlib, subprocess, sys
 from meshcut.runtime.input.job_syntax import hash_syntax, texts_of_main_script
+
+if "generate" in sys.argv:
+    (file := pathlib.Path("package/config.py")).write_text(file.read_text())
 from . import config
 
 for action in sys.argv[1:]:
     if action == "edit":
         pathlib.Path(config.__file__).write_text("SKIPPED = {1}")
-    else:
+    elif action == "edit_script":
+        (file := pathlib.Path(__file__)).write_text(file.read_text() + "SKIPPED = {1}")
+    elif action == "import_elsewhere":
+        subprocess.run([sys.executable, "-c", "import package.config"])
+    elif action == "call":
         print(hash_syntax(texts_of_main_script(), [], {}))
 """
 
 
 @pytest.fixture
-def run_script(tmp_path):
+def run_script(tmp_path, monkeypatch):
     """Runs a module of a package, which edits another or makes a call, and returns the hash at its last call."""
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
     (tmp_path / "package").mkdir()
     for name, text in {"__init__": "", "script": SCRIPT, "config": "SKIPPED = {70}"}.items():
         (tmp_path / f"package/{name}.py").write_text(text)
@@ -146,9 +154,15 @@ def test_a_scripts_relative_imports_count(run_script):
 READ_TOO_LATE = pytest.mark.xfail(strict=True, reason="Python keeps no text of a module (README, Known issues).")
 
 
-@pytest.mark.parametrize("before", [["call"], pytest.param([], marks=READ_TOO_LATE)])
-def test_a_script_that_is_edited_as_it_runs_does_not_pass_for_the_edited_one(run_script, before):
-    assert run_script(*before, "edit", "call") != run_script("call")
+@pytest.mark.parametrize(
+    "actions", ["call edit", "edit", "edit_script", pytest.param("edit import_elsewhere", marks=READ_TOO_LATE)]
+)
+def test_a_script_that_is_edited_as_it_runs_does_not_pass_for_the_edited_one(run_script, actions):
+    assert run_script(*actions.split(), "call") != run_script("call")
+
+
+def test_a_script_that_generates_a_module_and_then_imports_it_is_not_taken_for_edited(run_script):
+    assert run_script("call") == run_script("generate", "call")
 
 
 @pytest.mark.parametrize("number", [108, 109, 111, 114])

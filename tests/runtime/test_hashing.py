@@ -16,7 +16,7 @@ from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input import data_files, hashing
 from meshcut.runtime.input.block_files import block_of
 from meshcut.runtime.launch import data_check
-from meshcut.runtime.protocol.batch_hashes import COPY, BatchHistory
+from meshcut.runtime.protocol.batch_hashes import COPY, IMPORT, MOST_IMPORTS, BatchHistory
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.sharding import Sharding
 
@@ -57,6 +57,19 @@ def test_machines_check_each_others_rows_until_they_are_seen_to_read_the_same_fi
         state.hear(0, mock.Mock(agent=agent, finished=0, batch_hashes=hashes, **nothing_else))
     state.compare_batches(BatchHistory(), str)
     assert state.batches_until == 1 and list(map(state.checked_ranks, machines)) == checked
+
+
+def test_machines_and_replays_may_import_other_modules_and_commits_gather_the_first_hash_of_each():
+    def hashes(**modules):
+        return {(("batch", "x"), 0): 1} | {((IMPORT, name), 0): value for name, value in modules.items()}
+
+    history, successor = BatchHistory(), BatchHistory()
+    assert not history.admit(1, {"a": hashes(one=1), "b": hashes(one=2, two=2)}, str)
+    assert not history.admit(1, {"a": hashes(one=3), "b": hashes()}, str)
+    successor.begin_at(1, history.to_commit(1))
+    assert not successor.admit(2, {"a": hashes(**{f"made{number}": 0 for number in range(MOST_IMPORTS)})}, str)
+    imports = {name: value for (kind, name), value in successor.to_commit(2).items() if kind == IMPORT}
+    assert (imports["one"], imports["two"], len(imports)) == (1, 2, MOST_IMPORTS)
 
 
 def test_files_are_identified_with_their_series_and_without_logs_or_token_files(tmp_path):

@@ -6,6 +6,7 @@ import resource
 import signal
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -341,39 +342,104 @@ def build(mesh, data, build=build):
     return build(mesh)
 """
 BY_A_COMPUTED_NAME = """
-data_check.QUICK_S = 10  # This one is missed in a short run too.
-
 def batch(n):
     return np.int32(__import__("CONFIG".lower()).SKIPPED != n if n == 1 else n)
 """
+ALREADY_IMPORTED = 'SKIPPED = {__import__("CONFIG".lower()).SKIPPED}'
+CALLER = (
+    "import config, meshcut, os; meshcut.train('job/job.py', {'d': 1}, steps=int(os.environ['STEPS']), run_dir='run')"
+)
 TRAINS = "meshcut.train(build({'d': 1}), {'d': 1}, steps=int(os.environ['STEPS']), run_dir='run')"
 TRAIN_FILE = "-m meshcut.cli train job.py --mesh d=1 --steps STEPS --run-dir run"
 UNHASHED = {
     "path": (BY_A_SETTING, f"{TRAIN_FILE} --set data=/CHOICE"),
     "computed_name": (BY_A_COMPUTED_NAME, TRAIN_FILE),
+    "computed_name_that_the_caller_has": (ALREADY_IMPORTED, "caller.py"),
+    "computed_name_in_a_script": (BY_A_COMPUTED_NAME + TRAINS, "job.py"),
+    "computed_name_atop_a_script": (f"{ALREADY_IMPORTED}\n{TRAINS}", "job.py"),
+    "library_atop_a_script": (f"import sys\nsys.path.append('.')\n{ALREADY_IMPORTED}\n{TRAINS}", "job/job.py"),
     "argument": (f"import sys\nSKIPPED = {{int(sys.argv[1])}}\n{TRAINS}", "job.py CHOICE"),
     "launcher": (f"SKIPPED = {{CHOICE}}\n{TRAINS}", "launcher.py"),
 }
-"""For each way to choose the skipped step that counts as no edit, the job's last lines and Python's arguments."""
+"""For each way to choose the skipped step that is no plain edit, the job's last lines and Python's arguments."""
+NO_EDIT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Taken for no edit (README, Known issues)."
+)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is taken for no edit (README, Known issues).")
-@pytest.mark.parametrize("way", UNHASHED)
+@pytest.mark.parametrize("way", [pytest.param(way, marks=() if "computed" in way else NO_EDIT) for way in UNHASHED])
 def test_a_resume_notices_any_other_choice_that_changes_its_earlier_batches(tmp_path, way):
     code, arguments = UNHASHED[way]
     (tmp_path / "launcher.py").write_text("exec(open('job.py').read())")
+    (tmp_path / "caller.py").write_text(CALLER)
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/job.py").write_text(LONG_RUN + code)
 
     def run(skipped, steps):
         (tmp_path / "config.py").write_text(f"SKIPPED = {skipped}")
         (tmp_path / "job.py").write_text(LONG_RUN + code.replace("CHOICE", skipped))
         command = [sys.executable, *arguments.replace("CHOICE", skipped).replace("STEPS", steps).split()]
         environment = os.environ | {"DATA": str(tmp_path), "STEPS": steps}
+        time.sleep(0.05)  # A process knows its start only to 10 ms, and imports afresh what may be newer.
         return subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
 
     assert run("70", "3").returncode == 0
     if (resumed := run("1", "4")).returncode == 0:
         pytest.fail("The run went on, although batch(1) has changed.")
     assert "at least one of batch(0) to batch(2)" in resumed.stderr
+
+
+FROM_A_FOLDER_OF_ITS_OWN = """
+data_check.QUICK_S = 10
+
+def batch(n):
+    if n == 1:
+        __import__("sys").path.append(os.environ["DATA"])
+        return np.int32(__import__("TABLE".lower()).TABLE[1][0])
+    return np.int32(n)
+"""
+
+
+def test_a_module_that_a_resume_cannot_find_is_compared_by_its_batches_and_may_be_gone(tmp_path, start):
+    (tmp_path / "job.py").write_text(LONG_RUN + FROM_A_FOLDER_OF_ITS_OWN)
+    start(steps=3, mesh="data=1").result()
+    write_data(tmp_path / "data", changed=np.s_[1])
+    assert "at least one of batch(0) to batch(2)" in start(mesh="data=1").refusal()
+    (tmp_path / "data/table.py").unlink()
+    start(mesh="data=1").result()
+
+
+INDENTED = """
+def skipped():
+    from config import SKIPPED
+    return SKIPPED
+"""
+BY_A_LIBRARY = """
+import library
+
+def batch(n, noted=batch):
+    return noted(n) + np.int32(n == 1 and n in library.skipped())
+"""
+
+
+def test_a_module_that_one_batch_imported_is_watched_ever_after_and_holds_up_once_an_edit(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setenv("DATA", str(tmp_path))
+    (tmp_path / "library.py").write_text(INDENTED)
+    (tmp_path / "job").mkdir()
+    (job := tmp_path / "job/job.py").write_text(LONG_RUN + BY_A_LIBRARY)
+
+    def run(skipped, steps):
+        (tmp_path / "config.py").write_text(f"SKIPPED = [{skipped}]")
+        (tmp_path / "made1").unlink(missing_ok=True)
+        with train(tmp_path / "run", job=job, mesh="data=1", steps=steps) as command:
+            return command.wait(), (tmp_path / "made1").exists()
+
+    assert run(70, steps=3) == (0, True)
+    assert run(70, steps=4) == (0, False)
+    assert run(700, steps=5) == (0, True)
+    assert run(700, steps=6) == (0, False)
+    assert run(1, steps=7) == (2, True)
 
 
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])

@@ -25,7 +25,7 @@ import threading
 import time
 import warnings
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -143,9 +143,9 @@ class JobCode(msgspec.Struct, frozen=True):
         pairs = [(self.job_file, other.job_file), *((self.modules[name], other.modules[name]) for name in shared)]
         return all(ours.text == theirs.text for ours, theirs in pairs)
 
-    def install(self) -> None:
-        """Makes this process's later imports use the frozen modules."""
-        sys.meta_path.insert(0, _FrozenFinder(self))
+    def install(self, note_import: Callable[[str, bytes], None] = lambda name, text: None) -> None:
+        """Makes this process's later imports use the frozen modules. It reports each of the user's, frozen or not."""
+        sys.meta_path.insert(0, _FrozenFinder(self, note_import))
 
 
 @dataclass
@@ -165,6 +165,18 @@ _building = threading.RLock()
 """All threads share `sys.modules`, so they build one job at a time."""
 _LOADED_ONCE = {"jax", "jaxlib", "numpy"}
 """These may be checkouts, and cannot be loaded twice."""
+
+
+def text_of_module(name: str) -> bytes | None:
+    """Returns the source of a module of the user's, without importing it, or None if there is no such module."""
+    module = sys.modules.get(name)
+    with contextlib.suppress(Exception):  # A library's own finder may fail in any way.
+        spec = vars(module).get("__spec__") if type(module) is ModuleType else _find_without_importing(name)
+        if spec and isinstance(spec.loader, _FrozenLoader):
+            return spec.loader.file.text
+        if _package_of(name) not in _LOADED_ONCE and (file := _users_file(name, spec)):
+            return file.read_bytes()
+    return None
 
 
 def expire_job_imports() -> None:
@@ -349,14 +361,16 @@ class _RecordingFinder(importlib.abc.MetaPathFinder):
 class _FrozenFinder(importlib.abc.MetaPathFinder):
     """Serves the frozen modules. One whose name the job computes is not among them, and must not have been edited."""
 
-    def __init__(self, code: JobCode) -> None:
+    def __init__(self, code: JobCode, note_import: Callable[[str, bytes], None]) -> None:
         self._code = code
+        self._note_import = note_import
 
     def find_spec(
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> importlib.machinery.ModuleSpec | None:
         code = self._code
         if file := code.modules.get(fullname):
+            self._note_import(fullname, file.text)
             return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
         spec = _find(fullname, path)
         if on_disk := _users_file(fullname, spec):
@@ -366,6 +380,8 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
                     f"{on_disk} has been edited since the command began, and its earlier text is not known. "
                     f"Run the command again. To be able to edit it meanwhile, write `import {fullname}` in the job."
                 )
+            with contextlib.suppress(OSError):
+                self._note_import(fullname, on_disk.read_bytes())
         return spec
 
 

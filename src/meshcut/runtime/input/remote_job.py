@@ -6,8 +6,9 @@ loopback, and the loader asks it for each batch through `RemoteJob`.
 
 import asyncio
 import contextlib
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
@@ -23,6 +24,7 @@ from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.frontend.target_devices import on_host
 from meshcut.ir.keys import to_stored
+from meshcut.runtime.input.job_code import text_of_module
 
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
@@ -41,12 +43,15 @@ class Reply(msgspec.Struct):
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
+    imports: list[tuple[str, bytes]] = []
+    """The name and text of each module of the user's that a batch has imported, once for each connection."""
 
 
 class RemoteJob:
     """Stands in for the job in a batch loader. Its batches are flat dictionaries, keyed by leaf name."""
 
-    def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
+    def __init__(self, address: rpc.Address, secret: rpc.Secret, note_import: Callable[[str, bytes], None]) -> None:
+        self._note_import = note_import
         self._channel = rpc.connect_blocking(address, secret, Reply, BATCH_TIMEOUT_S)
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
@@ -68,6 +73,8 @@ class RemoteJob:
     def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
         reply = self._channel.receive()
+        for name, text in reply.imports:
+            self._note_import(name, text)
         if reply.error:
             raise BadInput(reply.error)
         return reply
@@ -78,10 +85,17 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
     started: Future[tuple[rpc.Address, Any]] = Future()
     job = with_checked_batches(job)
+    imports: list[tuple[str, bytes]] = []
 
     async def answer(channel: rpc.Channel) -> None:
+        sent = 0
         async for request in channel:
-            channel.send(_hash_corpora(job) if request.function == "corpora" else _make(job, request))
+            before = sys.modules.copy()
+            reply = _hash_corpora(job) if request.function == "corpora" else _make(job, request)
+            new = sorted(sys.modules.copy().keys() - before.keys()) if len(sys.modules) != len(before) else []
+            imports.extend((name, text) for name in new if (text := text_of_module(name)) is not None)
+            reply.imports, sent = imports[sent:], len(imports)
+            channel.send(reply)
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()

@@ -13,6 +13,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Literal
 
 import msgspec
 import xxhash
@@ -27,16 +28,18 @@ from meshcut.runtime.config import JobSource
 from meshcut.runtime.input import data_files, hashing, rehash
 from meshcut.runtime.input.batch_code import hash_batch_code
 from meshcut.runtime.input.data_sample import DataSample
-from meshcut.runtime.input.job_code import JobCode
-from meshcut.runtime.input.job_syntax import hash_syntax, texts_of_main_script
+from meshcut.runtime.input.job_code import JobCode, text_of_module
+from meshcut.runtime.input.job_syntax import hash_syntax, modules_beside_main_script, texts_of_main_script
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.batch_hashes import (
     CODE,
     FILES,
+    IMPORT,
     LATER_FILES,
     LATER_SYNTAX,
+    MOST_IMPORTS,
     SOURCE,
     SYNTAX,
     History,
@@ -89,6 +92,9 @@ class DataCheck:
         self._scripts = data_files.read_scripts(opened, has_job_file=text is not None)
         # A later batch may import more, and only a resume makes one.
         self._texts = texts_of_main_script() if text is None else JobCode.capture(path, text).reachable_texts()
+        beside = modules_beside_main_script() if text is None else {}
+        for name in sorted(name for name in beside if beside[name] not in self._texts)[:MOST_IMPORTS]:
+            self.origin[IMPORT, name] = xxhash.xxh3_64_intdigest(beside[name])
         self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
         start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
@@ -116,6 +122,7 @@ class DataCheck:
         self._hash_code(source, code, committed)
         if code:
             self._hash_with_caches(source, code, committed)
+        imports = self._compare_imports(committed)
         if not self._start:
             return self._change
         commit = self._start.commit
@@ -130,19 +137,20 @@ class DataCheck:
         history = History.in_commit(committed)
         has_same_files = self.origin[FILES] in (committed.get(FILES), committed.get(LATER_FILES))
         has_same_code = CODE in committed and committed[CODE] == self.origin.get(CODE)
-        if (change := confirmed(self._change, None)) or not history or (has_same_files and has_same_code):
+        is_same = has_same_files and has_same_code
+        if (change := confirmed(self._change, None)) or not history or (is_same and not imports):
             return change
         subject = SYNTAX if SYNTAX in committed else SOURCE  # An older commit may have neither.
         is_edited = subject in committed and self.origin[subject] not in (
             committed[subject],
             committed.get(LATER_SYNTAX),
         )
-        cause = _FILE_CHANGED if not has_same_files else _JOB_EDITED if is_edited else ""
+        cause = _FILE_CHANGED if not has_same_files else _JOB_EDITED if is_edited or "edited" in imports else ""
         steps = range(history.first, commit.step + 1)
         try:
             totals = remake_history(self._compared, steps, cause, say, check_the_rest)
         except _CannotRemake as error:
-            return str(error)
+            return None if is_same and not cause else str(error)  # Nothing is known to have changed.
         return confirmed(_compare(commit, totals), history.first)
 
     def _hash_code(self, source: JobSource, code: JobCode | None, committed: Totals) -> None:
@@ -157,6 +165,21 @@ class DataCheck:
             self.origin[SYNTAX] = committed[SYNTAX]  # Another release of Python may parse the same text differently.
         else:
             self.origin[SYNTAX] = self._functions ^ hash_syntax(self._texts, [*self._scripts.values()], source.settings)
+
+    def _compare_imports(self, committed: Totals) -> set[Literal["edited", "not found"]]:
+        """Hashes the modules that the commit names, and returns how any of them differ.
+
+        One that is not found may be in a folder that only a later batch puts on `sys.path`.
+        """
+        differences: set[Literal["edited", "not found"]] = set()
+        for subject in (subject for subject in committed if subject[0] == IMPORT):
+            if (text := text_of_module(subject[1])) is None:
+                differences.add("not found")
+                continue
+            self.origin[subject] = xxhash.xxh3_64_intdigest(text)
+            if self.origin[subject] != committed[subject] and text not in self._texts:  # `SYNTAX` judges those.
+                differences.add("edited")
+        return differences
 
     def _hash_with_caches(self, source: JobSource, code: JobCode, committed: Totals) -> None:
         """Records what the next command will find once the job's caches are there, unless the commit already says."""

@@ -15,7 +15,7 @@ Nobody would vouch for row 64 if machine b had a stale copy of the data. So each
 of the next, until the leader has seen that all of them read the very same files (see input/data_files.py).
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import xxhash
@@ -47,6 +47,13 @@ LATER_FILES: Subject = ("origin", "later files")
 """The files that the job reads once it has made its caches, which the next command may find in place of `FILES`."""
 LATER_SYNTAX: Subject = ("origin", "later syntax")
 """The same for `SYNTAX`, since the job no longer imports the modules that only make its caches."""
+IMPORT: Kind = "import"
+"""A module of the user's that the job has imported and that `SYNTAX` may not cover, by its name.
+
+Its text is hashed. Machines and replays may differ in these, so they are in no total. Commits gather them for a resume.
+"""
+MOST_IMPORTS = 1024
+"""This keeps commits small even if every batch generates a module."""
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
@@ -67,7 +74,7 @@ def totals_of(hashes: BatchHashes) -> Totals:
     """Adds up the parts of each subject."""
     totals: Totals = {}
     for (subject, _), value in hashes.items():
-        if subject != COPY and not subject[0].startswith(OF_ANOTHER):
+        if subject != COPY and subject[0] != IMPORT and not subject[0].startswith(OF_ANOTHER):
             totals[subject] = digest.combine([totals.get(subject, 0), value])
     return totals
 
@@ -108,10 +115,12 @@ class BatchHistory:
         self._totals: dict[int, Totals] = {}
         self._identity: Totals = {}
         self._histories: dict[int, History] = {}
+        self._imports: Totals = {}
 
     def begin_at(self, step: int, committed: Totals) -> None:
         """Goes on from the commit that a generation starts with, and takes the data's identity unless it is known."""
         self._identity = self._identity or _identity_in(committed)
+        self._gather_imports(committed.items())
         if history := History.in_commit(committed):
             self._histories[step] = history
 
@@ -133,12 +142,19 @@ class BatchHistory:
             return Dispute(step, f"on {_list([*map(name_of, by_agent)], 'or')}, {change}. {ADVICE}")
         self._identity = self._identity or _identity_in(totals)
         self._histories[step] = self._histories.get(step - 1, History(step)).then(totals)
+        self._gather_imports((part[0], value) for hashes in by_agent.values() for part, value in hashes.items())
         return None
+
+    def _gather_imports(self, hashes: Iterable[tuple[Subject, int]]) -> None:
+        """Keeps each module's first hash, so that one which is edited during the run still counts as edited."""
+        for subject, value in hashes:
+            if subject[0] == IMPORT and len(self._imports) < MOST_IMPORTS:
+                self._imports.setdefault(subject, value)
 
     def to_commit(self, step: int) -> Totals:
         """Returns what a commit of this step records. Evaluation is left out, because it does not shape the state."""
         totals = {subject: value for subject, value in self._totals.get(step, {}).items() if subject[0] != "eval_batch"}
-        return totals | self._histories[step].totals if totals else {}
+        return totals | self._histories[step].totals | self._imports if totals else {}
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""
@@ -151,7 +167,7 @@ def _comparable(hashes: BatchHashes) -> BatchHashes:
     return {
         ((subject[0].removeprefix(OF_ANOTHER), subject[1]), first): value
         for (subject, first), value in hashes.items()
-        if subject != COPY
+        if subject != COPY and subject[0] != IMPORT
     }
 
 
