@@ -374,6 +374,59 @@ def test_the_functions_that_follow_links_work_as_ever_under_the_guard(tmp_path, 
     assert os.chdir is before[0] and os.path.realpath is before[1]
 
 
+def test_realpath_can_be_pickled_whenever_it_was_imported():
+    early, code = os.path.realpath, os.path.realpath.__code__
+    with guarding_reads():
+        late = os.path.realpath
+        assert pickle.loads(pickle.dumps(early)) is early
+    assert pickle.loads(pickle.dumps(late)) is late and late.__code__ is code
+
+
+@pytest.mark.parametrize("how", ["realpath", "chdir"])
+def test_a_strangers_link_is_noticed_by_a_function_that_was_imported_before(scratch, their_home, monkeypatch, how):
+    realpath, chdir = os.path.realpath, os.chdir
+    monkeypatch.chdir("/")
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        if how == "realpath":
+            Path(realpath(scratch / "corpus/data")).read_text()
+        else:
+            chdir(scratch / "corpus")
+            Path("data").read_text()
+
+
+def test_a_folder_of_ones_own_in_an_administrators_public_directory_vouches_for_no_link(
+    scratch, their_home, monkeypatch
+):
+    (public := scratch / "mnt/public").joinpath("venv").mkdir(parents=True)
+    os.chown(public, STRANGER - 1, STRANGER - 1)
+    public.chmod(0o1777)
+    as_stranger('ln -s "$2" "$1/corpus"', public, their_home)
+    monkeypatch.setattr(guarded_imports, "_chosen", {str(public / "venv")})
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        (public / "corpus/data").resolve().read_text()
+
+
+def test_a_strangers_link_to_the_command_line_of_their_process_is_refused(scratch):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd="/", user=STRANGER) as theirs:
+        as_stranger(f'ln -s /proc/{theirs.pid}/cmdline "$1/config"; ln -s / "$1/root"', scratch)
+        with guarding_reads():
+            (scratch / "root").resolve()
+            Path(f"/proc/{theirs.pid}/stat").read_text()
+        with pytest.raises(BadInput, match="Another user"), guarding_reads():
+            (scratch / "config").resolve().read_text()
+
+
+def test_resolving_a_dataset_behind_an_honest_link_does_not_judge_each_file(scratch, their_home, monkeypatch):
+    (scratch / "own").symlink_to(their_home)
+    (their_home.parent / "back").symlink_to(scratch / "corpus")
+    judged, judge = [], followed_links.exposure
+    monkeypatch.setattr(followed_links, "exposure", lambda path: judged.append(path) or judge(path))
+    with guarding_reads():
+        assert (scratch / "own/data").resolve().read_text() and not judged
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        ((their_home.parent / "back").resolve() / "data").read_text()
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An honest job could name that file too.")
 @pytest.mark.parametrize("how", ["readlink", "parent", "own file"])
 def test_a_strangers_link_chooses_nothing_that_the_job_reads(scratch, their_home, tmp_path, how):
@@ -386,6 +439,22 @@ def test_a_strangers_link_chooses_nothing_that_the_job_reads(scratch, their_home
             ((scratch / "corpus/theirs.py").resolve().parent / "data").read_text()
         else:
             (scratch / "back").resolve().read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The event of `chdir` comes before the call.")
+def test_a_strangers_link_chooses_nothing_if_it_appears_just_before_an_earlier_chdir(scratch, their_home, monkeypatch):
+    chdir, realpath = os.chdir, os.path.realpath
+
+    def look_and_lose(path):
+        end = realpath(path)
+        os.rename(scratch / "corpus", scratch / "late")
+        return end
+
+    monkeypatch.chdir("/")
+    with pytest.raises(BadInput, match="Another user"), guarding_reads(), monkeypatch.context() as patch:
+        patch.setattr(os.path, "realpath", look_and_lose)
+        chdir(scratch / "late")
+        Path("data").read_text()
 
 
 @pytest.mark.parametrize("installed", ["PYTHONPATH", "editable"])

@@ -49,6 +49,14 @@ def test_weights_are_named_by_what_tells_them_apart(pattern, ending):
     assert list(_short_names([pattern.format(name) + ending for name in names]).values()) == names
 
 
+def test_a_warning_is_shown_at_once_while_planning(capsys):
+    said, logger = [], logging.getLogger("meshcut.frontend.guarded_imports")
+    for say in (None, said.append):
+        with progress.planning_progress(say):
+            logger.warning("Meshcut does not import %s", "theirs.py")
+    assert [capsys.readouterr().err] == [f"{line}\n" for line in said] == ["Meshcut does not import theirs.py\n"]
+
+
 def test_stages_are_shown_only_once_planning_is_slow(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     said = []

@@ -9,20 +9,25 @@ import os
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 
-from meshcut.permissions import belongs_to_a_stranger, exposure
+from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers
 
 _names: dict[str, set[str]] = {}
 """The exposed paths that have led to each place. They last as long as the process, since its modules keep paths too."""
 
 
-def note_followed(named: str, end: str) -> None:
+def note_followed(named: str, end: str, may_be_exposed: Callable[[str], bool]) -> None:
     """Records that an absolute path has just led to `end`. A link that is gone again leaves its name exposed."""
     if end != os.path.normpath(named):
         for name in [named, *_names_of(named)]:
             # What is in a public directory of the user's or of root's is judged well enough by its own name.
-            if exposure(name) and (not exposure(end) or belongs_to_a_stranger(end)):
+            if may_be_exposed(name) and exposure(name) and (not exposure(end) or belongs_to_a_stranger(end)):
                 _names.setdefault(end, set()).add(name)
                 return
+
+
+def is_end_of_a_link(path: str) -> bool:
+    """Returns whether an exposed name has led to this very path, and not just to a folder above it."""
+    return path in _names
 
 
 def link_exposure(path: str, chosen_folders: Callable[[], set[str]]) -> str | None:
@@ -33,9 +38,14 @@ def link_exposure(path: str, chosen_folders: Callable[[], set[str]]) -> str | No
     for name in _names_of(path):
         if belongs_to_a_stranger(path) and (problem := exposure(name)):
             shared = {os.path.commonpath([name, folder]) for folder in chosen_folders()}
-            if not any(belongs_to_a_stranger(start) and exposure(start) for start in shared):
+            if not any(map(_is_a_strangers_choice, shared)):
                 return f"this process came to it by way of {name}, and {problem}"
     return None
+
+
+def _is_a_strangers_choice(folder: str) -> bool:
+    """A public directory itself is not, whoever owns it."""
+    return belongs_to_a_stranger(folder) and bool(exposure(folder)) and is_open_to_strangers(os.path.dirname(folder))
 
 
 def _names_of(path: str) -> Iterator[str]:

@@ -11,11 +11,11 @@ import re
 import stat
 import sys
 from collections.abc import Callable, Iterator
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.frontend.followed_links import link_exposure, note_followed
+from meshcut.frontend.followed_links import is_end_of_a_link, link_exposure, note_followed
 from meshcut.frontend.guarded_imports import chosen_folders
 from meshcut.ir.graph import installed_path
 from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, is_trusted, refuse_if_exposed
@@ -63,7 +63,9 @@ def check_read(path: str, flags: int, found: os.stat_result, is_code: bool = Fal
 
     `found` is its `lstat`. A stranger's name is refused whatever it leads to, since they can change that at any time.
     """
-    if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_EXCL or _OF_THE_KERNEL.match(path):
+    if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_EXCL:
+        return
+    if _OF_THE_KERNEL.match(path) and not is_end_of_a_link(path):  # Anyone can write their process's `cmdline`.
         return
     holds_no_data = flags & os.O_TRUNC or stat.S_ISDIR(found.st_mode) or (not found.st_size and _is_a_lock(path))
     problem = not holds_no_data and link_exposure(path, chosen_folders)
@@ -100,6 +102,11 @@ def _judge(folder: str, *_identity: int) -> bool:
     return is_open_to_strangers(folder)
 
 
+def _may_be_exposed(path: str) -> bool:
+    """Spares most of a dataset's files a walk along their path."""
+    return _is_open(os.path.dirname(path)) or os.path.islink(path)
+
+
 class _StandIn:
     """Stands in for a function of `os`. It equals that, for `os.supports_dir_fd` and its like."""
 
@@ -123,7 +130,7 @@ class _VisibleOpen(_StandIn):
         descriptor = posix.open(path, flags, mode, dir_fd=dir_fd)
         with contextlib.suppress(OSError, TypeError, ValueError):
             if stat.S_ISDIR(os.fstat(descriptor).st_mode):
-                note_followed(_absolute(path, dir_fd), _folder_of(descriptor))
+                note_followed(_absolute(path, dir_fd), _folder_of(descriptor), _may_be_exposed)
         return descriptor
 
 
@@ -137,25 +144,35 @@ class _VisibleChdir(_StandIn):
         posix.chdir(path)
         with contextlib.suppress(OSError, ValueError):
             if named:
-                note_followed(named, os.getcwd())
+                note_followed(named, os.getcwd(), _may_be_exposed)
 
 
-_realpath = os.path.realpath
+_realpath: Any = os.path.realpath
 
 
-@functools.wraps(_realpath)
-def _visible_realpath(filename: Any, **options: Any) -> Any:
-    end = _realpath(filename, **options)
+def _visible_realpath(filename: Any, *, strict: Any = False) -> Any:
+    """Lends its code to `os.path.realpath`, which `Path.resolve` calls, and so runs with the globals of `os.path`.
+
+    Another function in its place would miss the modules that have imported it, and only one of the two would pickle.
+    """
+    return _meshcut_realpath(filename, strict)
+
+
+def _meshcut_realpath(filename: Any, strict: Any) -> Any:
+    end = _plain_realpath(filename, strict=strict)
     with contextlib.suppress(OSError, TypeError, ValueError):
-        note_followed(_absolute(filename), os.fsdecode(end))
+        note_followed(_absolute(filename), os.fsdecode(end), _may_be_exposed)
     return end
 
 
-_STAND_INS = (
+_STAND_INS: list[tuple[Any, str, Any, Any]] = [
     (os, "open", posix.open, _VisibleOpen(posix.open)),
     (os, "chdir", posix.chdir, _VisibleChdir(posix.chdir)),
-    (os.path, "realpath", _realpath, _visible_realpath),  # `Path.resolve` calls this.
-)
+]
+if getattr(_realpath, "__globals__", None) is vars(os.path):  # Another library's wrapper is left alone.
+    _plain_realpath = FunctionType(_realpath.__code__, vars(os.path))
+    vars(os.path).update(_meshcut_realpath=_meshcut_realpath)
+    _STAND_INS.append((_realpath, "__code__", _realpath.__code__, _visible_realpath.__code__))
 
 
 @functools.cache
@@ -164,6 +181,9 @@ def _listen() -> None:
 
 
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event == "os.chdir" and _refusals:  # A module may have imported `chdir` before its stand-in was there.
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            os.path.realpath(arguments[0])
     if event != "open" or not _refusals or isinstance(arguments[0], int):
         return
     name, mode, flags = arguments

@@ -12,12 +12,15 @@ QUIET_FOR_S = 10
 
 
 class _Stages(logging.Handler):
-    def __init__(self, show: Callable[[str, float], None]):
+    def __init__(self, show: Callable[[str, float], None], warn: Callable[[str], None]):
         super().__init__(logging.INFO)
-        self._show, self._started_s = show, time.monotonic()
+        self._show, self._warn, self._started_s = show, warn, time.monotonic()
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._show(record.getMessage(), time.monotonic() - self._started_s)
+        if record.levelno >= logging.WARNING:  # Python prints these itself only while there is no handler.
+            self._warn(record.getMessage())
+        else:
+            self._show(record.getMessage(), time.monotonic() - self._started_s)
 
 
 @contextmanager
@@ -27,14 +30,17 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
     A command that has a display of its own passes `say`, which is then given those lines.
     """
 
+    def say_now(line: str) -> None:
+        (say or partial(print, file=sys.stderr))(line)
+
     def say_if_slow(stage: str, elapsed_s: float) -> None:
         if elapsed_s > QUIET_FOR_S:
-            (say or partial(print, file=sys.stderr))(f"Planning, {elapsed_s:.0f} s so far: {stage}")
+            say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
     loggers = [logging.getLogger(f"meshcut.{package}") for package in ("frontend", "compiler")]
     with ExitStack() as stack:
         if not loggers[0].isEnabledFor(logging.INFO):  # With -v, the same messages are shown already.
-            handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow)
+            handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow, say_now)
             for logger in loggers:
                 stack.callback(logger.setLevel, logger.level)
                 stack.callback(logger.removeHandler, handler)
