@@ -1105,3 +1105,19 @@ A process beside them never overslept, or waited for a sync, for over 0.15 s. On
 - Run 38 has etcd with TLS, stand-ins, `--from-step` and NaNs under either policy. Run 39 has loaders and an edited job file, lost holders, decay, other data and a cut of the port for copies.
 
 **Not checked:** the other 61 added scenarios; the rest of run 27, such as disks from an earlier etcd cluster; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.
+
+## A review of the two fixes for hosts
+
+Someone who had written neither 94f5b450 nor 87774bfd ran the four scenarios with hosts of run 36 again, and four new ones. Each was run once on each tree, with the seed 280103 and the same judge, at loads of about 60 to 90.
+
+| Scenario | At 58fc6841 | With the fix for [a mounted directory](bugs/mounted_directory_passes_for_a_device.md) |
+|---|---|---|
+| A late host; the same on the jax engine, away at the loss | held | held |
+| A late host with an agent that dies whenever it works, which had lost every commit | held | held |
+| A spare in a working agent's directory, and two losses, which had ended the run | held | held |
+| New: that, and then the shared directory's device is lost | held but for `serve` | not run |
+| New: the same, and the leader dies as the sound spare starts | held but for `serve` | held but for `serve` |
+| New: the sound spare is killed for 3 s instead | **P47**, **P56**: the run ended with code 1, which is [open](bugs/two_agents_in_one_directory_end_the_run.md) | not run |
+| New: a host mounts a directory of the mesh's only device, beside a sound spare, and that device is lost | **P33**, **P47**, **P56**: every commit was lost | held |
+
+After the run, the judge expects `meshcut serve` to start on every machine. In the shared directory, one of the two tried the other's address and was refused with code 2, which the judge flags as P56.

@@ -242,6 +242,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
+- [A host that mounted another's directory passed for a second device](mounted_directory_passes_for_a_device.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
 - [A new leader reported a commit that had only one copy](new_leader_reports_a_commit_with_one_copy.md)
@@ -293,7 +294,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The plan for a suggested cap fitted the cap that had been refused](suggested_cap_contradicts_refusal.md)
 - [Threads that connected to etcd at once corrupted the heap](threads_share_a_tls_context_for_etcd.md)
 - [A `train` that started before etcd ended with code 1](train_starts_before_etcd.md)
-- [Two agents in one directory end a run that has enough others (open for spares that were blamed)](two_agents_in_one_directory_end_the_run.md)
+- [Two agents in one directory end a run that has enough others (open for spares that were blamed or are away)](two_agents_in_one_directory_end_the_run.md)
 - [`--init-from` read a checkpoint that Orbax had not finished](unfinished_orbax_checkpoint_is_read.md)
 - [A spare that could not load was tried in place of every machine](unloaded_spare_is_tried_for_every_machine.md)
 - [A spare that never became ready gave its ranks back to the faulty machine](unready_spare_clears_the_blame.md)

@@ -551,7 +551,7 @@ def in_places(*places: tuple[str, str], copies: int = 2) -> Scripted:
 
 
 def test_the_agent_that_makes_way_for_another_directory_is_not_the_only_one_on_its_host():
-    with in_places(("a:1", "0"), ("b:1", "0"), ("a:1", "2")) as world:
+    with in_places(("a:1", "0"), ("b:1", "0"), ("a:2", "2")) as world:
         world.run(5)
         assert world.commits and world.open_log().last_ranks.keys() == {"host1", "host2"}
 
@@ -562,10 +562,11 @@ def test_three_agents_in_one_directory_make_way_for_two_spares():
         assert world.commits and world.open_log().last_ranks.keys() == {"host0", "host3", "host4"}
 
 
-def test_agents_in_one_directory_still_end_a_run_that_has_no_other():
-    with in_places(("a:1", "0"), ("b:1", "0"), ("c:1", "0")) as world:
+@pytest.mark.parametrize("spare", [("c:1", "0"), ("a:1", "2")], ids=["in that directory", "on its device"])
+def test_agents_in_one_directory_still_end_a_run_that_has_no_other(spare):
+    with in_places(("a:1", "0"), ("b:1", "0"), spare) as world:
         world.run(5)
-        assert "use one directory" in world.outcomes[0].error
+        assert not world.commits and "use one directory" in world.outcomes[0].error
 
 
 @pytest.mark.parametrize("has_another_spare", [False, True])
@@ -577,7 +578,10 @@ def test_a_run_waits_for_a_spare_with_another_directory_or_takes_the_next(has_an
         assert bool(world.commits) == has_another_spare
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+
+
+@KNOWN_ISSUE
 def test_two_agents_in_one_directory_make_way_for_a_machine_that_was_blamed_and_has_been_mended():
     with Scripted(ranks=3, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
         for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("d:1", "1")]):
@@ -593,3 +597,67 @@ def test_two_agents_in_one_directory_make_way_for_a_machine_that_was_blamed_and_
         world.machines["host0"].power_off()
         world.run(20)
         assert not world.outcomes
+
+
+@KNOWN_ISSUE
+def test_two_agents_in_one_directory_make_way_for_a_machine_that_was_away():
+    with in_places(("a:1", "0"), ("b:1", "0"), ("c:1", "2")) as world:
+        world.run(3)
+        world.machines["host2"].power_off()
+        world.run(8)
+        world.machines["host2"].power_on()
+        world.run(5)
+        assert not world.outcomes
+
+
+@pytest.mark.parametrize("device", ["a:1", "a:2"])
+def test_agents_in_one_directory_make_way_for_a_spare_on_another_host_first(device):
+    with in_places(("a:1", "0"), ("b:1", "0"), (device, "2"), ("c:1", "3")) as world:
+        world.run(5)
+        assert world.commits and world.open_log().last_ranks.keys() == {"host0", "host3"}
+
+
+@pytest.mark.parametrize("ranks", [2, 3])
+@pytest.mark.parametrize("has_another_spare", [False, True])
+def test_a_host_that_mounts_a_directory_of_another_does_not_pass_for_a_second_device(ranks, has_another_spare):
+    """Host b mounts a directory of a's device, whose loss would take every copy once c is gone."""
+    places = [("c:1", "0"), ("a:1", "1"), ("a:1", "2"), ("b:1", "1"), ("d:1", "4")]
+    with Scripted(ranks=ranks, hosts=5, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
+        for number, place in enumerate(places):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.machines["host4"].power_off()
+        world.run(4)
+        world.machines["host0"].power_off()
+        if has_another_spare:
+            world.machines["host4"].power_on()
+        world.run(1)
+        before = world.commits[-1]
+        world.run(20)
+        if has_another_spare:
+            assert world.commits[-1] > before and "host4" in world.open_log().last_ranks
+        else:
+            assert world.commits[-1] == before and "host1 and host3 use one directory" in world.outcomes[0].error
+
+
+def test_a_mesh_that_starts_on_one_file_system_gives_a_rank_to_a_spare_on_another():
+    with Scripted(ranks=3, hosts=4, slots=1, copies=2, last_step=10**6) as world:
+        for number, place in enumerate([("a:1", "0"), ("a:1", "1"), ("b:1", "0"), ("c:1", "3")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.run(5)
+        assert world.commits and "host3" in world.open_log().last_ranks
+
+
+@KNOWN_ISSUE
+def test_a_sound_agent_gets_copies_soon_after_a_move_to_another_on_its_device_has_failed():
+    with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
+        for number, device in enumerate(["a:1", "a:1", "b:1", "b:1"]):
+            world.machines[f"host{number}"].location = Location(device, str(number))
+        late = world.machines["host2"], world.machines["host3"]
+        late[0].has_data = False
+        for machine in late:
+            machine.power_off()
+        world.run(4)
+        for machine in late:
+            machine.power_on()
+        world.run(25)
+        assert "host3" in world.open_log().last_ranks

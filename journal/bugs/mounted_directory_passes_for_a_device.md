@@ -1,0 +1,21 @@
+# A host that mounted another's directory passed for a second device
+
+**How it showed.** In an independent review of [the fix for two agents in one directory](two_agents_in_one_directory_end_the_run.md). Two agents had directories on host a's device, and an agent on host b mounted one of them.
+The run counted as being on two hosts, left a sound spare on a third idle, and kept every copy on a's device. With real processes, the loss of that device **took every commit**.
+A mesh that had all three agents from the start did so at 8c232e7d too. 87774bfd added cases, by giving a rank to a spare on that device where the run used to end.
+
+**Cause.** Each host has its own name for a device that it mounts. Hosts, devices and directories were each counted alone, and there were two of each.
+
+**Fix.** Devices on which two agents use one directory are one file system. A mesh needs as many file systems as its copies have hosts. If it has fewer, a spare on another gets a rank, first one on another host.
+If there is none, the run ends with the message that names the two agents. Nothing changes for a run in which no two devices show the same directory.
+
+**Test.** `test_a_host_that_mounts_a_directory_of_another_does_not_pass_for_a_second_device` in `tests/simulation/test_kept_commits.py`, and the ones before and after it.
+`test_the_agent_that_makes_way_for_another_directory_is_not_the_only_one_on_its_host` demanded a commit with both copies on one device. Its spare is now on a second device of that host, with the same assertion, and its old layout must be refused.
+The case with real processes [held afterwards](../promise-checks.md#a-review-of-the-two-fixes-for-hosts).
+
+**Cost.** Such a run ends with exit code 1 where it used to go on with too few real copies. Of 300 random schedules, half of which were full of shared directories, 18 that went on at 8c232e7d now end so, and 9 that ended go on.
+In none did the run end while a connected spare that had not been blamed was on another file system. No format or protocol changes.
+
+**Its limit.** Only a shared directory shows a mount, and only while both agents are connected. It does not show which host has the drive. Run directories must still be on the agents' own disks.
+
+**What failed.** Nothing.
