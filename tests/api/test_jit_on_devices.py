@@ -411,3 +411,11 @@ def test_microbatches_ignore_an_array_that_is_never_read(step):
     arguments = weights, x, last if step is gradient_of_a_layer else {"x": x, "unused": last}
     got = meshcut.jit(step, make_mesh(data=2), microbatches=4)(*arguments)
     np.testing.assert_allclose(got, gradient_of_a_layer(weights, x), atol=1e-6)
+
+
+def test_a_function_may_read_only_constants_with_no_elements():
+    def total(x):
+        return ((x + 1)[:, :0][1:] * np.ones(0, np.float32) - (x + 1)[:, :0][0] * np.ones(0, np.float32)).sum()
+
+    function = meshcut.jit(total, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P(),))
+    assert function(np.ones((64, 24), np.float32)) == 0

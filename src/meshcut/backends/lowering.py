@@ -61,13 +61,16 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> ir.Module:
 
 
 def avoid_empty_operands(module: ir.Module) -> None:
-    """Has a `shard_map` make its own arrays of no elements, on the release of JAX that cannot pass them in."""
-    if not jax_compat.CRASHES_ON_EMPTY_OPERANDS:
-        return
+    """Has a `shard_map` make its own arrays of no elements, where XLA cannot pass them in.
+
+    One release of JAX never can, and others may fail if there is no other operand.
+    """
     with module.context, ir.Location.unknown():
         for op in mlir.operations(module, "sdy.manual_computation"):
             body = op.regions[0].blocks[0]
-            for argument in (each for each in body.arguments if not mlir.size(each)):
+            tensors = (each for each in body.arguments if isinstance(each.type, ir.RankedTensorType))
+            empty = [each for each in tensors if not mlir.size(each)]
+            for argument in empty if jax_compat.CRASHES_ON_EMPTY_OPERANDS or len(empty) == len(body.arguments) else ():
                 with ir.InsertionPoint.at_block_begin(body):
                     argument.replace_all_uses_with(mlir.zeros(mlir.shape(argument), mlir.element(argument)))
 
