@@ -17,6 +17,7 @@ from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
 from meshcut.passes.decisions import Decisions
 from meshcut.passes.tiling.temporaries import Temporary
+from meshcut.rules import rounding
 from meshcut.rules.registry import RULES
 from tests.fuzz.models.model import recomputed_by_hand
 from tests.passes.support import as_written, assert_unchanged, draw
@@ -494,19 +495,23 @@ OF_PARTS = {
     "rolled": lambda t: t * 1.3 - jnp.roll(t, 1, 0) * 1.3,
     "strides": lambda t: t[::2] ** 2 - t[1::2] ** 2,
     "all pairs": lambda t: t[:, None] / 1.3 - t / 1.3,
-}
-STILL_FUSED = {
     "two sliced factors": lambda t: t[1:] * jnp.sqrt(t)[1:] - t[:-1] * jnp.sqrt(t)[:-1],
+    "two strided factors": lambda t: t[::2] * jnp.sqrt(t)[::2] - jnp.sqrt(t)[1::2] * t[1::2],
     "a sum": lambda t: t[1:] * 1.3 + t[:-1] * -1.3,
+    "a negated term": lambda t: t[1:] ** 2 + -(t[:-1] ** 2),
+    "a sum of functions": lambda t: t[1:] * jnp.sqrt(t[1:]) + t[:-1] * -jnp.sqrt(t[:-1]),
+    "equal constants": lambda t: t[1:] * (draw(24) + 3) - t[:-1] * (draw(24) + 3),
+    "parts of a constant": lambda t: t[1:] * TIED[1:] - t[:-1] * TIED[:-1],
+    "whole numbers": lambda t: jnp.floor(t)[1:] * 1.3 - jnp.floor(t)[:-1] * 1.3,
+    "integers": lambda t: t[1:] * t.astype(int)[1:] - t[:-1] * t.astype(int)[:-1],
 }
-NEEDS_A_FUSED_ADD = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)
 
 
-@pytest.mark.parametrize("name", [*OF_PARTS, *(pytest.param(each, marks=NEEDS_A_FUSED_ADD) for each in STILL_FUSED)])
+@pytest.mark.parametrize("name", OF_PARTS)
 @pytest.mark.parametrize("is_argument", [True, False])
 def test_products_of_parts_of_an_array_keep_its_ties(name, is_argument, monkeypatch):
     def ties(x):
-        return is_near((OF_PARTS | STILL_FUSED)[name](x if is_argument else x + 0.37))
+        return is_near(OF_PARTS[name](x if is_argument else x + 0.37))
 
     monkeypatch.delenv("MESHCUT_DISTURB")
     function = meshcut.jit(ties, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),))
@@ -516,13 +521,14 @@ def test_products_of_parts_of_an_array_keep_its_ties(name, is_argument, monkeypa
 
 
 @pytest.mark.parametrize("halves", [lambda h: jnp.split(h, 2, -1), lambda h: jnp.unstack(h.reshape(8, -1, 2), axis=-1)])
-def test_nothing_is_stored_for_a_rotation_or_for_queries_and_keys(halves):
-    def step(w, x, table):
-        h = (x @ w + 0.1).reshape(8, 2, -1)
-        (first, second), (cos, sin), keys = halves(h[:, 0]), halves(table), h[:, 1]
+@pytest.mark.parametrize("tables", [jnp, np])
+def test_nothing_is_stored_for_a_rotation_or_for_queries_and_keys(halves, tables):
+    def step(w, x):
+        h, angle = (x @ w + 0.1).reshape(8, 2, -1), draw(8, 8)
+        (first, second), (cos, sin), keys = halves(h[:, 0]), (tables.cos(angle), tables.sin(angle)), h[:, 1]
         return jnp.concatenate([first * cos - second * sin, second * cos + first * sin], -1) @ keys.T
 
-    graph = run_passes(as_written(step, draw(16, 32), draw(8, 16), draw(8, 16)).graph, [AddReshardPoints()])
+    graph = run_passes(as_written(step, draw(16, 32), draw(8, 16)).graph, [AddReshardPoints()])
     assert not any(op.name == "materialize" for op in graph.ops)
 
 
@@ -533,6 +539,28 @@ def test_nothing_is_stored_for_a_blend_of_neighbours():
 
     graph = run_passes(as_written(mixup, TIED).graph, [AddReshardPoints()])
     assert not any(op.name == "materialize" for op in graph.ops)
+
+
+def test_nothing_is_stored_for_a_squared_distance():
+    graph = run_passes(as_written(lambda x: x[::2] ** 2 + x[1::2] ** 2, TIED).graph, [AddReshardPoints()])
+    assert not any(op.name == "materialize" for op in graph.ops)
+
+
+def test_the_search_for_stored_values_is_not_cubic_in_the_rows_that_a_loop_sets():
+    def operations_visited(rows):
+        def fill(x):
+            total = 0
+            for row in range(1, rows):
+                x = x.at[row].set(x[row - 1] * 1.3)
+                total += x[row] - x[0]
+            return total
+
+        graph = as_written(fill, draw(rows, 8)).graph
+        with mock.patch.object(rounding, "name_of", wraps=rounding.name_of) as counted:
+            run_passes(graph, [AddReshardPoints()])
+        return counted.call_count
+
+    assert operations_visited(48) < 4.5 * operations_visited(24)
 
 
 def test_a_gradient_is_not_stored_for_clipping_by_its_norm():
