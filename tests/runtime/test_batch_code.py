@@ -165,6 +165,15 @@ def test_a_script_that_generates_a_module_and_then_imports_it_is_not_taken_for_e
     assert run_script("call") == run_script("generate", "call")
 
 
+def test_a_loader_reports_no_module_of_a_jax_checkout_since_a_resume_would_never_find_it(tmp_path, monkeypatch):
+    (tmp_path / "lazy.py").touch()
+    code, noted = JobCode(SourceFile.of("/job/job.py", b""), {"jax.frozen": SourceFile.of("frozen.py", b"")}), []
+    monkeypatch.setattr(sys, "meta_path", list(sys.meta_path))
+    code.install(lambda name, text: noted.append(name))
+    assert all(sys.meta_path[0].find_spec(name, [str(tmp_path)]) for name in ("jax.frozen", "jax.lazy", "own.lazy"))
+    assert noted == ["own.lazy"]
+
+
 @pytest.mark.parametrize("number", [108, 109, 111, 114])
 def test_in_a_notebook_an_edit_to_a_function_that_batch_can_reach_counts(number):
     assert hash_of(JOB) != hash_of(JOB.replace(str(number), "999"))

@@ -11,6 +11,7 @@ import time
 import numpy as np
 import pytest
 
+from meshcut.checkpoint import open_log
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.os.addresses import open_listener
 from tests.runtime.commands import Command, eventually, files_of, train
@@ -440,6 +441,111 @@ def test_a_module_that_one_batch_imported_is_watched_ever_after_and_holds_up_onc
     assert run(700, steps=5) == (0, True)
     assert run(700, steps=6) == (0, False)
     assert run(1, steps=7) == (2, True)
+
+
+def run_python(folder, arguments, steps, **variables):
+    """Runs Python in a folder that is also on its path and holds the job's data."""
+    path = os.pathsep.join([str(folder), *filter(None, [os.environ.get("PYTHONPATH")])])
+    environment = os.environ | {"DATA": str(folder), "STEPS": str(steps), "PYTHONPATH": path} | variables
+    time.sleep(0.05)  # A process knows its start only to 10 ms.
+    command = [sys.executable, *arguments.replace("STEPS", str(steps)).split()]
+    return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
+
+
+IN_A_LATE_FOLDER = """
+def batch(n):
+    if n == 1:
+        __import__("sys").path.append(os.environ["DATA"] + "/late")
+        return np.int32(__import__("HIDDEN".lower()).SKIPPED != n)
+    return np.int32(n)
+"""
+NOTES_BATCHES = """
+def batch(n, batch=batch):
+    open(f"{os.environ['DATA']}/made{n}", "w").close()
+    return batch(n)
+"""
+IN_A_SUBPROCESS = """
+import subprocess, sys
+data_check.QUICK_S = 10
+
+def batch(n):
+    command = [sys.executable, "-Bc", "import config; print(config.SKIPPED)"]
+    return np.int32(int(subprocess.check_output(command)) != n if n == 1 else n)
+"""
+AFTER_TOO_MANY = """
+def batch(n):
+    names = [*(f"part{number}" for number in range(1024)), "config"] if n == 1 else []
+    return np.int32([__import__(name) for name in names][-1].SKIPPED != n if names else n)
+"""
+
+
+@pytest.mark.parametrize(
+    ("code", "arguments", "texts"),
+    [
+        pytest.param(f"import default\n{BY_A_COMPUTED_NAME}", TRAIN_FILE, (1, 70), id="made_like_another"),
+        pytest.param(f"import default\n{ALREADY_IMPORTED}\n{TRAINS}", "job.py", (70, 1), id="once_like_another"),
+        pytest.param(IN_A_LATE_FOLDER, TRAIN_FILE, (70, 1), id="late_folder", marks=NO_EDIT),
+        pytest.param(IN_A_SUBPROCESS, TRAIN_FILE, (70, 1), id="subprocess", marks=NO_EDIT),
+        pytest.param(f"data_check.QUICK_S = 10{AFTER_TOO_MANY}", TRAIN_FILE, (70, 1), id="too_many_in_a_short_run"),
+        pytest.param(AFTER_TOO_MANY, TRAIN_FILE, (70, 1), id="too_many", marks=NO_EDIT),
+    ],
+)
+def test_a_resume_notices_an_edit_to_a_module_that_no_statement_leads_to(tmp_path, code, arguments, texts):
+    (tmp_path / "late").mkdir()
+    (tmp_path / "job.py").write_text(LONG_RUN + code)
+    (tmp_path / "default.py").write_text("SKIPPED = 70")
+    for number in range(1024 * (AFTER_TOO_MANY in code)):
+        (tmp_path / f"part{number}.py").touch()
+
+    def run(skipped, steps):
+        for name in ("config.py", "late/hidden.py"):
+            (tmp_path / name).write_text(f"SKIPPED = {skipped}")
+        return run_python(tmp_path, arguments, steps)
+
+    assert run(texts[0], 3).returncode == 0
+    if (resumed := run(texts[1], 4)).returncode == 0:
+        pytest.fail("The run went on, although batch(1) has changed.")
+    assert "at least one of batch(0) to batch(2)" in resumed.stderr
+
+
+NAMES_ITS_MODULES = """
+import config
+
+def batch(n):
+    if n == 1:
+        import later
+        __import__("COMPUTED".lower())
+    return np.int32(n)
+"""
+
+
+@pytest.mark.parametrize(("code", "arguments"), [("", "caller.py"), (TRAINS, "job/job.py")], ids=["file", "script"])
+def test_commits_are_not_swollen_by_modules_that_import_statements_lead_to(tmp_path, code, arguments):
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/job.py").write_text(LONG_RUN + NAMES_ITS_MODULES + code)
+    (tmp_path / "caller.py").write_text(CALLER)
+    for name in ("config", "later", "computed"):
+        (tmp_path / f"{name}.py").write_text(f"NAME = {name!r}")
+    assert run_python(tmp_path, arguments, 3).returncode == 0
+    commit = open_log(tmp_path / "run").latest
+    assert [name for (kind, name), _ in commit.data if kind == "import"] == ["computed"]
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["launchers_module", "old_copy"])
+def test_a_long_run_is_not_held_up_by_a_module_that_it_does_not_use(tmp_path, late):
+    def run(node, steps):
+        (tmp_path / "site_config.py").write_text(f"NODE = {node!r}")
+        (tmp_path / node / "late").mkdir(parents=True)
+        (tmp_path / node / "late/hidden.py").write_text("SKIPPED = 70")
+        (tmp_path / node / "job.py").write_text(LONG_RUN + (IN_A_LATE_FOLDER + NOTES_BATCHES if late else TRAINS))
+        arguments = TRAIN_FILE.replace("job.py", f"{node}/job.py") if late else f"launcher.py {node}/job.py"
+        assert run_python(tmp_path, arguments, steps, DATA=str(tmp_path / node)).returncode == 0
+
+    (tmp_path / "launcher.py").write_text("import runpy, site_config, sys; runpy.run_path(sys.argv[1], {}, '__main__')")
+    run("a", 3)
+    (tmp_path / "a/late/hidden.py").write_text("SKIPPED = 1")
+    run("b", 4)
+    assert not (tmp_path / "b/made1").exists()
 
 
 @pytest.mark.parametrize(("kind", "mesh"), [("rounds", "data=2"), ("by_mesh", "data=1")])

@@ -112,6 +112,14 @@ class JobCode(msgspec.Struct, frozen=True):
         That is the same whatever else the process has run. A library outside the job's folder may be a vast checkout,
         so only the imports at the top of its files are followed. `own_name` is the job's, if it is in a package.
         """
+        found = self._reachable(own_name)
+        return [found.pop(own_name).text, *(found[name].text for name in sorted(found))]
+
+    def named_modules(self, own_name: str = "") -> set[str]:
+        """Returns the modules that import statements alone lead to. `reachable_texts` has those in every process."""
+        return set(msgspec.structs.replace(self, imported_earlier=tuple(self.modules))._reachable(own_name))
+
+    def _reachable(self, own_name: str) -> dict[str, SourceFile]:
         folder = Path(self.job_file.path).parent
         found = {name: self.modules[name] for name in self.modules.keys() - self.imported_earlier}
         found[own_name] = self.job_file
@@ -124,7 +132,7 @@ class JobCode(msgspec.Struct, frozen=True):
                 if file := _users_file(name, _find_without_importing(name)):
                     found[name] = self.modules.get(name) or SourceFile.read(file)
                     unread.append(name)
-        return [found.pop(own_name).text, *(found[name].text for name in sorted(found))]
+        return found
 
     def _own_texts(self) -> list[bytes]:
         """Returns the files that the job imports or that lie in its folder, whatever else a command has imported."""
@@ -363,7 +371,11 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
 
     def __init__(self, code: JobCode, note_import: Callable[[str, bytes], None]) -> None:
         self._code = code
-        self._note_import = note_import
+        self._report = note_import
+
+    def _note_import(self, name: str, text: bytes) -> None:
+        if _package_of(name) not in _LOADED_ONCE:  # `text_of_module` would never find it.
+            self._report(name, text)
 
     def find_spec(
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None

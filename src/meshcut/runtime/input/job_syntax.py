@@ -44,10 +44,9 @@ def texts_of_main_script() -> list[bytes]:
     If that has been edited since an earlier call, the process may be running either text, so it returns both.
     If it was edited before the first, an empty text stands for the one that ran.
     """
-    main = sys.modules.get("__main__")
+    path, name = _main_script()
     with contextlib.suppress(OSError):
-        if path := getattr(main, "__file__", None):
-            name = getattr(getattr(main, "__spec__", None), "name", "")
+        if path:
             texts = JobCode(SourceFile.read(Path(path).resolve()), {}).reachable_texts(name)
             if path not in _texts_at_first_call:
                 _texts_at_first_call[path] = [b""] if _edited_since_they_ran().intersection(texts) else texts
@@ -56,9 +55,24 @@ def texts_of_main_script() -> list[bytes]:
     return []
 
 
+def modules_named_by_main_script() -> set[str]:
+    """Returns the names of the modules that `texts_of_main_script` covers."""
+    path, name = _main_script()
+    with contextlib.suppress(OSError):
+        if path:
+            return JobCode(SourceFile.read(Path(path).resolve()), {}).named_modules(name)
+    return set()
+
+
+def _main_script() -> tuple[str | None, str]:
+    """Returns the script's file, and its name if it is in a package."""
+    main = sys.modules.get("__main__")
+    return getattr(main, "__file__", None), getattr(getattr(main, "__spec__", None), "name", "")
+
+
 def modules_beside_main_script() -> dict[str, bytes]:
     """Returns by name the texts of the modules that the script has imported from its folder, however it named them."""
-    if not (script := getattr(sys.modules.get("__main__"), "__file__", None)):
+    if not (script := _main_script()[0]):
         return {}
     modules = {name: each for name, each in list(sys.modules.items()) if type(each) is ModuleType}
     folders = tuple(os.path.join(os.path.dirname(each(script)), "") for each in (os.path.abspath, os.path.realpath))

@@ -29,7 +29,12 @@ from meshcut.runtime.input import data_files, hashing, rehash
 from meshcut.runtime.input.batch_code import hash_batch_code
 from meshcut.runtime.input.data_sample import DataSample
 from meshcut.runtime.input.job_code import JobCode, text_of_module
-from meshcut.runtime.input.job_syntax import hash_syntax, modules_beside_main_script, texts_of_main_script
+from meshcut.runtime.input.job_syntax import (
+    hash_syntax,
+    modules_beside_main_script,
+    modules_named_by_main_script,
+    texts_of_main_script,
+)
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
@@ -91,9 +96,12 @@ class DataCheck:
         self._may_have_made_a_cache = any(os.path.isfile(path) or os.path.isdir(path) for path in opened.made)
         self._scripts = data_files.read_scripts(opened, has_job_file=text is not None)
         # A later batch may import more, and only a resume makes one.
-        self._texts = texts_of_main_script() if text is None else JobCode.capture(path, text).reachable_texts()
+        code = None if text is None else JobCode.capture(path, text)
+        self._texts = code.reachable_texts() if code else texts_of_main_script()
+        self.named_modules = code.named_modules() if code else modules_named_by_main_script()
+        """The modules that `SYNTAX` always covers, so that commits need not list them."""
         beside = modules_beside_main_script() if text is None else {}
-        for name in sorted(name for name in beside if beside[name] not in self._texts)[:MOST_IMPORTS]:
+        for name in sorted(beside.keys() - self.named_modules)[:MOST_IMPORTS]:
             self.origin[IMPORT, name] = xxhash.xxh3_64_intdigest(beside[name])
         self._compared = compared
         recorded_hash = log.run.invocation.data_hash if log.run and log.run.invocation else ""
@@ -169,15 +177,17 @@ class DataCheck:
     def _compare_imports(self, committed: Totals) -> set[Literal["edited", "not found"]]:
         """Hashes the modules that the commit names, and returns how any of them differ.
 
-        One that is not found may be in a folder that only a later batch puts on `sys.path`.
+        One that is not found may be in a folder that only a later batch puts on `sys.path`. A list that is full may
+        have left some out.
         """
-        differences: set[Literal["edited", "not found"]] = set()
-        for subject in (subject for subject in committed if subject[0] == IMPORT):
+        listed = [subject for subject in committed if subject[0] == IMPORT]
+        differences: set[Literal["edited", "not found"]] = {"not found"} if len(listed) >= MOST_IMPORTS else set()
+        for subject in listed:
             if (text := text_of_module(subject[1])) is None:
                 differences.add("not found")
                 continue
             self.origin[subject] = xxhash.xxh3_64_intdigest(text)
-            if self.origin[subject] != committed[subject] and text not in self._texts:  # `SYNTAX` judges those.
+            if self.origin[subject] != committed[subject]:
                 differences.add("edited")
         return differences
 
