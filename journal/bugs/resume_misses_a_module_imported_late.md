@@ -17,13 +17,25 @@ If one cannot be found, they are made again only if that takes under 10 s, and a
 The text is hashed, so a new comment in such a module holds a resume up, once. One that is [generated with another text at each start](generated_code_counts_as_an_edit.md) can do so each time.
 A commit of an older version names none. Time was not measured.
 
-**What failed.** Making the earlier batches again at every resume, for up to 10 s, was weighed and not built. It would leave long runs as they were, replay a `Stream` once more, and hang on a batch that waits for a file which is gone.
-Counting every `meshcut.Job` as edited [was tried](edit_to_batch_in_a_long_run.md), and held up unedited ones.
+**What failed.** Counting every `meshcut.Job` as edited [was tried](edit_to_batch_in_a_long_run.md), and held up unedited ones. Four more attempts are described below.
 
-**What remains.** Once the earlier batches take over 10 s to make, an edit is still missed in a module that no import statement leads to, if:
+**An independent review** found four faults, which are fixed:
 
-- a `meshcut.Job`'s script or notebook has imported it from outside its folder by the end of `batch(0)`. The `library_atop_a_script` case is expected to fail. Naming every module that the caller has loaded
-  would cover that. It was not built, since a whole checkout or a launcher's own modules would then be in every commit, and an update to any of them would hold the run up;
-- only a later batch puts its folder on `sys.path`.
+- Modules that the hash of the syntax covers were told by their text. So an edit was missed if the module had, before or after it, the text of another, as after `cp default.py config.py`. They are now told by name.
+- Loaders reported those modules too. A caller that had imported a checkout of SciPy got commits of 28 KB, where 0.7 KB is usual, and etcd never deletes an entry. The program now names them, and such a commit has 1.1 KB.
+- A module of a checkout of JAX or NumPy was listed but never found, so each resume made batches again for up to 10 s. Loaders leave those out.
+- A full list hid later modules even in a short run. It now counts as a module that is not found.
 
-In a run of any length, a job file's module is not seen if only a process that the job has started imports it, or if 1,024 others came first. Nothing was tried for those.
+The tests are `test_a_resume_notices_an_edit_to_a_module_that_no_…` and `test_commits_are_not_swollen_…` in `test_other_data.py`, and `test_a_loader_reports_no_module_…` in `test_batch_code.py`.
+The command follows the import statements once more, which was not timed. A commit that lists 1,024 modules has 45 KB or more.
+
+**What remains.** An edit to a module that no import statement leads to is still missed in four cases. Each has a test that is expected to fail. Each attempt below passed that test, and was undone because it
+held up a job that nobody had edited. Under Slurm such a job is refused once its loading so far outlasts one allocation. The first three cases need a run whose batches take over 10 s to make again.
+
+- A `meshcut.Job`'s script or notebook has imported it from outside its folder by the end of `batch(0)` (`library_atop_a_script`). Listing every module that the caller has loaded was tried.
+  Then a launcher's own module, which differed between nodes, counted as an edit. That failed the `launchers_module` case of `test_a_long_run_is_not_held_up_by_a_module_that_it_does_not_use`.
+- Only a later batch puts its folder on `sys.path` (`late_folder`). Recording the module's path beside its name was tried. Then a job that had been copied to another folder was held up by an edit to the old copy,
+  which failed the `old_copy` case of that test. Only the batch itself knows which copy it would import now.
+- 1,024 others came first (`too_many`). Counting a full list as an edit was tried, and made all of an unedited job's batches again. A list without a limit would outgrow an entry of etcd if each batch generates a module.
+- In a run of any length, only a process that the job has started imports it (`subprocess`). Making the earlier batches again at every resume, for up to 10 s, was tried.
+  Then an unedited job hung at a batch that waits for a file which has since been deleted. That can already happen if a listed module is not found, or a variable differs.
