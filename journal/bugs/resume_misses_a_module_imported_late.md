@@ -19,14 +19,15 @@ A commit of an older version names none. Time was not measured.
 
 **What failed.** Counting every `meshcut.Job` as edited [was tried](edit_to_batch_in_a_long_run.md), and held up unedited ones. Four more attempts are described below.
 
-**An independent review** found four faults, which are fixed:
+**An independent review** found five faults, which are fixed:
 
 - Modules that the hash of the syntax covers were told by their text. So an edit was missed if the module had, before or after it, the text of another, as after `cp default.py config.py`. They are now told by name.
-- Loaders reported those modules too. A caller that had imported a checkout of SciPy got commits of 28 KB, where 0.7 KB is usual, and etcd never deletes an entry. The program now names them, and such a commit has 1.1 KB.
+- The hash of the text left out a module that the caller had imported and that only a later batch's library leads to. With the same text the syntax is not looked at, so an edit to it was missed.
+- Loaders reported the modules that the syntax covers too. A caller that had imported a checkout of SciPy got commits of 28 KB, where 0.7 KB is usual, and etcd never deletes an entry. The program now names them, and such a commit has 1.1 KB.
 - A module of a checkout of JAX or NumPy was listed but never found, so each resume made batches again for up to 10 s. Loaders leave those out.
 - A full list hid later modules even in a short run. It now counts as a module that is not found.
 
-The tests are `test_a_resume_notices_an_edit_to_a_module_that_no_…` and `test_commits_are_not_swollen_…` in `test_other_data.py`, and `test_a_loader_reports_no_module_…` in `test_batch_code.py`.
+The tests are `test_a_resume_notices_an_edit_to_a_module_that_no_…`, `test_a_resume_notices_an_edit_to_a_callers_module_…` and `test_commits_are_not_swollen_…` in `test_other_data.py`, and `test_a_loader_reports_no_module_…` in `test_batch_code.py`.
 The command follows the import statements once more, which was not timed. A commit that lists 1,024 modules has 45 KB or more.
 
 **What remains.** An edit to a module that no import statement leads to is still missed in four cases. Each has a test that is expected to fail. Each attempt below passed that test, and was undone because it

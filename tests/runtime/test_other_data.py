@@ -587,3 +587,15 @@ def test_a_command_that_holds_thousands_of_files_can_train(tmp_path):
     script = 'ulimit -Sn 2048; for n in {3..1100}; do eval "exec $n</dev/null"; done; exec "$@"'
     with train(tmp_path, steps=2, prefix=("bash", "-c", script, "-")) as run:
         assert run.result()["committed_step"] == 2
+
+
+def test_a_resume_notices_an_edit_to_a_callers_module_that_only_a_later_batchs_library_uses(tmp_path):
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/job.py").write_text(LONG_RUN + ONLY_IN_ONE_BATCH)
+    (tmp_path / "caller.py").write_text(CALLER)
+    (tmp_path / "library.py").write_text("from inner import SKIPPED")
+    (tmp_path / "inner.py").write_text("from config import SKIPPED")
+    (tmp_path / "config.py").write_text("SKIPPED = {70}")
+    assert run_python(tmp_path, "caller.py", 3).returncode == 0
+    (tmp_path / "config.py").write_text("SKIPPED = {1}")
+    assert "at least one of batch(0) to batch(2)" in run_python(tmp_path, "caller.py", 4).stderr

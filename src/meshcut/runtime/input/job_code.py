@@ -99,11 +99,11 @@ class JobCode(msgspec.Struct, frozen=True):
     @property
     def hash(self) -> str:
         """A hash of the job's own files."""
-        return hashlib.blake2b(msgspec.msgpack.encode(self._own_texts()), digest_size=8).hexdigest()
+        return hashlib.blake2b(msgspec.msgpack.encode(self.own_texts()), digest_size=8).hexdigest()
 
     def variables_named_in(self, environment: Mapping[str, str]) -> list[tuple[str, str]]:
         """Returns the environment variables whose names the job's own files have in quotes, and so may read."""
-        quoted = {name for text in self._own_texts() for name in re.findall(rb"""(?<=["'])\w+(?=["'])""", text)}
+        quoted = {name for text in self.own_texts() for name in re.findall(rb"""(?<=["'])\w+(?=["'])""", text)}
         return sorted((name, value) for name, value in environment.items() if os.fsencode(name) in quoted)
 
     def reachable_texts(self, own_name: str = "") -> list[bytes]:
@@ -134,7 +134,7 @@ class JobCode(msgspec.Struct, frozen=True):
                     unread.append(name)
         return found
 
-    def _own_texts(self) -> list[bytes]:
+    def own_texts(self) -> list[bytes]:
         """Returns the files that the job imports or that lie in its folder, whatever else a command has imported."""
         folder = Path(self.job_file.path).parent
         others = {name for name in self.imported_earlier if not Path(self.modules[name].path).is_relative_to(folder)}

@@ -164,9 +164,9 @@ class DataCheck:
     def _hash_code(self, source: JobSource, code: JobCode | None, committed: Totals) -> None:
         self.origin[SOURCE] = self._functions
         if code:
-            frozen = {file.text for file in (code.job_file, *code.modules.values())}
-            not_yet_imported = (xxhash.xxh3_64_intdigest(text) for text in self._texts if text not in frozen)
-            parts = code.hash, sorted(source.settings.items()), sorted(self._scripts), *not_yet_imported
+            hashed = set(code.own_texts())
+            others = (xxhash.xxh3_64_intdigest(text) for text in self._texts if text not in hashed)
+            parts = code.hash, sorted(source.settings.items()), sorted(self._scripts), *others
             self.origin[SOURCE] = xxhash.xxh3_64_intdigest(repr(parts).encode())
             self.origin[CODE] = xxhash.xxh3_64_intdigest(repr((*parts, *code.variables_named_in(os.environ))).encode())
         if code and SYNTAX in committed and committed[SOURCE] == self.origin[SOURCE]:
