@@ -280,3 +280,13 @@ Someone who wrote neither the fixes nor the tests read the changes of b95d3fea a
 | The simulator's `_place` passes over a disk that has a copy | Sound. `CopyService._replicate_shard` does the same, and also tries a disk's next machine if the first fails. It still needs `copies` successes, now on distinct disks. Where no location is set, every machine is its own disk, so the seeded schedules are as they were. |
 | `OnDevices` takes its ranks, hosts and copies from its arguments | The same. Its earlier callers give three devices, and get the two ranks and two copies that they had. |
 | `test_a_machine_that_was_blamed_keeps_a_rank_…` sets `spread` from `next_spread` | The same. It follows a renaming, the count of 2 means what `True` did, and no assertion changed. |
+
+## A host that mounts another's directory
+
+Someone who wrote neither the fix nor the tests read the changes of 52e6ba32 to existing tests.
+
+| Change | Verdict |
+|---|---|
+| The spare in `test_the_agent_that_makes_way_for_another_directory_is_not_the_only_one_on_its_host` is on `a:2`, not `a:1` | The old test was wrong. `b:1` showed a directory of `a:1`, so it demanded a commit with both copies on one file system. The new one is as strict: its time and assertion are the same, the spare still shares host0's host, and it fails if the move does not keep the count of hosts. |
+| `test_agents_in_one_directory_still_end_a_run_that_has_no_other` also has that old layout | Stricter. Both cases must now also commit nothing. |
+| A mark for an expected failure is named `KNOWN_ISSUE` | The same. |

@@ -243,7 +243,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
-- [A host that mounted another's directory passed for a second device](mounted_directory_passes_for_a_device.md)
+- [A host that mounted another's directory passed for a second device (open for three copies on two file systems)](mounted_directory_passes_for_a_device.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
 - [A new leader reported a commit that had only one copy](new_leader_reports_a_commit_with_one_copy.md)

@@ -1,4 +1,4 @@
-# A host that mounted another's directory passed for a second device
+# A host that mounted another's directory passed for a second device (open for three copies on two file systems)
 
 **How it showed.** In an independent review of [the fix for two agents in one directory](two_agents_in_one_directory_end_the_run.md). Two agents had directories on host a's device, and an agent on host b mounted one of them.
 The run counted as being on two hosts, left a sound spare on a third idle, and kept every copy on a's device. With real processes, the loss of that device **took every commit**.
@@ -19,3 +19,16 @@ In none did the run end while a connected spare that had not been blamed was on 
 **Its limit.** Only a shared directory shows a mount, and only while both agents are connected. It does not show which host has the drive. Run directories must still be on the agents' own disks.
 
 **What failed.** Nothing.
+
+## A review
+
+An independent review of 52e6ba32 found no honest cluster that it ends. 240 simulated schedules had the same outcome and last commit as at 8c232e7d. They had reboots with new boot IDs, moved disks, containers,
+a shared directory with one copy, own directories on NFS, and lost leaders. In 40,000 random layouts the leader raised no error, and no rank went back and forth. It found three faults.
+
+- **Both copies could still be on one drive**, as at 8c232e7d. A mesh with a third file system passed the check, but the ring went by hosts, and so from the drive to its mount. Now each file system is one disk, if the mesh has
+  as many as copies and some of its devices are mounts of the same. Other meshes are placed as before. The test is `test_a_mesh_with_enough_file_systems_keeps_no_shard_on_only_one_of_them`.
+  Of 30,000 random layouts full of mounts, 1,981 no longer have a shard on one drive. The cost: in 5, a shard is now on two drives of one host, since nothing shows which host has a mounted drive.
+- **The leader was busy for 10 s before it refused** 256 agents and 256 spares in one directory, which is longer than it may be silent. The search came with 87774bfd. It now passes over a spare that would add nothing,
+  and takes 0.1 s. The test is `test_a_leader_soon_finds_that_none_of_many_spares_has_another_directory`.
+- **Open:** with fewer file systems than copies, the ring still goes by hosts and devices, and three copies on two hosts can all be on mounts of one. That was 1 of the 40,000 layouts.
+  `test_three_copies_on_two_hosts_are_not_all_on_mounts_of_one_file_system` is expected to fail. No fix was tried: the one above would leave such a mesh too few disks, and so end runs that may go on.

@@ -2,6 +2,7 @@ import asyncio
 import errno
 import shutil
 import socket
+import time
 from unittest import mock
 
 import pytest
@@ -213,6 +214,32 @@ def test_a_rank_that_is_held_back_for_two_other_hosts_goes_to_one_of_them():
     while membership.assign():
         pass
     assert [machine.name for machine in membership.machines()] == ["a", "e", "d"]
+
+
+def in_places(places: list[tuple[str, str]], ranks: int, copies: int) -> Membership:
+    """Agents on these devices and directories, of which the first have a rank each."""
+    membership = Membership(tuple(range(ranks)), copies)
+    for number, place in enumerate(places):
+        member = membership.hear(0, Status(str(number), str(number), 1, location=Location(*place)))
+        member.ranks = (number,) if number < ranks else ()
+    return membership
+
+
+def test_a_leader_soon_finds_that_none_of_many_spares_has_another_directory():
+    """All use one shared directory without `--copies 1`. A leader that is silent for seconds is taken for hung."""
+    membership = in_places([(f"h{number}:1", "shared") for number in range(512)], ranks=256, copies=2)
+    began_at = time.thread_time()
+    assert "use one directory" in membership.cannot_keep_copies(2) and not membership.move_to_another_directory()
+    assert time.thread_time() - began_at < 2
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_three_copies_on_two_hosts_are_not_all_on_mounts_of_one_file_system():
+    """The two spares show that only b:2 is another file system."""
+    places = [("a:1", "0"), ("a:2", "1"), ("b:1", "2"), ("b:2", "3"), ("b:1", "0"), ("b:1", "1")]
+    membership = in_places(places, ranks=4, copies=3)
+    holders = Placement(membership.machines(), 3).holders(0)
+    assert membership.cannot_keep_copies(3) or "3" in [machine.name for machine in holders]
 
 
 def test_no_generation_is_ended_for_a_spare_that_could_not_be_given_a_rank_yet():

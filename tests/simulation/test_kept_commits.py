@@ -647,6 +647,26 @@ def test_a_mesh_that_starts_on_one_file_system_gives_a_rank_to_a_spare_on_anothe
         assert world.commits and "host3" in world.open_log().last_ranks
 
 
+@pytest.mark.parametrize(
+    "places",
+    [
+        [("b:1", "0"), ("a:1", "1"), ("a:1", "0"), ("c:1", "3")],
+        [("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("d:1", "3"), ("b:1", "0")],
+    ],
+    ids=["a working agent shows the mount", "a spare shows it"],
+)
+def test_a_mesh_with_enough_file_systems_keeps_no_shard_on_only_one_of_them(places):
+    """Host b mounts a's device, so the ring must not go from the one to the other."""
+    with Scripted(ranks=4, hosts=len(places), slots=1, copies=2, last_step=10**6) as world:
+        for number, place in enumerate(places):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.run(5)
+        assert world.commits
+        for rank in range(4):
+            hosts = {world.machines[one.name].location.host for one in world.open_log().placement.holders(rank)}
+            assert len(hosts) == 2 and hosts != {"a", "b"}
+
+
 @KNOWN_ISSUE
 def test_a_sound_agent_gets_copies_soon_after_a_move_to_another_on_its_device_has_failed():
     with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
