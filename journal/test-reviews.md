@@ -290,3 +290,12 @@ Someone who wrote neither the fix nor the tests read the changes of 52e6ba32 to 
 | The spare in `test_the_agent_that_makes_way_for_another_directory_is_not_the_only_one_on_its_host` is on `a:2`, not `a:1` | The old test was wrong. `b:1` showed a directory of `a:1`, so it demanded a commit with both copies on one file system. The new one is as strict: its time and assertion are the same, the spare still shares host0's host, and it fails if the move does not keep the count of hosts. |
 | `test_agents_in_one_directory_still_end_a_run_that_has_no_other` also has that old layout | Stricter. Both cases must now also commit nothing. |
 | A mark for an expected failure is named `KNOWN_ISSUE` | The same. |
+
+## Like products, and the cost of a rotation
+
+Someone who wrote neither the fix nor the test read the changes of 9e2ad12c to existing tests.
+
+| Change | Verdict |
+|---|---|
+| `test_nothing_is_stored_for_a_rotation_…` computes its cosines and sines apart, where it cut them from one table | Weaker, and justified. The old case was not wrong: it guarded a cost that the fix now pays, and the changelog records that. It cannot hold together with "two strided factors", which has the same form and needs its products stored. The assertion is the same, and now covers tables from both `jnp` and NumPy. Nothing guards the cost for one table any more. A gradient through such a rotation kept its peak to 1 KB under three caps and without one, and its smallest plan. |
+| Two cases of `test_products_of_parts_of_an_array_keep_its_ties` lose their xfail, and seven are new | Stricter. The data and the assertions are the same. |

@@ -208,7 +208,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A finished job went back to the queue if its coordinators were slow to exit](finished_job_is_requeued_for_a_slow_exit.md)
 - [A job whose first node was lost while it waited for the commit log never went back to the queue](first_node_lost_before_the_steps_start.md)
 - [An array could miss a row of its own that was taken at a fixed index](fixed_index_misses_its_own_array.md)
-- [Products of two parts of an array could miss a tie](shifted_products_miss_a_tie.md)
+- [Products of two parts of an array could miss a tie (partly open)](shifted_products_miss_a_tie.md)
 - [A function that read only empty constants did not compile](only_empty_constants.md)
 - [On GPUs a flipped bit was found late in a step that ran slower than predicted (partly open)](flipped_bit_on_gpus_found_late.md)
 - [A flood of TLS handshakes kept new clients out, long after it had ended](flood_of_handshakes_blocks_new_clients.md)

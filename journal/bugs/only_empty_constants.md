@@ -11,4 +11,6 @@ and reads nothing else, failed with XLA's "expected at least one operand of @xla
 
 **Cost.** One more walk over each lowered module.
 
+**Review.** An independent review tried empty constants of floats, integers, booleans, complex numbers and keys, and a function that reads nothing, on two meshes. All agreed with `jax.jit`.
+
 **What failed.** Nothing.

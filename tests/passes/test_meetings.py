@@ -520,6 +520,46 @@ def test_products_of_parts_of_an_array_keep_its_ties(name, is_argument, monkeypa
     np.testing.assert_allclose(function(TIED), expected, atol=1e-3)
 
 
+def dot(a, b):
+    return a[:, 0] * b[:, 0] + a[:, 4] * b[:, 4]
+
+
+def norm(a):
+    return a[:, 0] ** 2 + a[:, 4] ** 2
+
+
+BESIDE_SQUARES = {
+    "neighbours": lambda t, _: norm(t[1:]) - dot(t[1:], t[:-1]),
+    "a separate copy": lambda t, copy: norm(t) + norm(copy) - 2 * dot(t, copy),
+}
+
+
+@pytest.mark.parametrize("name", BESIDE_SQUARES)
+def test_a_sum_of_squares_is_rounded_like_a_dot_product_of_the_same_array(name, monkeypatch):
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    function = meshcut.jit(BESIDE_SQUARES[name], jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),) * 2)
+    np.testing.assert_array_equal(function(TIED, TIED) == 0, BESIDE_SQUARES[name](TIED, TIED) == 0)
+
+
+def blend(t, u):
+    return t * TIED[0, 0] + u[:, ::-1] * -TIED[0, 0]
+
+
+STILL_FUSED = {
+    "three terms": lambda t, _: t[2:] * 1.3 - 2 * (t[1:-1] * 1.3) + t[:-2] * 1.3,
+    "a separate copy": lambda t, copy: blend(t, t) - blend(t, copy),
+}
+
+
+@pytest.mark.xfail(reason="a known issue, where XLA fuses a multiply and an add", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("name", STILL_FUSED)
+def test_longer_sums_of_products_keep_their_ties(name, monkeypatch):
+    monkeypatch.delenv("MESHCUT_DISTURB")
+    t = jnp.repeat(TIED, 2, axis=0)
+    function = meshcut.jit(STILL_FUSED[name], jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),) * 2)
+    np.testing.assert_array_equal(function(t, t) == 0, STILL_FUSED[name](t, t) == 0)
+
+
 @pytest.mark.parametrize("halves", [lambda h: jnp.split(h, 2, -1), lambda h: jnp.unstack(h.reshape(8, -1, 2), axis=-1)])
 @pytest.mark.parametrize("tables", [jnp, np])
 def test_nothing_is_stored_for_a_rotation_or_for_queries_and_keys(halves, tables):
@@ -544,6 +584,16 @@ def test_nothing_is_stored_for_a_blend_of_neighbours():
 def test_nothing_is_stored_for_a_squared_distance():
     graph = run_passes(as_written(lambda x: x[::2] ** 2 + x[1::2] ** 2, TIED).graph, [AddReshardPoints()])
     assert not any(op.name == "materialize" for op in graph.ops)
+
+
+def test_the_factors_of_two_products_may_compare_constant_keys():
+    first, second, third = jax.random.split(jax.random.key(0), (3, 24))
+
+    def masked(x):
+        return x[1:] * (first == second) + x[:-1] * (third == third)
+
+    function = meshcut.jit(masked, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),))
+    np.testing.assert_array_equal(function(TIED), masked(TIED))
 
 
 def test_the_search_for_stored_values_is_not_cubic_in_the_rows_that_a_loop_sets():

@@ -32,12 +32,13 @@ class _Products:
         self._arrays: dict[Value, set[Hashable]] = {}
 
     def alike(self) -> set[Value]:
-        found = set[Value]()
+        found, squares = set[Value](), list[Value]()
         compared = defaultdict[tuple[Value, str], set[Value]](set)
         for op in self.flow.nests:
             if (name := name_of(op)) not in ("add", "sub") or not is_float(op.results[0]):
                 continue
             if name == "add" and all(map(self._is_real_square, op.operands)):
+                squares += filter(self.flow.is_rounded, op.operands)
                 continue
             first, second = map(self._products_in, op.operands)
             for one in first:
@@ -46,7 +47,13 @@ class _Products:
                 for other in others - found if one in found else others:
                     if self._are_alike(one, other, is_difference=name == "sub"):
                         found |= {one, other}
-        return found
+        # `x * x + y * y` must be rounded like `x * x2 + y * y2`, which it equals at a tie.
+        arrays = {array for each in found for array in self._arrays_in(each)}
+        return found | {each for each in squares if arrays and not arrays.isdisjoint(self._arrays_in(each))}
+
+    def _arrays_in(self, product: Value) -> set[Hashable]:
+        factors = map(self._bare, self.flow.producers[product].operands)
+        return {array for factor in factors for array in self._arrays_behind(factor)}
 
     def _is_real_square(self, value: Value) -> bool:
         """A sum of these, such as a squared distance, cannot cancel."""
@@ -68,7 +75,7 @@ class _Products:
 
     def _match(self, first: Value, second: Value, depth: int) -> bool:
         """Returns whether two factors are parts of one array, one function of such parts, or like constants."""
-        if first.constant is not None and second.constant is not None:
+        if all(each.constant is not None and not each.type.is_key for each in (first, second)):
             return first is second or _share_a_magnitude(np.asarray(first.constant), np.asarray(second.constant))
         if not self._arrays_behind(first).isdisjoint(self._arrays_behind(second)):
             return True
