@@ -214,6 +214,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [A flood of TLS handshakes kept new clients out, long after it had ended](flood_of_handshakes_blocks_new_clients.md)
 - [What the forward pass computed twice did not always meet itself exactly](forward_pass_computes_a_value_twice.md)
 - [Code that a job generates anew at each start counts as an edit](generated_code_counts_as_an_edit.md)
+- [A module that a later batch imports is called an edit (open)](late_import_is_called_an_edit.md)
 - [Gloo deadlocked while connecting if a connection's first bytes came in pieces](gloo_drops_a_fragmented_connection.md)
 - [On the jax engine, a peer that was 30 s late for its first collective aborted the step](gloo_gives_up_on_a_late_peer.md)
 - [GPU workers compile again in every recovery (open)](gpu_workers_compile_in_every_recovery.md)

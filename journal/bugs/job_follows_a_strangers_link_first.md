@@ -34,3 +34,6 @@ A step whose callback holds `realpath` by name may need `--allow-change program`
 - A link that is swapped just as the job calls a `chdir` that was imported before the job. Its audit event comes before the call.
 - A relative name with an `opener` is still judged in the current directory. A prototype wrapped `open` to see the opener. An `open` that is kept as a class's attribute then became a method, one that was bound earlier could not be pickled on Python 3.11, and warnings named the wrapper's line.
   The first could be mended, but `io.FileIO` takes an opener too, and its event is the same with and without one. Wrapping every `open` of every job is too much risk for a refusal that another directory avoids.
+
+**A second independent review,** of 58fc6841, found no regression. On Python 3.11 and 3.13, `realpath` and `Path.resolve` gave the same results and errors for 1,508 paths with and without the guard, while threads entered and left it. So they did under coverage.py on 3.11.
+Jobs whose step, batch, derivative or own primitive calls `realpath` resumed in the same process, and from runs of b72e954f and 8c232e7d. Under the guard, `inspect.getsource(os.path.realpath)` returns the stand-in's text, where it otherwise raises `OSError`.

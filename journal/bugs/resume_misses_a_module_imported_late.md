@@ -40,3 +40,7 @@ held up a job that nobody had edited. Under Slurm such a job is refused once its
 - 1,024 others came first (`too_many`). Counting a full list as an edit was tried, and made all of an unedited job's batches again. A list without a limit would outgrow an entry of etcd if each batch generates a module.
 - In a run of any length, only a process that the job has started imports it (`subprocess`). Making the earlier batches again at every resume, for up to 10 s, was tried.
   Then an unedited job hung at a batch that waits for a file which has since been deleted. That can already happen if a listed module is not found, or a variable differs.
+
+**A second independent review,** of cab28dad, found no wrong answer, and changed no source. All 15 example jobs, at their smallest, resumed with the undisturbed digest, and a further resume made no earlier batch again. b72e954f had begun two of them, and two ran on JAX 0.12.2.
+With etcd and three agents, one of them killed, an edit to a late module was refused, and the run went on with the undisturbed digest once it was undone. A long run was not held up by a `.venv` beside its script, or by modules generated with the same text or under new names.
+It was by [one whose text changes](generated_code_counts_as_an_edit.md). Packages in a plain folder beside a script, as from `pip install --target`, took a commit from 0.6 to 3 KB. It also found [an older false message](late_import_is_called_an_edit.md).

@@ -329,6 +329,40 @@ def test_a_long_run_is_not_held_up_by_code_that_it_generates_anew_at_each_start(
     assert not (tmp_path / "data/made1").exists()
 
 
+A_BATCH_GENERATES_CODE = """
+import importlib, sys, time
+sys.path.append(os.environ["GENERATED"])
+
+def batch(n, batch=batch):
+    if n == 2:
+        with open(f"{os.environ['GENERATED']}/generated.py", "w") as file:
+            file.write(f"# Made at {time.time()}")
+        importlib.invalidate_caches()
+        importlib.import_module("generated")
+    return batch(n)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its text may choose the data (README, Known issues).")
+def test_a_long_run_is_not_held_up_by_code_that_a_batch_generates_anew(tmp_path, tmp_path_factory, start, monkeypatch):
+    monkeypatch.setenv("GENERATED", str(tmp_path_factory.mktemp("generated")))
+    (tmp_path / "job.py").write_text(LONG_RUN + A_BATCH_GENERATES_CODE)
+    start(steps=3, mesh="data=1").result()
+    (tmp_path / "data/made1").unlink()
+    start(mesh="data=1").result()
+    assert not (tmp_path / "data/made1").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a resume imports it (README, Known issues).")
+def test_a_job_is_not_called_edited_for_what_its_last_batch_imports(tmp_path, start):
+    (tmp_path / "late.py").write_text("")
+    imports_late = "def batch(n, batch=batch):\n    n and __import__('late')\n    return batch(n)\n"
+    (tmp_path / "job.py").write_text(LONG_RUN + imports_late)
+    start(steps=3, mesh="data=1").result()
+    (resume := start(mesh="data=1")).result()
+    assert "has been edited" not in resume.errors
+
+
 @pytest.mark.xfail(strict=True, reason="A variable may differ on each node (README, Known issues).")
 def test_a_long_run_notices_a_variable_that_changes_its_earlier_batches(tmp_path, start, monkeypatch):
     (tmp_path / "job.py").write_text(LONG_RUN)
