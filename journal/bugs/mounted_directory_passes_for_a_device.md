@@ -28,6 +28,8 @@ a shared directory with one copy, own directories on NFS, and lost leaders. In 4
 - **Both copies could still be on one drive**, as at 8c232e7d. A mesh with a third file system passed the check, but the ring went by hosts, and so from the drive to its mount. Now each file system is one disk, if the mesh has
   as many as copies and some of its devices are mounts of the same. Other meshes are placed as before. The test is `test_a_mesh_with_enough_file_systems_keeps_no_shard_on_only_one_of_them`.
   Of 30,000 random layouts full of mounts, 1,981 no longer have a shard on one drive. The cost: in 5, a shard is now on two drives of one host, since nothing shows which host has a mounted drive.
+  With real processes, a spare showed the mount and a worker was then killed. The other device lacked shards of the next commits before this fix, and had all with it.
+  Where that spare never started, it lacked them with the fix too, which is the limit above.
 - **The leader was busy for 10 s before it refused** 256 agents and 256 spares in one directory, which is longer than it may be silent. The search came with 87774bfd. It now passes over a spare that would add nothing,
   and takes 0.1 s. The test is `test_a_leader_soon_finds_that_none_of_many_spares_has_another_directory`.
 - **Open:** with fewer file systems than copies, the ring still goes by hosts and devices, and three copies on two hosts can all be on mounts of one. That was 1 of the 40,000 layouts.
