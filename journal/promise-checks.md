@@ -1121,3 +1121,37 @@ Someone who had written neither 94f5b450 nor 87774bfd ran the four scenarios wit
 | New: a host mounts a directory of the mesh's only device, beside a sound spare, and that device is lost | **P33**, **P47**, **P56**: every commit was lost | held |
 
 After the run, the judge expects `meshcut serve` to start on every machine. In the shared directory, one of the two tried the other's address and was refused with code 2, which the judge flags as P56.
+
+## The check on the final code
+
+Someone who had written none of the code made these runs at 3fa73701, each once. Run 40 has the new seed 280104, and the others 280103. The limits, timing, workloads and judge are unchanged, and nothing in the tree was edited meanwhile.
+
+| Run | Scenarios | Faults | Steps | Exports | Worst abort | Worst recovery | Flagged |
+|---|---|--:|--:|--:|--:|--:|---|
+| 40 | all 19, unchanged | 81 | 4,561 | 334 | 8.4 s | 33 s | **P30**, **P46** |
+| 41 | the 8 of runs 36 and 37 | 8 | 1,561 | 62 | 0.1 s | 51 s | none |
+| 42 | the 7 of run 38 | 26 | 1,569 | 159 | 6.9 s | 47 s | **P48** |
+| 43 | the 5 of run 39 | 22 | 1,483 | 159 | 5.0 s | 46 s | none |
+| 44 | the reviews' 5 with mounted directories | 5 | 2,154 | 78 | none timed | 8 s, and one never | **P47**, **P56** |
+| 45 | 2 that were added before | 7 | 754 | 63 | 5.1 s | 6 s | none |
+
+**No run had a wrong bit, a lost commit or a late abort. Run 40 did not pass, and found one new bug,** in the order of reports. Floats were within 2.3e-7, and no worker passed 85% of `process_bytes`, but for one that was inflated.
+In run 40 the judge caught 15 of 15 doctored records. The runs overlapped, on 12 of 32 cores, beside the full CI, a fuzzer and other tests, at loads of up to 216. So the times are no measurements.
+A process beside them never overslept, or waited for a sync, for over 0.3 s. Only run 40 had busy processes of its own.
+
+| Flagged | What the record showed | Verdict |
+|---|---|---|
+| P30, run 40 | A leader was paused between the commit of step 180 and its event. It woke and reported 180, just after its successor had reported 180 and 183. The digests were right. | **New,** and [open](bugs/woken_leader_reports_an_old_commit.md). The simulator shows it at 8c232e7d too. |
+| P46, run 40 | One machine's `batch(173)` was given other trips while step 154 ran, since batches are made ahead. The workers aborted 5.6 s later, as they reached that step, and named the leaf and the machine. | The abort was right, and the scenario is wrong: it expects that step within a second, and had closed the fault after 3.5 s. It was neither changed nor run again. |
+| P48, run 42 | On stand-ins, no step came for 20 to 44 s after eight resumes. | Known: [workers compile again](bugs/gpu_workers_compile_in_every_recovery.md). It had been 22 s at most. |
+| P47, P56, run 44 | The only spare with a directory of its own was killed as it began to work. The run ended with code 1, and named two agents in one directory. | Known: [two agents in one directory](bugs/two_agents_in_one_directory_end_the_run.md). |
+| P56, run 44, twice | After the run, `meshcut serve` in the shared directory tried the other agent's address, and was refused with code 2. | As in the review above. The code is documented, and the judge does not expect it. |
+
+- Run 41 has the late host that lost every commit in run 36, the spare in a working agent's directory, and the three edits that a resume had missed. All held.
+- In run 44 three scenarios lost the device of a mounted directory, and no commit with it. In another, a spare showed a mount, and the other device had every shard after the next recovery.
+- Run 45 has floods, a search for the secret, a link that corrupts, parted coordinators and 11 kills of a fork server. It was added so that P52 and P66 have a run on this code.
+
+The test files that [promises.md](promises.md) says passed were run once beside these, with no failure. One test was skipped, for lack of f16 arithmetic.
+**A review of 420cbe44,** by reading and in the simulator, found [two ways in which mounts still leave a shard on one drive or one host](bugs/mounted_directory_passes_for_a_device.md#a-second-review). One of them came with that commit.
+
+**Not checked:** the other 59 added scenarios; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.

@@ -457,6 +457,17 @@ def test_a_strangers_link_chooses_nothing_if_it_appears_just_before_an_earlier_c
         Path("data").read_text()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only reads of files are checked.")
+@pytest.mark.parametrize("how", ["lists", "writes"])
+def test_a_job_neither_lists_nor_writes_to_a_strangers_folder(scratch, how):
+    as_stranger('mkdir -m 777 "$1/theirs"; touch "$1/theirs/name"', scratch)
+    with pytest.raises(BadInput, match="Another user"), guarding_reads():
+        if how == "lists":
+            os.listdir(scratch / "theirs")
+        else:
+            (scratch / "theirs/samples").write_text("7")
+
+
 @pytest.mark.parametrize("installed", ["PYTHONPATH", "editable"])
 def test_a_colleagues_module_that_import_would_find_may_be_lazy(scratch, monkeypatch, installed):
     as_stranger('mkdir "$1"; cd "$1"; echo "X = 7" > theirs.py; echo "1 / 0" > unused.py', lib := scratch / "lib")

@@ -244,7 +244,7 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
-- [A host that mounted another's directory passed for a second device (open for three copies on two file systems)](mounted_directory_passes_for_a_device.md)
+- [A host that mounted another's directory passed for a second device (partly open)](mounted_directory_passes_for_a_device.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
 - [A new leader reported a commit that had only one copy](new_leader_reports_a_commit_with_one_copy.md)
@@ -305,4 +305,5 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
 - [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
 - [The Slurm watcher changed another job, and took a booting one for broken](watcher_acts_on_the_wrong_job.md)
+- [A leader that wakes reports an old commit after later ones (open)](woken_leader_reports_an_old_commit.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)

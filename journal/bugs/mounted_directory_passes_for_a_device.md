@@ -1,4 +1,4 @@
-# A host that mounted another's directory passed for a second device (open for three copies on two file systems)
+# A host that mounted another's directory passed for a second device (partly open)
 
 **How it showed.** In an independent review of [the fix for two agents in one directory](two_agents_in_one_directory_end_the_run.md). Two agents had directories on host a's device, and an agent on host b mounted one of them.
 The run counted as being on two hosts, left a sound spare on a third idle, and kept every copy on a's device. With real processes, the loss of that device **took every commit**.
@@ -34,3 +34,18 @@ a shared directory with one copy, own directories on NFS, and lost leaders. In 4
   and takes 0.1 s. The test is `test_a_leader_soon_finds_that_none_of_many_spares_has_another_directory`.
 - **Open:** with fewer file systems than copies, the ring still goes by hosts and devices, and three copies on two hosts can all be on mounts of one. That was 1 of the 40,000 layouts.
   `test_three_copies_on_two_hosts_are_not_all_on_mounts_of_one_file_system` is expected to fail. No fix was tried: the one above would leave such a mesh too few disks, and so end runs that may go on.
+
+## A second review
+
+An independent review of 420cbe44 changed no source. It found no commit that can no longer be found or healed, and no sound cluster that is refused.
+
+- In 60 simulated schedules a spare that showed a mount came and went, amid killed workers, lost leaders and emptied disks. The ring changed in 50. Each run went on, and every kept commit ended up on all the machines that were to keep it.
+  An export was not run. By its code it asks every machine of the present and the earlier placements, whatever their disks.
+- Of 60,000 random layouts full of mounts, with two or three copies, 1,445 that 8c232e7d accepted are refused. Each of those had had a shard on too few drives. In 3,157 the worst shard is on more drives than it was.
+
+Two faults are **open**, with expected failures in `tests/simulation/test_kept_commits.py`. No fix was tried for either, for lack of time.
+
+- **A shard can be on two drives of one host, where 8c232e7d had it on two hosts** (`test_a_mount_of_one_device_…`). A file system is taken to be on the host of its first agent, which may only mount it.
+  This is the cost that the first review names. It was so in 15 of those layouts. In one more, the new ring put a shard on one drive, through a mount that nothing showed. The fix stays, since the old bug was far more common.
+- **The ring ignores a mount that is shown too early or too late** (`test_a_mount_that_a_spare_has_shown_…`). It is made as a generation starts, from the agents that are connected then. So it is not mended when a spare comes and shows a mount,
+  and goes back to the drive and its mount at the first recovery after that spare has left. Both copies of a shard are then on one drive, as at 8c232e7d, and as they are if no two agents share a directory.

@@ -25,4 +25,4 @@ A stranger's empty file passes only if it is named like a lock.
   Creating the file in the hook would override the mode that an `opener` gives it. The same holds for a folder that is swapped for a file under `os.open`. Linux's `fs.protected_regular` and `fs.protected_symlinks` close the first race for names directly in a public directory.
 - The event of `open` comes before its `opener` is called, and does not mention it. So a relative name is still judged in the current directory there. [Wrapping `open` was tried later](job_follows_a_strangers_link_first.md).
 
-Both have an expected failure in tests/test_permissions.py.
+Both have an expected failure in tests/test_permissions.py. So do a folder that the job lists and a file that it only writes (`test_a_job_neither_lists_…`), which were never checked. No fix was tried for those.

@@ -667,6 +667,43 @@ def test_a_mesh_with_enough_file_systems_keeps_no_shard_on_only_one_of_them(plac
             assert len(hosts) == 2 and hosts != {"a", "b"}
 
 
+def hosts_with_copies(world: Scripted) -> list[set[str]]:
+    """For each shard, the hosts of the agents that are to keep it."""
+    holders = map(world.open_log().placement.holders, range(world.setup.ranks))
+    return [{world.machines[one.name].location.host for one in some} for some in holders]
+
+
+@KNOWN_ISSUE
+def test_a_mount_of_one_device_of_a_host_leaves_no_shard_on_that_host_alone():
+    """The spare shows that b:1 and a:1 are one file system, which is then taken to be on b, and a:2 on another host."""
+    places = [("b:1", "0"), ("c:1", "1"), ("a:1", "2"), ("a:2", "3"), ("d:1", "4"), ("a:1", "0")]
+    with Scripted(ranks=5, hosts=6, slots=1, copies=2, last_step=10**6) as world:
+        for number, place in enumerate(places):
+            world.machines[f"host{number}"].location = Location(*place)
+        world.run(5)
+        assert world.commits and all(hosts - {"a", "b"} for hosts in hosts_with_copies(world))
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("spare", ["comes late", "leaves"])
+def test_a_mount_that_a_spare_has_shown_keeps_no_second_copy(spare):
+    """Host b mounts a's device. The ring is made only as a generation starts, and from the agents that are there."""
+    with Scripted(ranks=3, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:
+        for number, place in enumerate([("a:1", "0"), ("b:1", "1"), ("c:1", "2"), ("b:1", "0")]):
+            world.machines[f"host{number}"].location = Location(*place)
+        if spare == "comes late":
+            world.machines["host3"].power_off()
+            world.run(4)
+            world.machines["host3"].power_on()
+        else:
+            world.run(4)
+            world.machines["host3"].power_off()
+            world.run(10)
+            world.worker(0).kill()
+        world.run(20)
+        assert all("c" in hosts for hosts in hosts_with_copies(world))
+
+
 @KNOWN_ISSUE
 def test_a_sound_agent_gets_copies_soon_after_a_move_to_another_on_its_device_has_failed():
     with Scripted(ranks=2, hosts=4, slots=1, copies=2, last_step=10**6, step_s=0.5, commit_every=2) as world:

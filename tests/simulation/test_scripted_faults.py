@@ -285,6 +285,28 @@ def test_standbys_learn_the_outcome():
 
 
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a_later_one(copies):
+    with running(num_coordinators=2, copies=copies, last_step=10**6) as world:
+        leader = world.coordinator_hosts[0].coordinator
+        feed = leader.feed
+
+        def sleep_before_hearing_of_a_commit(event) -> None:
+            if isinstance(event, s.Committed):
+                leader.feed = feed
+                leader.later(0, feed, event)
+                leader.pause()
+            else:
+                feed(event)
+
+        leader.feed = sleep_before_hearing_of_a_commit
+        world.run(12)
+        leader.wake()
+        world.run(1)
+        assert world.commits == sorted(world.commits)
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too():
     world = running(num_coordinators=2)
     world.cut_off("coordinator1")
