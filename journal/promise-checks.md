@@ -1141,7 +1141,7 @@ A process beside them never overslept, or waited for a sync, for over 0.3 s. Onl
 
 | Flagged | What the record showed | Verdict |
 |---|---|---|
-| P30, run 40 | A leader was paused between the commit of step 180 and its event. It woke and reported 180, just after its successor had reported 180 and 183. The digests were right. | **New,** and [open](bugs/woken_leader_reports_an_old_commit.md). The simulator shows it at 8c232e7d too. |
+| P30, run 40 | A leader was paused between the commit of step 180 and its event. It woke and reported 180, just after its successor had reported 180 and 183. The digests were right. | **New,** and [partly fixed](bugs/woken_leader_reports_an_old_commit.md). The simulator shows it at 8c232e7d too. |
 | P46, run 40 | One machine's `batch(173)` was given other trips while step 154 ran, since batches are made ahead. The workers aborted 5.6 s later, as they reached that step, and named the leaf and the machine. | The abort was right, and the scenario is wrong: it expects that step within a second, and had closed the fault after 3.5 s. It was neither changed nor run again. |
 | P48, run 42 | On stand-ins, no step came for 20 to 44 s after eight resumes. | Known: [workers compile again](bugs/gpu_workers_compile_in_every_recovery.md). It had been 22 s at most. |
 | P47, P56, run 44 | The only spare with a directory of its own was killed as it began to work. The run ended with code 1, and named two agents in one directory. | Known: [two agents in one directory](bugs/two_agents_in_one_directory_end_the_run.md). |

@@ -305,5 +305,5 @@ Those that are still open are in the README's [known issues](../../README.md#kno
 - [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
 - [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
 - [The Slurm watcher changed another job, and took a booting one for broken](watcher_acts_on_the_wrong_job.md)
-- [A leader that wakes reports an old commit after later ones (open)](woken_leader_reports_an_old_commit.md)
+- [A leader that wakes reports an old commit after later ones (partly open)](woken_leader_reports_an_old_commit.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)

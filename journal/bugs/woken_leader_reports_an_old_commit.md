@@ -1,15 +1,16 @@
-# A leader that wakes reports an old commit after later ones (open)
+# A leader that wakes reports an old commit after later ones (partly open)
 
 **How it showed.** In [run 40 of the promise check](../promise-checks.md#the-check-on-the-final-code). The leader's machine was paused for 6.4 s, between the commit of step 180 and its event.
-The standby resumed from step 180, and reported 180 and 183. The old leader then woke and reported 180, with the same digest, 0.3 s before it stepped down. No commit was lost.
+The standby resumed from step 180, and reported 180 and 183. The old leader then woke and reported 180, with the same digest, 4 ms later. No commit was lost.
 
-**Cause.** A leader records the event when it hears that its commit is in the log, however long ago it was written. It does so at 8c232e7d too.
-The repository's checker allows just this report. The documents did not, and nor does the independent check.
+**Cause.** A leader [checks that it still leads](replaced_leader_reports_an_old_commit.md) before it reports a commit, but the event got its `time` only after that check. The pause fell between the two.
 
-**Fix.** None, so this is a known issue. By its code, a progress display or the metrics would show the earlier step until the next commit, if they got that event after a later one. That was not run.
+**Fix.** The time is read before the check, so no pause can make it later than a successor's events. A history that is sorted by `time`, as the documents say to read it, has this commit in its place.
 
-**Test.** `test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a_later_one` in `tests/simulation/test_scripted_faults.py`, which is expected to fail with local disks and with a shared one.
+**Test.** `test_a_commit_is_reported_with_the_time_at_which_its_leader_was_known_to_lead` in `tests/runtime/test_services.py`.
 
 **Cost.** None.
 
-**What failed.** Nothing was tried, for lack of time. A leader can also be paused after any check that it still leads.
+**What remains.** The line is still written when the leader wakes, so whoever follows the file sees it after later ones. By its code, a progress display or the metrics then show the earlier step until the next commit.
+No check can prevent that, since a pause can follow any check, and the file is not fenced as the log is.
+`test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a_later_one` in `tests/simulation/test_scripted_faults.py` looks at the order of the lines, and is expected to fail.

@@ -312,6 +312,36 @@ def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
     assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
 
 
+def test_a_commit_is_reported_with_the_time_at_which_its_leader_was_known_to_lead(tmp_path):
+    """A pause may come after the last look at the log, and a successor may report later commits during it."""
+    slept_at = []
+
+    async def scenario() -> None:
+        log = start_run(tmp_path, small_schema())
+        log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
+        config, secret = CoordinatorConfig("program", (0,), 10, num_coordinators=2, copies=2), rpc.Secret.generate()
+        others, welcome = (rpc.Address(),), Welcome(log.identity)
+        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, others, welcome)
+
+        def sleep_and_report(answer) -> None:
+            if isinstance(answer, s.Committed):
+                slept_at.append(time.time())
+                time.sleep(0.01)
+                service.perform(s.Record("commit", {"step": answer.log.step}))
+
+        with open_listener(rpc.Address()) as listener:
+            service = CoordinatorService(setup, listener)
+            service.feed = sleep_and_report
+            await service._ask_log(s.BeginGeneration("", True))
+            await service._ask_log(s.WriteCommit(2, EMPTY_COMMIT.checksums, "digest"))
+            service.perform(s.Record("commit", {"step": 3}))
+            await service.close()
+
+    asyncio.run(scenario())
+    times = {event["step"]: event["time"] for event in events.read_events(tmp_path) if event["event"] == "commit"}
+    assert times[1] <= times[2] <= slept_at[0] < times[3]
+
+
 @pytest.mark.parametrize(
     ("copies", "effects", "reported"),
     [
