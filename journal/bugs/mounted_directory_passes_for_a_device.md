@@ -18,7 +18,7 @@ In none did the run end while a connected spare that had not been blamed was on 
 
 **Its limit.** Only a shared directory shows a mount, and only while both agents are connected. It does not show which host has the drive. Run directories must still be on the agents' own disks.
 
-**What failed.** Nothing.
+**What failed.** Nothing in this fix. [Later attempts](#attempts-that-failed) at what it leaves open did.
 
 ## A review
 
@@ -43,9 +43,36 @@ An independent review of 420cbe44 changed no source. It found no commit that can
   An export was not run. By its code it asks every machine of the present and the earlier placements, whatever their disks.
 - Of 60,000 random layouts full of mounts, with two or three copies, 1,445 that 8c232e7d accepted are refused. Each of those had had a shard on too few drives. In 3,157 the worst shard is on more drives than it was.
 
-Two faults are **open**, with expected failures in `tests/simulation/test_kept_commits.py`. No fix was tried for either, for lack of time.
+Two faults are **open**, with expected failures in `tests/simulation/test_kept_commits.py`. Fixes for the first and for half of the second [were tried afterwards](#attempts-that-failed).
 
 - **A shard can be on two drives of one host, where 8c232e7d had it on two hosts** (`test_a_mount_of_one_device_…`). A file system is taken to be on the host of its first agent, which may only mount it.
   This is the cost that the first review names. It was so in 15 of those layouts. In one more, the new ring put a shard on one drive, through a mount that nothing showed. The fix stays, since the old bug was far more common.
 - **The ring ignores a mount that is shown too early or too late** (`test_a_mount_that_a_spare_has_shown_…`). It is made as a generation starts, from the agents that are connected then. So it is not mended when a spare comes and shows a mount,
   and goes back to the drive and its mount at the first recovery after that spare has left. Both copies of a shard are then on one drive, as at 8c232e7d, and as they are if no two agents share a directory.
+
+## Attempts that failed
+
+Each was a prototype of `Membership.machines`, compared with 420cbe44 on the second review's 60,000 layouts, for which it is known where each drive really is. None was run in the simulator or with real processes.
+A fix was to be kept only if no layout got worse, since the last change to the ring had caused a new fault. **None was kept.** Each mends the ring for the layout of its test, and none refuses a further layout.
+
+**Two drives of one host.** Hosts are *joined* if they show one file system. The numbers count layouts, by their worst shard. *Worse* means on fewer drives or fewer hosts.
+
+| Attempt | On more hosts | Worse | Of those, now on one drive |
+|---|---|---|---|
+| Joined hosts are one host | 1,242 | 741 | 203 |
+| The same, only if that leaves as many hosts as copies | 1,151 | 213 | 203 |
+| As the second, joining only the hosts of working agents | 848 | 147 | 135 |
+| As the third, only if all the holders of some shard may be on one host | 712 | 137 | 129 |
+| The ring of 8c232e7d, wherever it has each shard on enough file systems | 14 | 26 | 2 |
+| The ring of 8c232e7d, wherever it has each shard on enough hosts that are not joined | 5 | 0 | 0 |
+
+The first four help more layouts than they harm, but most of the harm is the graver kind, with all copies on one drive. Each such layout has a mount that nothing shows, and the changed ring happens to go from a drive to that mount.
+
+The last came closest. It mends 5 of the 16 layouts that have a shard on fewer hosts than at 8c232e7d. But in 2 layouts that already had a shard on one host, it adds another. And with 300,000 layouts, the worst shard
+is on more hosts in 33 and on fewer in 4, in 3 of which it is now on one drive. Those 4 also have mounts that nothing shows.
+
+**A spare that shows a mount and leaves.** The ring was made from the file systems that were known before the spares left, if the mesh had as many of those as copies. With the spares of every layout gone, the worst shard was on more drives
+in 1,064 layouts and on more hosts in 934. In 12 it was now on one host, and in 1 of those on one drive: remembering a mount also keeps the fault above alive. A real fix would have to forget a mount when
+a device's number is used again or a disk is moved, and a new leader would know nothing. Neither was modelled. No fix was tried for a spare that comes late, which needs a new generation.
+
+**What is left to try.** The leader cannot tell a drive from a mount of it. An agent could report whether its run directory is on a network file system, which changes the protocol. That was not tried.
