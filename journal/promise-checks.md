@@ -1147,6 +1147,9 @@ A process beside them never overslept, or waited for a sync, for over 0.3 s. Onl
 | P47, P56, run 44 | The only spare with a directory of its own was killed as it began to work. The run ended with code 1, and named two agents in one directory. | Known: [two agents in one directory](bugs/two_agents_in_one_directory_end_the_run.md). |
 | P56, run 44, twice | After the run, `meshcut serve` in the shared directory tried the other agent's address, and was refused with code 2. | As in the review above. The code is documented, and the judge does not expect it. |
 
+- An independent review of the record agrees on P46. The batch was made 19 steps ahead, and the window closed at 3.5 s, after step 165. Step 173 was reported at 5.49 s, and all six workers aborted step 174 by 5.57 s.
+  So the fault was replaced. Its window now lasts until the step with that batch is reached, and every abort must come within the same 10 s of that, without the old second of slack. An abort of an earlier step is still flagged.
+  Its author tried it in three short runs, which held. In one the step came 3.6 s after its batch. Someone else has to check it.
 - Run 41 has the late host that lost every commit in run 36, the spare in a working agent's directory, and the three edits that a resume had missed. All held.
 - In run 44 three scenarios lost the device of a mounted directory, and no commit with it. In another, a spare showed a mount, and the other device had every shard after the next recovery.
 - Run 45 has floods, a search for the secret, a link that corrupts, parted coordinators and 11 kills of a fork server. It was added so that P52 and P66 have a run on this code.
