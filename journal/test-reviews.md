@@ -299,3 +299,13 @@ Someone who wrote neither the fix nor the test read the changes of 9e2ad12c to e
 |---|---|
 | `test_nothing_is_stored_for_a_rotation_…` computes its cosines and sines apart, where it cut them from one table | Weaker, and justified. The old case was not wrong: it guarded a cost that the fix now pays, and the changelog records that. It cannot hold together with "two strided factors", which has the same form and needs its products stored. The assertion is the same, and now covers tables from both `jnp` and NumPy. Nothing guards the cost for one table any more. A gradient through such a rotation kept its peak to 1 KB under three caps and without one, and its smallest plan. |
 | Two cases of `test_products_of_parts_of_an_array_keep_its_ties` lose their xfail, and seven are new | Stricter. The data and the assertions are the same. |
+
+## The promise check's `skew` fault
+
+Someone who wrote neither the old fault nor the new one read both, the judge, and the record of [run 40](promise-checks.md#the-check-on-the-final-code). That check is not in this repository.
+
+| Change | Verdict |
+|---|---|
+| The fault's window lasts until the step with the skewed batch is reached | The old fault was wrong. It took that step to begin within 1 s of the batch's making, but a loader may be 64 batches ahead. In run 40 the window closed at 3.5 s, the step began at 5.5 s, and its right abort was called needless. No rank's abort was timed. |
+| Every rank's 10 s count from the report of the step before | As strict. That is the promise. It is a second stricter where the step comes at once, and it is now applied where the step comes late. A step that hangs is still timed from the last report. The judge, the skew, the 2 s and two commits that follow, and the limit on the next commit are the same. |
+| An abort of an earlier step is flagged | As strict, with two limits. It is flagged under P47, not P46, and not if the run then ends with code 1. An abort of either of the two steps before the skewed one is let pass. The old window let any abort pass, in about a dozen steps. |

@@ -15,10 +15,11 @@ The standby resumed from step 180, and reported 180 and 183. The old leader then
 No check can prevent that, since a pause can follow any check, and the file is not fenced as the log is.
 `test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a_later_one` in `tests/simulation/test_scripted_faults.py` looks at the order of the lines, and is expected to fail.
 
-Two kinds of `commit` event are still dated when they are written, so a pause just before that can put them after a successor's by `time` too. This is from reading the code, and was not run:
+Two kinds of `commit` event are still dated when they are written, so a pause just before that can put them after a successor's by `time` too:
 
-- With local disks, a commit that landed after its generation had failed is held back until its copies are whole. No check of the lead comes before that report.
+- With local disks, a commit that landed after its generation had failed is held back until its copies are whole. No check of the lead comes before that report. This is from reading the code, and has no test.
 - A new leader reports the commit that it found, unless its own history has it. On a shared disk a successor's report is there already, but with local disks it may not have arrived.
+  `test_an_inherited_commit_is_not_dated_after_a_successors_later_one` in `tests/runtime/test_services.py` shows that for the report at a run's end, and is expected to fail.
 
 ## An independent review
 

@@ -342,6 +342,36 @@ def test_a_commit_is_reported_with_the_time_at_which_its_leader_was_known_to_lea
     assert times[1] <= times[2] <= slept_at[0] < times[3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is dated when it is written, with no look at the log")
+def test_an_inherited_commit_is_not_dated_after_a_successors_later_one(tmp_path):
+    """With local disks the leader reports it as the run ends. It sleeps just before that, and is replaced."""
+    here, there = tmp_path / "here", tmp_path / "there"
+
+    async def scenario() -> None:
+        log = start_run(here, small_schema())
+        log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
+        config, secret = CoordinatorConfig("program", (0,), 10, num_coordinators=2, copies=2), rpc.Secret.generate()
+        others, welcome = (rpc.Address(),), Welcome(log.identity)
+        setup = CoordinatorSetup(config, b"", secret, "here", str(here), Policy(), None, others, welcome)
+        with open_listener(rpc.Address()) as listener:
+            service = CoordinatorService(setup, listener)
+            service.feed = service.finish = lambda _: None
+            await service._ask_log(s.BeginGeneration("", True))
+            log.refresh()
+            log.begin_generation("successor")
+            log.commit(2, EMPTY_COMMIT.checksums)
+            events.append_lines(there, events.encode_event("commit", {"step": 2}))
+            time.sleep(0.01)
+            service.perform(s.Conclude(Outcome(1)))
+            await service.close()
+
+    here.mkdir()
+    there.mkdir()
+    asyncio.run(scenario())
+    history = sorted([*events.read_events(here), *events.read_events(there)], key=lambda event: event["time"])
+    assert [event["step"] for event in history if event["event"] == "commit"] in ([1, 2], [2])
+
+
 @pytest.mark.parametrize(
     ("copies", "effects", "reported"),
     [
