@@ -1142,14 +1142,14 @@ A process beside them never overslept, or waited for a sync, for over 0.3 s. Onl
 | Flagged | What the record showed | Verdict |
 |---|---|---|
 | P30, run 40 | A leader was paused between the commit of step 180 and its event. It woke and reported 180, just after its successor had reported 180 and 183. The digests were right. | **New,** and [partly fixed](bugs/woken_leader_reports_an_old_commit.md). The simulator shows it at 8c232e7d too. |
-| P46, run 40 | One machine's `batch(173)` was given other trips while step 154 ran, since batches are made ahead. The workers aborted 5.6 s later, as they reached that step, and named the leaf and the machine. | The abort was right, and the scenario is wrong: it expects that step within a second, and had closed the fault after 3.5 s. It was neither changed nor run again. |
+| P46, run 40 | One machine's `batch(173)` was given other trips while step 154 ran, since batches are made ahead. The workers aborted 5.6 s later, as they reached that step, and named the leaf and the machine. | The abort was right, and the scenario is wrong: it expects that step within a second, and had closed the fault after 3.5 s. It was replaced, as below. |
 | P48, run 42 | On stand-ins, no step came for 20 to 44 s after eight resumes. | Known: [workers compile again](bugs/gpu_workers_compile_in_every_recovery.md). It had been 22 s at most. |
 | P47, P56, run 44 | The only spare with a directory of its own was killed as it began to work. The run ended with code 1, and named two agents in one directory. | Known: [two agents in one directory](bugs/two_agents_in_one_directory_end_the_run.md). |
 | P56, run 44, twice | After the run, `meshcut serve` in the shared directory tried the other agent's address, and was refused with code 2. | As in the review above. The code is documented, and the judge does not expect it. |
 
 - An independent review of the record agrees on P46. The batch was made 19 steps ahead, and the window closed at 3.5 s, after step 165. Step 173 was reported at 5.49 s, and all six workers aborted step 174 by 5.57 s.
   So the fault was replaced. Its window now lasts until the step with that batch is reached, and every abort must come within the same 10 s of that, without the old second of slack. An abort of an earlier step is still flagged.
-  Its author tried it in three short runs, which held. In one the step came 3.6 s after its batch. Someone else has to check it.
+  Its author tried it in three short runs, which held. In one the step came 3.6 s after its batch. Someone else [has checked it](test-reviews.md#the-promise-checks-skew-fault).
 - Run 41 has the late host that lost every commit in run 36, the spare in a working agent's directory, and the three edits that a resume had missed. All held.
 - In run 44 three scenarios lost the device of a mounted directory, and no commit with it. In another, a spare showed a mount, and the other device had every shard after the next recovery.
 - Run 45 has floods, a search for the secret, a link that corrupts, parted coordinators and 11 kills of a fork server. It was added so that P52 and P66 have a run on this code.
@@ -1158,3 +1158,21 @@ The test files that [promises.md](promises.md) says passed were run once beside 
 **A review of 420cbe44,** by reading and in the simulator, found [two ways in which mounts still leave a shard on one drive or one host](bugs/mounted_directory_passes_for_a_device.md#a-second-review). One of them came with that commit.
 
 **Not checked:** the other 59 added scenarios; the newest JAX, real GPUs, Slurm, jumps of the clock, and any job but one.
+
+## The check after the last fix
+
+c04570d1 changed the dating of `commit` events after the runs above. Someone who had written none of the code then made these two runs on that source, each once, and no others. Nothing in the tree was edited meanwhile.
+
+| Run | Scenarios | Seed | Faults | Steps | Exports | Worst abort | Worst recovery | Flagged |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 46 | all 19, unchanged, so with the old `skew` | 280105, new | 81 | 4,512 | 409 | 7.5 s | 27 s | none |
+| 47 | `local-disks`, and 4 with the [new `skew`](test-reviews.md#the-promise-checks-skew-fault), among them `jax-shared` | 280104, as in run 40 | 31 | 1,152 | 94 | 8.5 s | 27 s | none |
+
+**Both passed.** Floats were within 2.3e-7, and no worker passed 84% of `process_bytes`. In run 46 the judge caught 15 of 15 doctored records.
+The runs overlapped, on 12 of 32 cores, beside other tests, at loads of 61 to 176. So the times are no measurements. A process beside them never overslept, or waited for a sync, for over 0.2 s.
+
+- Run 47 repeats the case that showed [the late commit](bugs/woken_leader_reports_an_old_commit.md), but a seed does not fix the timing. Its pause came 0.3 s after a commit's event, and so missed the gap. The evidence for that fix is its test, and the review that stopped a leader in that gap.
+- In run 47 the skewed batches were at most 6 steps ahead, against 19 in run 40, so the old `skew` would have passed too. Each time all six workers aborted the right step, within 0.3 s of the report of the one before.
+- The judge sorts commits by `time`. It does not see the order of their lines, which is still open.
+
+**Not checked again:** the scenarios of runs 41 to 45, among them those that flagged the known bugs of P47, P48 and P56, and all that those runs left out.
