@@ -27,3 +27,15 @@ No run had a failure, and the digests were as above: one for the main job, and o
 | the small decoder on the jax engine | 2.548, 2.451, 2.385 | 2.434, 2.466, 2.445 | 1.00 |
 
 These jobs have no `while` or `cond`, so the agreements are not timed. Neither are tiny steps, a lost machine, or the proxy before etcd.
+
+## The last fixes
+
+These store products that tie, hash modules that are imported late, and note the links that a job follows. An idle machine with 32 cores ran 8c232e7d and 3fa73701 in turn, from empty caches.
+The figures are seconds. Both gave the same plan hash in every row. Digests were not compared here.
+
+| | 8c232e7d | 3fa73701 | ratio of the medians |
+|---|---|---|--:|
+| planning the 18B decoder | 8.8, 8.4, 9.2 | 10.5, 9.2, 10.1 | 1.14 |
+| the same, unrolled | 44.4, 41.7, 60.2 | 50.8, 41.7, 39.8 | 0.94, within the noise |
+| training the demo for 300 steps | 7.1, 7.1, 7.1 | 7.0, 7.3, 7.1 | 1.00 |
+| resuming it for 10 more | 4.8, 4.1, 4.5 | 4.5, 4.3, 4.4 | 0.98 |

@@ -196,12 +196,15 @@ A model takes about two core-minutes, and those in progress at the end are not c
 | 9668e162 | 1400000 | 39 | 228 | 102 | 0 | 0 | 0 | 0 |
 | 898338dd | 1500000 | 138 | 804 | 377 | 0 | 2 | 0 | 2 |
 | d907cb36 | 1600000 | 31 | 174 | 72 | 0 | 0 | 0 | 2 |
+| 9e2ad12c | 1700000 | 117 | 652 | 224 | 0 | 1 | 0 | 2 |
+| 7c5ea0bd | 1800000 | 178 | 1,055 | 556 | 0 | 0 | 2 | 5 |
 
 - The first campaign's five wrong answers were NaN gradients with disturbed bits, and had one cause, which is fixed: a mask was shared between two copies that the user wrote.
 - The later wrong answer, seed 1200305, had NaN gradients with no disturbance. [It is fixed](bugs/custom_backward_pass_misses_its_own_maximum.md). Reviews of that fix led to three more, and the campaign began again after each.
-- Of the false refusals, 1010113 has been cured, and 1010082 was the judge's mistake. 1200207 and 1300208 [are open](bugs/a_larger_caps_plan_fits_a_refused_cap.md).
-- The errors are seeds 1100327, 1200092, 1200199, 1200415, 1200453, 1200455, 1200551, 1300167, 1500029 and 1500137. JAX 0.10.2 raises them in the reference, before Meshcut runs.
+- Of the false refusals, 1010113 has been cured, and 1010082 was the judge's mistake. 1200207, 1300208, 1800069 and 1800124 [are open](bugs/a_larger_caps_plan_fits_a_refused_cap.md).
+- The errors are seeds 1100327, 1200092, 1200199, 1200415, 1200453, 1200455, 1200551, 1300167, 1500029, 1500137 and 1700102. JAX 0.10.2 raises them in the reference, before Meshcut runs.
 - Since the search skips loops that save no memory, the runaway 1100294 is refused in about 140 of its 200 core-seconds. The others [are open](bugs/planning_runs_away.md).
   A compile also counts as one if it gets nowhere in 800 s by the clock, and the last campaigns ran at the lowest priority.
+- Replayed at 8c232e7d, before the last fixes, 1800069 and 1800124 are falsely refused too, and 1800006, 1800128 and 1800140 run away too.
 
 No campaign of 2,000 models has run on one version of this code, and only the last row is of the final compiler. Such a campaign takes about two hours on 32 idle cores.

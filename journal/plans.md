@@ -32,8 +32,8 @@ still not exact at this size.
 
 ## The README's figures
 
-`benchmarks/published_models.py` made them again with the compiler of 89faad7d, and once more with that of 00f85a15, on JAX 0.10.2. Every row fits 32 GB on 64x8, and none of
-the README's figures moved. JAX's own, the accelerators' and the script's other rows were not made again.
+`benchmarks/published_models.py` made them again with the compiler of 89faad7d, and then with those of 00f85a15 and 7c5ea0bd, on JAX 0.10.2. Every row fits 32 GB on 64x8. Only Hugging Face's
+Llama 70B moved, from 27.6 and 2,630.3 GB, after the fixes for [products that tie](bugs/shifted_products_miss_a_tie.md). The row with `--microbatches 1` was last made at 9e2ad12c. JAX's own, the accelerators' and the script's other rows were not made again.
 
 | GB for each device | held | sent |
 |---|--:|--:|
@@ -43,7 +43,7 @@ the README's figures moved. JAX's own, the accelerators' and the script's other 
 | without it, unrolled | 27.4 | 575.7 |
 | without it, with sequences of 32,768 | 27.5 | 1,007.0 |
 | Hugging Face Llama 8B | 27.3 | 146.4 |
-| Hugging Face Llama 70B | 27.6 | 2,630.3 |
+| Hugging Face Llama 70B | 27.7 | 2,702.8 |
 | Hugging Face T5 | 31.4 | 466.1 |
 | Hugging Face Whisper | 27.9 | 91.1 |
 | MaxText 8B | 27.8 | 40.6 |

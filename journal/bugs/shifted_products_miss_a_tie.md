@@ -13,7 +13,7 @@ Separate arguments that only happen to hold equal numbers do not match either. N
 The one for a rotation used to cut its cosines and sines from one table. That is the very form of "two strided factors", so it now computes them apart, as the examples do.
 
 **Cost.** A step with such products stores them, and its run needs `--allow-change program` once. The rule finds none in the examples, and no golden file changed. It does find them in a rotary embedding that cuts its
-cosines and sines from one table. The 18B `decoder` on 64x8, rewritten in that way, kept its peak and its traffic to the byte, and its predicted step grew by 0.007%. No step was timed, and the README's published models were not planned again.
+cosines and sines from one table. The 18B `decoder` on 64x8, rewritten in that way, kept its peak and its traffic to the byte, and its predicted step grew by 0.007%. No step was timed. The README's published models [all still fit](../plans.md#the-readmes-figures), and Hugging Face's Llama 70B sends 2.8% more.
 
 **Review.** An independent review found two faults that the rule had brought, and mended both. A factor that compares constant keys crashed the compiler (`test_the_factors_of_two_products_may_compare_constant_keys`).
 And `x * x2 + y * y2` was stored while `x ** 2 + y ** 2` was not, so they differed at a tie where `jax.jit` has them equal (`test_a_sum_of_squares_is_rounded_like_…`). Such squares are now stored too.
@@ -23,6 +23,6 @@ with a loss on `diff` of its states took 37 s to plan, against 28 s, and one of 
 
 **Still open.** Both cases of `test_longer_sums_of_products_keep_their_ties` are expected to fail. In `t[2:] * c - 2 * (t[1:-1] * c) + t[:-2] * c` no two like products are the operands of one sum. That missed before too,
 and `jax.jit` misses it. In `f(t, t) - f(t, copy)` only the first call's products are stored, so this rule brought that miss, and `jax.jit` is exact. No fix was tried for either. Nothing in a program says which separate
-arrays are equal, so only storing every product that is added would close the second.
+arrays are equal, so only storing every product that is added would close the second. The rule stays, because a root of a difference of neighbours is a far likelier formula than that one.
 
 **What failed.** Counting every `slice` as a selection cures the first two cases, but stores more activations in `decoder`, `decoder_unrolled`, `gqa_lm` and `state_space`, so every run of theirs would be another program.
