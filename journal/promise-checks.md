@@ -1176,3 +1176,20 @@ The runs overlapped, on 12 of 32 cores, beside other tests, at loads of 61 to 17
 - The judge sorts commits by `time`. It does not see the order of their lines, which is still open.
 
 **Not checked again:** the scenarios of runs 41 to 45, among them those that flagged the known bugs of P47, P48 and P56, and all that those runs left out.
+
+### The last campaigns and scripts
+
+Each was run once, beside the full CI, at loads of up to about 170.
+
+| At c04570d1 | Runs | Faults | Violations | Worst abort | Not checked |
+|---|--:|--:|--:|--:|---|
+| The checker's campaign, native engine, seed 0 | 38 | 152 | 0 | 8.7 s | 11 digests |
+| The same, jax engine | 39 | 148 | 0 | 8.7 s | 11 digests and one export |
+
+The scripts ran at 3fa73701, which differs only in the dating of `commit` events. Of the 138, 134 exited with 0 on JAX 0.10.2, and one more needs JAX 0.12.2.
+`slow_link_deep_queue_false_abort` failed, which is a known issue, and [two cannot set up their fault](promises.md#the-scripts-that-did-not-exit-with-0). Of the 36 for answers and memory, 35 exited with 0 on JAX 0.12.2,
+and the other is `overrun_is_never_noticed`. All 60 older reproductions exited with 0.
+
+**That CI failed in one run of its campaign.** A `meshcut train` exited with 143 as it started, before any fault, and so its run never committed. It had stopped as a standby does only on a signal.
+In the same half second one of the older reproductions, `agent_in_another_runs_dir.sh`, ended on that machine with `kill $(jobs -p)`. Bash then still lists that script's agent, which had ended long before.
+Process IDs were wrapping about every 50 s, and the agent's was 48 s old. So we take it that the script signalled a stranger, though nothing recorded the sender. The test is unchanged. Do not run that script beside anything else.
