@@ -1184,7 +1184,7 @@ Each was run once, beside the full CI, at loads of up to about 170.
 | At c04570d1 | Runs | Faults | Violations | Worst abort | Not checked |
 |---|--:|--:|--:|--:|---|
 | The checker's campaign, native engine, seed 0 | 38 | 152 | 0 | 8.7 s | 11 digests |
-| The same, jax engine | 39 | 148 | 0 | 8.7 s | 11 digests and one export |
+| The same, jax engine | 39 | 148 | 0 | 8.7 s | 11 digests, one export, and two faults that found nothing to strike |
 
 The scripts ran at 3fa73701, which differs only in the dating of `commit` events. Of the 138, 134 exited with 0 on JAX 0.10.2, and one more needs JAX 0.12.2.
 `slow_link_deep_queue_false_abort` failed, which is a known issue, and [two cannot set up their fault](promises.md#the-scripts-that-did-not-exit-with-0). Of the 36 for answers and memory, 35 exited with 0 on JAX 0.12.2,

@@ -16,7 +16,7 @@ The second has since given way to [a wider rule](shifted_products_miss_a_tie.md)
 **Test.** `test_the_product_of_an_array_meets_that_of_its_first_row` and `test_products_of_parts_of_an_array_keep_its_ties` in `tests/passes/test_meetings.py`. The two `test_nothing_is_stored_for_…` beside them guard the cost.
 
 **Cost.** A step with such a meeting stores the two products, and the array if it is computed. Its run needs `--allow-change program` once. No example stores anything more. The full-size plans of `decoder` (18B, on 64x8),
-`gqa_lm`, `vit`, `long_context` and `moe` kept their traffic and their peak to the byte. The README's published models were not planned again.
+`gqa_lm`, `vit`, `long_context` and `moe` kept their traffic and their peak to the byte. The README's published models [all still fit](../plans.md#the-readmes-figures).
 
 **Review.** An independent review found that the second rule took cubic time on an unrolled loop that sets rows: 17 s for 200 rows, against 1.1 s before it. The wider rule takes 2.8 s
 (`test_the_search_for_stored_values_is_not_cubic_…`). The first rule stores the whole array in each trip of such a loop, and a residual stream to which its own first token is added.
