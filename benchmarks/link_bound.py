@@ -13,7 +13,7 @@ import numpy as np
 from meshcut.backends.cpu.transport.message_plan import message_plan
 from meshcut.backends.executable import Bucket, Bundle, Move
 from meshcut.compiler import Options, compile_job
-from meshcut.frontend import JobSpec, load_job
+from meshcut.job import JobSpec, load_job
 from meshcut.spmd.program import Program
 from meshcut.spmd.traffic import sendings
 from meshcut.target import Target

@@ -27,11 +27,11 @@ from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
 from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
-from meshcut.frontend import followed_links, guarded_imports
-from meshcut.frontend.guarded_reads import guarding_reads
-from meshcut.frontend.load import read_job_file
-from meshcut.frontend.opened_files import OpenedFiles, recording_files
 from meshcut.hardware import read_target
+from meshcut.job import followed_links, guarded_imports
+from meshcut.job.guarded_reads import guarding_reads
+from meshcut.job.load import read_job_file
+from meshcut.job.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input.hashing import batch_totals
 from meshcut.runtime.telemetry.events import append_lines
 from meshcut.runtime.telemetry.status import run_status
@@ -783,7 +783,7 @@ def test_a_plan_is_not_written_through_a_strangers_link(scratch, precious, flag,
 
 LOADER = """
 import sys
-from meshcut.frontend.load import JobSpec, load_job
+from meshcut.job.load import JobSpec, load_job
 
 SOURCE = b'''
 import pathlib, sys
@@ -827,7 +827,7 @@ def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that
 CALLER = """
 import sys
 import tests.support.stranger
-from meshcut.frontend.load import JobSpec, load_job
+from meshcut.job.load import JobSpec, load_job
 from meshcut.runtime.input.job_code import job_imports
 
 with job_imports(sys.argv[1]):

@@ -14,8 +14,8 @@ from .errors import BadInput as BadInput
 from .errors import DoesNotFit as DoesNotFit
 from .errors import IgnoredAnnotation as IgnoredAnnotation
 from .errors import MeshcutError as MeshcutError
-from .frontend import Job as Job
 from .ir import constrain as constrain
+from .job import Job as Job
 from .report.plan import Plan as Plan
 from .rules import Factor as Factor
 from .rules import Rule as Rule

@@ -9,8 +9,8 @@ from jax import default_backend
 
 import meshcut
 from meshcut.backends.accelerator import compiler
-from meshcut.frontend import as_target
 from meshcut.hardware import TARGETS
+from meshcut.job import as_target
 
 H100, V6E = TARGETS["h100"].accelerator, TARGETS["tpu-v6e"].accelerator
 JOB = """

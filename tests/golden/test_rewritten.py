@@ -11,9 +11,9 @@ from meshcut.compiler.frontier import Frontier
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
-from meshcut.frontend import JobSpec, load_job
 from meshcut.frontend.trace import trace_job
 from meshcut.ir.settings import own_settings
+from meshcut.job import JobSpec, load_job
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.target import Target

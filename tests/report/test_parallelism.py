@@ -50,7 +50,7 @@ def test_weights_are_named_by_what_tells_them_apart(pattern, ending):
 
 
 def test_a_warning_is_shown_at_once_while_planning(capsys):
-    said, logger = [], logging.getLogger("meshcut.frontend.guarded_imports")
+    said, logger = [], logging.getLogger("meshcut.job.guarded_imports")
     for say in (None, said.append):
         with progress.planning_progress(say):
             logger.warning("Meshcut does not import %s", "theirs.py")

@@ -10,7 +10,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from meshcut.frontend.opened_files import OpenedFiles, recording_files
+from meshcut.job.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input.batch_code import hash_batch_code
 from meshcut.runtime.input.data_files import read_scripts
 from meshcut.runtime.input.job_code import JobCode, SourceFile

@@ -12,7 +12,7 @@ import pytest
 from meshcut.backends.executable import Leaf
 from meshcut.checkpoint import digest
 from meshcut.data import TokenFiles
-from meshcut.frontend.opened_files import OpenedFiles, recording_files
+from meshcut.job.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.input import data_files, hashing
 from meshcut.runtime.input.block_files import block_of
 from meshcut.runtime.launch import data_check

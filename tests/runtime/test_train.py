@@ -11,7 +11,7 @@ import safetensors.numpy
 
 from meshcut import checkpoint, runtime
 from meshcut.errors import MeshcutError
-from meshcut.frontend import JobSpec, load_job
+from meshcut.job import JobSpec, load_job
 from tests.runtime.commands import JOB, STEPS, eventually, files_of, is_gone, train
 from tests.runtime.job import build
 

@@ -12,9 +12,9 @@ from typing import Any
 
 from meshcut.compiler import Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
-from meshcut.frontend import Job, JobSpec, load_job
-from meshcut.frontend.load import expect_more_calls
-from meshcut.frontend.target_devices import on_host
+from meshcut.job import Job, JobSpec, load_job
+from meshcut.job.load import expect_more_calls
+from meshcut.job.target_devices import on_host
 from meshcut.runtime.input.job_code import expire_job_imports, job_imports
 from meshcut.sharding import Mesh
 

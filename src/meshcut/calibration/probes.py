@@ -14,7 +14,7 @@ import numpy as np
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.frontend import Job
+from meshcut.job import Job
 
 AXES = BETWEEN, INSIDE = "between", "inside"
 WIDTH = 960

@@ -17,7 +17,7 @@ from meshcut.hardware import TARGETS, find_target, read_target
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
-    from meshcut.frontend import Job, JobSpec
+    from meshcut.job import Job, JobSpec
 
 
 def _flag(name: str, help: str, **more: Any) -> Any:
@@ -78,13 +78,13 @@ class PlanFlags:
 
     def load_job(self, mesh: dict[str, int] | None = None) -> "Job":
         """Builds the job, by default for the mesh that the flags give."""
-        from meshcut.frontend import load_job
+        from meshcut.job import load_job
 
         return load_job(self._job_spec(), mesh or self.mesh_sizes())
 
     def _job_spec(self) -> "JobSpec":
         from meshcut.compiler import accelerator_of
-        from meshcut.frontend import JobSpec
+        from meshcut.job import JobSpec
 
         accelerator = accelerator_of(self.options())
         return JobSpec(str(self.job.absolute()), parse_settings(self.settings), accelerator=accelerator)

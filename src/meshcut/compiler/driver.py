@@ -28,11 +28,11 @@ from meshcut.compiler.refusal import refusal
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
-from meshcut.frontend import Job, JobSpec, as_target, load_job
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.garbage import without_garbage_collection
 from meshcut.ir.settings import own_settings
+from meshcut.job import Job, JobSpec, as_target, load_job
 from meshcut.passes.base import sharing_work
 from meshcut.sharding import Mesh
 from meshcut.target import Accelerator

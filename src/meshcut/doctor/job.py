@@ -16,8 +16,8 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.calibration.probes import AXES, BETWEEN, INSIDE
-from meshcut.frontend import Job
 from meshcut.ir import constrain
+from meshcut.job import Job
 
 COLLECTIVES = ("all-gather", "reduce-scatter", "all-reduce", "all-to-all", "permute")
 TURNS = (None, INSIDE, BETWEEN)

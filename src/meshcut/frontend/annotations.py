@@ -18,8 +18,8 @@ from jax.sharding import NamedSharding, PartitionSpec
 from meshcut.errors import BadInput
 from meshcut.frontend.flax_metadata import rule_pairs, specs_from_metadata
 from meshcut.frontend.jaxprs import type_of
-from meshcut.frontend.job import Job, leaf_name, named_leaves
 from meshcut.ir import ArrayType, Spec
+from meshcut.job.definition import Job, leaf_name, named_leaves
 from meshcut.planner import Constraint
 from meshcut.sharding import Mesh
 

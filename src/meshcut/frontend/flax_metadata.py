@@ -17,7 +17,7 @@ from typing import Any
 import jax
 from jax.sharding import PartitionSpec
 
-from meshcut.frontend.job import AxisRules, leaf_name
+from meshcut.job.definition import AxisRules, leaf_name
 
 _NNX_KEYS = ("out_sharding", "sharding_names", "sharding")
 """The metadata under which NNX has kept the names, latest release first."""

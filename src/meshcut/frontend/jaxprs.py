@@ -11,10 +11,10 @@ from jax.extend.core import ClosedJaxpr
 from jax.extend.core.primitives import convert_element_type_p
 
 from meshcut.errors import BadInput
-from meshcut.frontend.job import leaf_name
-from meshcut.frontend.user_code import user_code
 from meshcut.ir import ArrayType
 from meshcut.jax_compat import abstract_mesh
+from meshcut.job.definition import leaf_name
+from meshcut.job.user_code import user_code
 
 logger = logging.getLogger(__name__)
 

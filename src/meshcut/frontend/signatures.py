@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 import jax
 
 from meshcut.frontend.jaxprs import type_of
-from meshcut.frontend.job import leaf_name, named_leaves
 from meshcut.ir import ArrayType
+from meshcut.job.definition import leaf_name, named_leaves
 
 MOST_LEAVES_NAMED = 5
 

@@ -6,41 +6,21 @@ which every layer shares.
 """
 
 import os
-import sys
-import sysconfig
 from functools import cache, lru_cache
 from types import CodeType
 from typing import Any
 
 from jax.extend.source_info_util import new_name_stack
 
-from meshcut.ir.graph import Frame, Phase, Source, installed_path
-
-FRAMEWORKS = frozenset(
-    {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
-    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt"}
-    | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
-)
-"""Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
+from meshcut.ir.graph import Frame, Phase, Source
+from meshcut.job.user_code import is_model_file
 
 _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
 """The entry that JAX's transposition leaves in the name stack of each equation that it makes."""
 _RECOMPUTED = "rematted_computation"
 """The scope in which `jax.checkpoint` repeats the forward pass."""
-_FRONT_END = os.path.dirname(__file__) + os.sep
-
-
-@cache
-def is_model_file(path: str) -> bool:
-    """Tells whether a file is the user's own or an installed library's, and not part of Python or of a framework."""
-    if inside := installed_path(path):
-        parts = inside.removesuffix(".py").split(os.sep)
-        return FRAMEWORKS.isdisjoint((parts[0], ".".join(parts[:2])))
-    # A framework may be installed from a checkout, as Meshcut often is.
-    folders = [folder for name in FRAMEWORKS for folder in getattr(sys.modules.get(name), "__path__", ())]
-    prefixes = [folder + os.sep for folder in (*folders, sysconfig.get_path("stdlib"))]
-    is_compiled = path.endswith((".pyx", ".pxi"))  # Cython gives no full paths.
-    return not is_compiled and not path.startswith((*prefixes, "<frozen", "<string>", "<@beartype"))
+_CALLERS = tuple(os.path.join(os.path.dirname(os.path.dirname(__file__)), name, "") for name in ("frontend", "job"))
+"""The packages that call the user's code."""
 
 
 def source_of(equation: Any, caller: Source) -> Source:
@@ -68,7 +48,7 @@ def _model_frames(traceback: Any) -> tuple[Frame, ...]:
     for code, offset in zip(*traceback.raw_frames(), strict=True):
         if is_model_file(code.co_filename):
             frames.append(Frame(code.co_filename, _line(code, offset), code.co_qualname))
-        elif frames and code.co_filename.startswith(_FRONT_END):
+        elif frames and code.co_filename.startswith(_CALLERS):
             break
     return tuple(frames[::-1])
 

@@ -13,17 +13,17 @@ from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, of_state, replicated
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.function import TracedFunction
-from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
-from meshcut.frontend.job import Job, named_leaves
 from meshcut.frontend.placement import ConstraintPolicy
 from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.signatures import leaf_types
-from meshcut.frontend.user_code import user_code
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
+from meshcut.job.definition import Job, named_leaves
+from meshcut.job.guarded_reads import guarding_reads
+from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
 

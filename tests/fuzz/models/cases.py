@@ -25,7 +25,7 @@ import numpy as np
 
 import meshcut
 from meshcut.errors import BadInput, DoesNotFit
-from meshcut.frontend.job import leaf_name, named_leaves
+from meshcut.job.definition import leaf_name, named_leaves
 from meshcut.report.plan import Plan
 from meshcut.target import Link, Target
 from meshcut.units import parse_bytes

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import jax
 import numpy as np
 
-from meshcut.frontend.job import named_leaves
+from meshcut.job.definition import named_leaves
 from tests.fuzz.models.model import Model
 from tests.fuzz.models.rounding import with_random_rounding
 from tests.support.partitioned import QUICK_COMPILE

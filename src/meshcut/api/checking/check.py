@@ -21,7 +21,7 @@ from meshcut.compiler import Compiled, Options, compile_job
 from meshcut.compiler.forced import KINDS, Forced, build_side_by_side, plan_forced_rewrites
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
-from meshcut.frontend import Job, as_target
+from meshcut.job import Job, as_target
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 

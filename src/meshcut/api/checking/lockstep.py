@@ -22,11 +22,11 @@ from meshcut.api.checking.reference import Reference
 from meshcut.api.checking.variants import with_float32_sums
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput
-from meshcut.frontend import Job, named_leaves, user_code
-from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
+from meshcut.job import Job, named_leaves, user_code
+from meshcut.job.guarded_reads import guarding_reads
 
 logger = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from jax.extend.core import Jaxpr, jaxprs_in_params
 from jax.sharding import Mesh
 
 from meshcut.api.checking.variants import for_one_cpu
-from meshcut.frontend.user_code import user_code
+from meshcut.job.user_code import user_code
 
 logger = logging.getLogger(__name__)
 

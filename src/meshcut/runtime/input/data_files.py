@@ -20,8 +20,8 @@ import psutil
 import xxhash
 
 from meshcut.corpus import Source, Stamp, hash_file, stamp_of
-from meshcut.frontend.opened_files import OpenedFiles
 from meshcut.ir.fingerprint import is_users_module
+from meshcut.job.opened_files import OpenedFiles
 
 MOST_FILES = 4096
 MOST_HASHED_BYTES = 16 << 30

@@ -17,9 +17,9 @@ import xxhash
 from meshcut.checkpoint import digest
 from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
-from meshcut.frontend import named_leaves, user_code
-from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.ir.keys import to_stored
+from meshcut.job import named_leaves, user_code
+from meshcut.job.guarded_reads import guarding_reads
 from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, History, Kind, Totals, totals_of

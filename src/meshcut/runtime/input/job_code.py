@@ -245,7 +245,7 @@ def _make_room_for(job_file: Path) -> dict[str, ModuleType]:
     callers = {name: module for name, module in unloaded.items() if name not in last.modules}
     last.modules -= unloaded.keys()
     if last.path:
-        from meshcut.frontend.load import forget_job_files
+        from meshcut.job.load import forget_job_files
 
         forget_job_files()
         kept = [] if is_elsewhere else last.search_path

@@ -12,8 +12,8 @@ import msgspec
 
 from meshcut.corpus import recording_sources
 from meshcut.errors import MeshcutError
-from meshcut.frontend import JobSpec, as_target, load_job
-from meshcut.frontend.opened_files import OpenedFiles, recording_files
+from meshcut.job import JobSpec, as_target, load_job
+from meshcut.job.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input.data_files import hash_contents, read_scripts
 from meshcut.runtime.input.hashing import commit_totals, hash_first_batch, histories

@@ -19,11 +19,11 @@ from meshcut import rpc
 from meshcut.corpus import hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.frontend import Job, named_leaves, user_code
-from meshcut.frontend.guarded_reads import guarding_reads
 from meshcut.frontend.retracing import with_checked_batches
-from meshcut.frontend.target_devices import on_host
 from meshcut.ir.keys import to_stored
+from meshcut.job import Job, named_leaves, user_code
+from meshcut.job.guarded_reads import guarding_reads
+from meshcut.job.target_devices import on_host
 from meshcut.runtime.input.job_code import text_of_module
 
 BATCH_TIMEOUT_S = 24 * 3600.0

@@ -22,8 +22,8 @@ from meshcut import checkpoint
 from meshcut.backends.registry import worker_environment
 from meshcut.corpus import Source, recording_sources
 from meshcut.errors import BadInput
-from meshcut.frontend import Job
-from meshcut.frontend.opened_files import OpenedFiles, recording_files
+from meshcut.job import Job
+from meshcut.job.opened_files import OpenedFiles, recording_files
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input import data_files, hashing, rehash
 from meshcut.runtime.input.batch_code import hash_batch_code

@@ -24,7 +24,7 @@ from meshcut.sharding import Mesh
 from meshcut.target import Target
 
 if TYPE_CHECKING:
-    from meshcut.frontend import Job
+    from meshcut.job import Job
 
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data")
 """The changes that `--allow-change` can let a resume make."""

@@ -266,7 +266,7 @@ def _job_source(training: Training, secret: rpc.Secret, stack: contextlib.ExitSt
     """Says where batch loaders find the job. One that has no file is served from this process."""
     if training.job_file:
         return training.job_source
-    from meshcut.frontend import Job
+    from meshcut.job import Job
     from meshcut.runtime.input.remote_job import serve_batches
 
     address = stack.enter_context(serve_batches(Job.like(training.job, training.job_source.mesh), secret))

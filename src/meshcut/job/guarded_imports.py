@@ -18,7 +18,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.frontend.followed_links import link_exposure
+from meshcut.job.followed_links import link_exposure
 from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers
 
 logger = logging.getLogger(__name__)
@@ -66,7 +66,7 @@ def _install_hook() -> None:
     def is_safe(entry: str) -> bool:
         return os.path.abspath(entry) in _chosen or not (is_open_to_strangers(entry) or _GuardedFinder.objection(entry))
 
-    def discover(cls: type, **query: Any) -> Any:
+    def discover(cls: type, /, **query: Any) -> Any:
         if not query.get("context") and "path" not in query:
             query["path"] = list(filter(is_safe, sys.path))
         return discover_anywhere(**query)
@@ -97,7 +97,7 @@ class _GuardedFinder(machinery.FileFinder):
             logger.warning("Meshcut does not import %s: %s", _place_of(first), problem)
             spec = next((each for each in self._hidden(fullname) if not self.objection(_place_of(each))), None)
         if spec and spec.cached and isinstance(spec.loader, machinery.SourceFileLoader) and exposure(spec.cached):
-            spec.loader.path_stats = _no_bytecode  # type: ignore[method-assign, assignment]
+            spec.loader.path_stats = _no_bytecode  # type: ignore[method-assign]
         return spec
 
     def _hidden(self, fullname: str) -> Iterator[machinery.ModuleSpec]:

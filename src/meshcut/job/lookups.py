@@ -15,8 +15,8 @@ from dataclasses import dataclass, field
 from types import FrameType, ModuleType
 from typing import Any
 
-from meshcut.frontend import guarded_reads
 from meshcut.ir.graph import installed_path
+from meshcut.job import guarded_reads
 
 _PROBES = ("stat", "lstat", "access")
 _RESOLVERS = {"realpath", "resolve"}

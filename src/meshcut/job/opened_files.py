@@ -15,8 +15,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from meshcut.corpus import Stamp, stamp_of
-from meshcut.frontend.guarded_reads import check_read, guarding_reads
 from meshcut.ir.graph import installed_path
+from meshcut.job.guarded_reads import check_read, guarding_reads
 
 _NOT_DATA = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/share/", "/memfd:")
 _CODE = (".py", ".pyc", ".so")

@@ -19,9 +19,9 @@ import numpy as np
 import xxhash
 
 from meshcut.corpus import Stamp, stamp_of
-from meshcut.frontend.lookups import Lookups
-from meshcut.frontend.opened_files import OpenedFiles
 from meshcut.ir.graph import installed_path
+from meshcut.job.lookups import Lookups
+from meshcut.job.opened_files import OpenedFiles
 
 LARGEST_PICKLED_ARRAY_BYTES = 1 << 26
 _CachedFunction: Any = type(functools.cache(int))

@@ -15,9 +15,9 @@ from types import FrameType, FunctionType
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.frontend.followed_links import is_end_of_a_link, link_exposure, note_followed
-from meshcut.frontend.guarded_imports import chosen_folders
 from meshcut.ir.graph import installed_path
+from meshcut.job.followed_links import is_end_of_a_link, link_exposure, note_followed
+from meshcut.job.guarded_imports import chosen_folders
 from meshcut.permissions import belongs_to_a_stranger, exposure, is_open_to_strangers, is_trusted, refuse_if_exposed
 
 _METADATA = re.compile(r"(.*)/[^/]+\.(dist|egg)-info(?=/|$)")

@@ -11,14 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.frontend.guarded_imports import guard_imports
-from meshcut.frontend.guarded_reads import guarding_reads
-from meshcut.frontend.job import Job
-from meshcut.frontend.lookups import Lookups, recording_lookups
-from meshcut.frontend.opened_files import OpenedFiles, count_as_opened, recording_files
-from meshcut.frontend.reimports import ImportSnapshot, gin_allowing_reimports
-from meshcut.frontend.target_devices import as_target
-from meshcut.frontend.user_code import user_code
+from meshcut.job.definition import Job
+from meshcut.job.guarded_imports import guard_imports
+from meshcut.job.guarded_reads import guarding_reads
+from meshcut.job.lookups import Lookups, recording_lookups
+from meshcut.job.opened_files import OpenedFiles, count_as_opened, recording_files
+from meshcut.job.reimports import ImportSnapshot, gin_allowing_reimports
+from meshcut.job.target_devices import as_target
+from meshcut.job.user_code import user_code
 from meshcut.permissions import refuse_if_exposed
 from meshcut.target import Accelerator
 
