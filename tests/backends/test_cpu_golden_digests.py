@@ -16,9 +16,9 @@ from meshcut.backends.cpu import determinism
 from meshcut.backends.kernels_version import KERNELS_VERSION
 from tests.support import one_device
 
-OWN_KERNELS = {"4": "05957f9b4c15c985"}
+OWN_KERNELS = {"5": "05957f9b4c15c985"}
 """By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
-XLA_KERNELS = {("4", "0.10.2"): "d086bee0645a60cb", ("4", "0.12.2"): "53d017d86d889684"}
+XLA_KERNELS = {("5", "0.10.2"): "d086bee0645a60cb", ("5", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
 

@@ -1,23 +1,31 @@
-"""A run directory that Meshcut 0.1 (commit 3c9765a) wrote can still be inspected, exported and resumed.
+"""Run directories that earlier releases wrote can still be inspected, exported and resumed.
 
-The fixture was made with the command below. Never regenerate it with a later version.
+Each folder in old_runs is named for the commit that made it. Never make one again with a later version.
 
-    meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
+    3c9765a   meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
+    others    meshcut train tokens_job.py --mesh data=2 --steps 6 --commit-every 2 --keep 0 --machine alpha \\
+                  --init-from start.safetensors --run-dir run
+
+The weights, a "total" of 1000 to 4000, are gone, as they may be for any run that has a commit.
 """
 
+import re
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 import safetensors.flax
 
 import meshcut
 from meshcut import checkpoint
+from meshcut.checkpoint.log import entries
 from tests.runtime.commands import Command, files_of, train
 
 pytestmark = pytest.mark.processes
 
-FIXTURE = Path(__file__).with_name("run_from_0_1")
+OLD_RUNS = Path(__file__).with_name("old_runs")
+FIXTURE = OLD_RUNS / "3c9765a"
 
 
 @pytest.fixture
@@ -78,3 +86,42 @@ def test_a_run_with_earlier_arithmetic_is_exported_but_resumed_only_on_request(t
         assert "the run has 3" in message and "--allow-change numerics" in message
     with resume(run_dir, "--allow-change", "numerics") as run:
         assert run.result()["committed_step"] == 5
+
+
+def total_at(step: int, run_dir: Path) -> list[int]:
+    meshcut.export(run_dir, path := run_dir.parent / f"{step}.safetensors", step=step)
+    return safetensors.flax.load_file(path)["total"].tolist()
+
+
+def expected_total(step: int) -> list[int]:
+    return (np.arange(1, 5) * 1000 + np.arange(8 * step).reshape(-1, 4).sum(0)).tolist()
+
+
+def resume_tokens(run_dir: Path, prefix=()) -> Command:
+    """Resumes as a user would: first with no flag, and then with the one that a refusal asks for."""
+    before, options = files_of(run_dir), {"job": OLD_RUNS / "tokens_job.py", "mesh": "data=2", "steps": 8}
+    with train(run_dir, **options, prefix=prefix) as run:
+        changes = re.search(r"--allow-change ([a-z,]+)", run.refusal())[1]
+    assert files_of(run_dir) == before
+    assert set(changes.split(",")) <= {"numerics", "program", "plan"}
+    return train(run_dir, "--allow-change", changes, **options, prefix=prefix)
+
+
+@pytest.mark.parametrize("release", ["43807c4", "66007733"])
+def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(release, tmp_path):
+    run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
+    assert [total_at(step, run_dir) for step in (2, 4, 6)] == [expected_total(step) for step in (2, 4, 6)]
+    with resume_tokens(run_dir) as run:
+        assert run.result()["committed_step"] == 8
+        assert [event["step"] for event in run.events("resume")] == [6]
+    assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [2, 4, 6, 8]
+    assert [total_at(step, run_dir) for step in (2, 8)] == [expected_total(step) for step in (2, 8)]
+
+
+def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(tmp_path):
+    run_dir = shutil.copytree(OLD_RUNS / "66007733", tmp_path / "run")
+    last = max((run_dir / "log").rglob("*.json"))
+    text = last.read_bytes().partition(b"\n")[0].replace(b'"format":1', b'"format":%d' % (entries.FORMAT + 1))
+    last.write_bytes(entries._sealed(text))
+    with pytest.raises(meshcut.BadInput, match="Upgrade Meshcut"):
+        checkpoint.open_log(run_dir, skip_damaged=True)

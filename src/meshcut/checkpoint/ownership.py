@@ -26,7 +26,7 @@ from meshcut.checkpoint.records import Identity
 
 
 def labels(disk: Disk, run_dir: Path) -> set[str]:
-    """Returns the identifiers of the runs that have claimed the directory. Earlier versions of Meshcut left none."""
+    """Returns the identifiers of the runs that have claimed the directory."""
     matches = (re.fullmatch(r"\.run-([0-9a-f]+)", name) for name in disk.names(run_dir / "shards"))
     return {match[1] for match in matches if match}
 
@@ -96,7 +96,7 @@ def _check_log_entry(disk: Disk, run_dir: Path, identity: Identity) -> None:
 
 
 def _check_unlabelled_disk(disk: Disk, run_dir: Path, etcd_name: str) -> None:
-    """Accepts an empty directory, and one in which an earlier version of Meshcut kept this run's shards."""
+    """Accepts a directory that is empty, or that names this run's log in etcd although it has no label."""
     if disk.names(run_dir / "log"):
         raise WrongDirectory(f"{run_dir} belongs to another run, whose commit log is not in etcd")
     try:

@@ -1,6 +1,6 @@
 """The records that the commit log holds, as plain data that can also be sent to agents and workers.
 
-Some fields are renamed when serialised, because run directories from version 0.1.0 spell them that way.
+These are the stored format, in which a few fields have other names. A change here needs a step in log/upgrade.py.
 """
 
 import hashlib
@@ -148,7 +148,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     spares: tuple[Machine, ...] = ()
     """The machines that have no ranks. One that has come back from a failure may have the only copy."""
     run: str = ""
-    """The run's identifier. A run that only earlier versions of Meshcut have written has none."""
+    """The run's identifier, if it has drawn one."""
     former: tuple[Machine, ...] = ()
     """The machines that have had ranks since the commit. Healing may have left its only copies with them."""
 
@@ -247,17 +247,16 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     plan_file: bytes
     target: Target
     schema: Schema
-    invocation: Invocation | None = None
-    """Runs from the first version of Meshcut have none."""
-    plan_flags: dict[str, int | bool] | None = None
-    """The flags that forced or forbade rewrites when the plan was made, or None if they were not recorded."""
+    invocation: Invocation = msgspec.field(default_factory=lambda: Invocation({}, {}, ""))
+    plan_flags: dict[str, int | bool] = {}
+    """The flags that forced or forbade rewrites when the plan was made."""
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
 
     @property
     def key(self) -> bytes:
         """A hash that two records share if shards that were computed under one may be committed under the other."""
-        called = self.invocation or Invocation({}, {}, "")
+        called = self.invocation
         inputs = (
             self.seed,
             called.weights and called.weights.arrays,

@@ -98,7 +98,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
 
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""
-        return (self.given_copies or (Policy.of(self.open_log().run) or Policy()).copies) if self.etcd else 1
+        return (self.given_copies or Policy.of(self.open_log().run).copies) if self.etcd else 1
 
 
 class _Record(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
     """Returns the policy, and the flags that were left out and are taken from the run and not from the defaults."""
     asked = {field: getattr(cluster if field == "copies" else training, field) for field in Policy.__struct_fields__}
     given = {field: value for field, value in asked.items() if value is not UNSET}
-    remembered, default = _remembered(log), Policy()
+    remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
     if not starts_afresh(training, log):  # The weights matter only until a commit has them.
         given.pop("init_from", None)
@@ -23,10 +23,3 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
 def starts_afresh(training: Training, log: checkpoint.CommitLog) -> bool:
     """Returns whether training begins with the job's `init`, and not from a commit."""
     return log.latest is None or training.from_step == 0
-
-
-def _remembered(log: checkpoint.CommitLog) -> Policy:
-    if policy := Policy.of(log.run):
-        return policy
-    # Meshcut 0.1 recorded no policy. A run that holds more commits than the default was told to keep them.
-    return Policy(keep=None) if len(log.commits) > 2 else Policy()

@@ -20,9 +20,9 @@ class Policy(msgspec.Struct, frozen=True):
     copies: int = 2
 
     @staticmethod
-    def of(run: Run | None) -> "Policy | None":
-        """Returns the policy in a run's record. Meshcut 0.1 recorded none."""
-        return msgspec.convert(run.invocation.policy, Policy) if run and run.invocation else None
+    def of(run: Run | None) -> "Policy":
+        """Returns the policy in a run's record, or the defaults if there is no run yet."""
+        return msgspec.convert(run.invocation.policy, Policy) if run else Policy()
 
     def describe(self, field: str) -> str:
         """Returns a field as the flag that would set it, such as "--keep 0"."""

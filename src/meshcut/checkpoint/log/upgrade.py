@@ -1,0 +1,54 @@
+"""Converts what earlier releases stored to today's format. No other module knows that there were earlier formats.
+
+Entries are written once, so the conversion happens as they are read, and one log may hold entries of several formats.
+Nothing on disk changes, and shard files need no conversion. Each function here edits a record as plain dictionaries and
+lists, before it is checked against today's types.
+
+To change the format, raise `entries.FORMAT`, add the steps from the last one to the two tables, and add a run that the
+last release wrote to tests/runtime/old_runs.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+Record = dict[str, Any]
+Steps = Mapping[int, Sequence[Callable[[Record], None]]]
+"""For each earlier format, the edits that bring a record to the next one."""
+
+
+def _describe_the_command(run: Record) -> None:
+    """The earliest runs did not record how they were started. They may have been told to keep every commit."""
+    run["invocation"] = run.get("invocation") or {"policy": {"keep": None}, "settings": {}, "code_hash": ""}
+    run["plan_flags"] = run.get("plan_flags") or {}
+
+
+_ENTRY_STEPS: Steps = {
+    1: [],
+}
+
+_RUN_STEPS: Steps = {
+    1: [
+        _describe_the_command,
+    ],
+}
+
+
+def entry(stored: Record, stored_format: int) -> Record:
+    """Returns a log entry in today's format. `stored["body"]["type"]` says what kind it is."""
+    return _apply(_ENTRY_STEPS, stored, stored_format)
+
+
+def run(stored: Record, stored_format: int) -> Record:
+    """Returns the record of a run in today's format, given the format of the entries that hold it."""
+    return _apply(_RUN_STEPS, stored, stored_format)
+
+
+def _apply(steps: Steps, record: Record, stored_format: int) -> Record:
+    """Raises ValueError if the record is not one that its format allows."""
+    try:
+        for each_format in range(stored_format, max(steps) + 1):
+            for edit in steps[each_format]:
+                edit(record)
+    except (LookupError, TypeError, AttributeError) as error:
+        raise ValueError(f"it is not a record of format {stored_format}") from error
+    return record
