@@ -12,7 +12,7 @@ PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
 NEWEST := $(VENV)/newest
 NEWEST_INSTALLED := $(NEWEST)/.installed
 # These tests do not depend on the release of JAX, so `make test` runs them on the oldest alone.
-NOT_ON_NEWEST := accelerators checker checkpoint known_issues rpc runtime simulation
+NOT_ON_NEWEST := accelerators checker checkpoint known_issues rpc runtime simulation torch
 # The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
 ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
@@ -87,7 +87,7 @@ $(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
 	touch $@
 
 $(INSTALLED): $(BUILD_INPUTS) | $(BIN)/pip
-	$(BIN)/pip install -q -c constraints.txt -e ".[dev]"
+	$(BIN)/pip install -q -c constraints.txt -e ".[dev,dev-torch]"
 	touch $@ $(INSTALLED_FOR_DEMO)
 
 $(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
