@@ -34,11 +34,16 @@ def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: in
     out.mkdir(parents=True, exist_ok=True)
     print(f"{len(scenarios)} runs, {lanes} at a time, of {system.source or version()}", flush=True)
     with ThreadPoolExecutor(lanes) as pool:
-        list(pool.map(lambda scenario: _play(system, scenario, out / scenario.name), scenarios))
-        for name, workload in WORKLOADS.items():
-            records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
-            if records or workload is LIGHT:
-                record_undisturbed(system, workload, records, out / f"undisturbed-{name}", lanes)
+        list(pool.map(lambda scenario: play(system, scenario, out / scenario.name), scenarios))
+    return judge_campaign(system, scenarios, out, lanes)
+
+
+def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: int) -> Verdict:
+    """Records an undisturbed run of each workload, and holds the scenarios that were played in `out` against it."""
+    for name, workload in WORKLOADS.items():
+        records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
+        if records or workload is LIGHT:
+            record_undisturbed(system, workload, records, out / f"undisturbed-{name}", lanes)
     total = Verdict()
     for name in [path.name for path in out.glob("undisturbed-*")]:
         total.add(_judged(name, Record.read(out / name), None))
@@ -50,7 +55,7 @@ def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: in
     return total
 
 
-def _play(system: System, scenario: Scenario, out: Path) -> None:
+def play(system: System, scenario: Scenario, out: Path) -> None:
     out.mkdir()
     order = {"system": dataclasses.asdict(system), "scenario": dataclasses.asdict(scenario)}
     (out / "scenario.json").write_text(json.dumps(order))

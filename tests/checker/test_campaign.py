@@ -1,27 +1,66 @@
 """The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/promises.md."""
 
+import fcntl
 import json
 import subprocess
 
 import pytest
 
 from checker import report
-from checker.campaign import default_lanes, run_campaign
+from checker.campaign import default_lanes, judge_campaign, play, run_campaign
+from checker.judge import judge
 from checker.kinds import KINDS
+from checker.record import Record
 from checker.schedule import FLIPS, NOT_ON_ENGINE, PASSING_FAULTS, REWRITTEN, STAGED, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
 PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage history abort
     stall slow-machine own-directory no-false-abort progress exit-codes clean-stop"""
+SCENARIOS = draw_scenarios(rounds=1, seed=0, only=None, layouts=None)
+
+
+@pytest.fixture
+def out(tmp_path_factory, worker_id):
+    """The campaign's folder, which all of pytest's workers share."""
+    own = tmp_path_factory.getbasetemp()
+    folder = (own if worker_id == "master" else own.parent) / "campaign"
+    folder.mkdir(exist_ok=True)
+    return folder
+
+
+@pytest.fixture
+def system(out):
+    return System(cache=str(out / "cache"))
+
+
+def play_once(system, scenario, out):
+    """Plays a scenario unless another test has, and waits if another test is playing it."""
+    with (out / f"{scenario.name}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (out / scenario.name).exists():
+            play(system, scenario, out / scenario.name)
+
+
+@pytest.mark.processes
+@pytest.mark.first
+@pytest.mark.timeout(2400)
+@needs_checker
+@pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario.name)
+def test_no_promise_breaks_in_a_scenario(system, scenario, out):
+    """This judges the run by itself. The next test also holds it against a run without faults."""
+    play_once(system, scenario, out)
+    verdict = judge(Record.read(out / scenario.name))
+    assert not verdict.violations, f"{report.violations(verdict)}\nThe record is in {out / scenario.name}."
 
 
 @pytest.mark.processes
 @pytest.mark.timeout(2400)
 @needs_checker
-def test_no_promise_breaks_under_any_kind_of_fault(tmp_path):
-    scenarios = draw_scenarios(rounds=1, seed=0, only=None, layouts=None)
-    verdict = run_campaign(System(cache=str(tmp_path / "cache")), scenarios, tmp_path, default_lanes())
+def test_no_promise_breaks_under_any_kind_of_fault(system, out):
+    for scenario in SCENARIOS:
+        play_once(system, scenario, out)
+    verdict = judge_campaign(system, SCENARIOS, out, default_lanes())
     print(report.summary(verdict))
     assert not verdict.violations, report.violations(verdict)
     assert verdict.faults.keys() == KINDS.keys() - NOT_ON_ENGINE["native"]
