@@ -504,6 +504,8 @@ OF_PARTS = {
     "parts of a constant": lambda t: t[1:] * TIED[1:] - t[:-1] * TIED[:-1],
     "whole numbers": lambda t: jnp.floor(t)[1:] * 1.3 - jnp.floor(t)[:-1] * 1.3,
     "integers": lambda t: t[1:] * t.astype(int)[1:] - t[:-1] * t.astype(int)[:-1],
+    "complex numbers": lambda t: jnp.abs(t[1:] * (1.3 + 0.7j) - t[:-1] * (1.3 + 0.7j)),
+    "cubes": lambda t: t[1:] ** 3 - t[:-1] ** 3,
 }
 
 
@@ -545,19 +547,18 @@ def blend(t, u):
     return t * TIED[0, 0] + u[:, ::-1] * -TIED[0, 0]
 
 
-STILL_FUSED = {
+LONGER_SUMS = {
     "three terms": lambda t, _: t[2:] * 1.3 - 2 * (t[1:-1] * 1.3) + t[:-2] * 1.3,
     "a separate copy": lambda t, copy: blend(t, t) - blend(t, copy),
 }
 
 
-@pytest.mark.xfail(reason="a known issue, where XLA fuses a multiply and an add", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("name", STILL_FUSED)
+@pytest.mark.parametrize("name", LONGER_SUMS)
 def test_longer_sums_of_products_keep_their_ties(name, monkeypatch):
     monkeypatch.delenv("MESHCUT_DISTURB")
     t = jnp.repeat(TIED, 2, axis=0)
-    function = meshcut.jit(STILL_FUSED[name], jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),) * 2)
-    np.testing.assert_array_equal(function(t, t) == 0, STILL_FUSED[name](t, t) == 0)
+    function = meshcut.jit(LONGER_SUMS[name], jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P("x"),) * 2)
+    np.testing.assert_array_equal(function(t, t) == 0, LONGER_SUMS[name](t, t) == 0)
 
 
 @pytest.mark.parametrize("halves", [lambda h: jnp.split(h, 2, -1), lambda h: jnp.unstack(h.reshape(8, -1, 2), axis=-1)])
