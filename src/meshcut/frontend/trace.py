@@ -22,7 +22,6 @@ from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job.definition import Job, named_leaves
-from meshcut.job.guarded_reads import guarding_reads
 from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
@@ -30,7 +29,6 @@ from meshcut.rules import decomposition_for, users_code_for
 logger = logging.getLogger(__name__)
 
 
-@guarding_reads()
 def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu") -> dict[str, TracedFunction]:
     """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 

@@ -2,8 +2,7 @@
 
 definition.py         defines a job, and the names of its leaves
 load.py               runs a job file, and calls its `build`. opened_files.py records which files its code reads
-guarded_reads.py      keeps a stranger's files from a job's code, and guarded_imports.py a stranger's modules
-followed_links.py     tells both where a stranger's link has led the job
+guarded_imports.py    keeps a stranger's modules from the job
 reimports.py          lets a process load a job again whose code may run only once
 target_devices.py     shows the job's code the target's devices in place of this machine's
 user_code.py          finds the user's line behind an exception

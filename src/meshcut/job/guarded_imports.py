@@ -18,7 +18,6 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.job.followed_links import link_exposure
 from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers
 
 logger = logging.getLogger(__name__)
@@ -29,6 +28,7 @@ _LOADERS = (
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
 _chosen: set[str] = set()
+"""The folders that the user, and no job, has put on `sys.path`."""
 
 
 def guard_imports(job_file: str) -> None:
@@ -42,14 +42,9 @@ def guard_imports(job_file: str) -> None:
     sys.path_importer_cache.pop(str(Path(job_file).resolve().parent), None)  # An earlier look may have left Python's.
 
 
-def chosen_folders() -> set[str]:
-    """Returns the folders that the user, and no job, has put on `sys.path`."""
-    return _chosen or {os.path.abspath(entry) for entry in sys.path}
-
-
 @functools.cache
 def _install_hook() -> None:
-    _chosen.update(chosen_folders())
+    _chosen.update(map(os.path.abspath, sys.path))
 
     def finder_for(folder: str) -> Any:
         entries = {os.path.abspath(entry) for entry in sys.path}
@@ -86,7 +81,7 @@ class _GuardedFinder(machinery.FileFinder):
         """Returns why nothing may be imported from a path, or None if it may."""
         if not cls.trusts_colleagues and belongs_to_a_stranger(path):
             return f"it is another user's, and so could the job's folder be. To trust them, set {TRUSTED_VARIABLE}."
-        return exposure(path) or link_exposure(path, chosen_folders)
+        return exposure(path)
 
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
         if (first := super().find_spec(fullname, target)) is None:

@@ -13,7 +13,6 @@ from typing import Any
 from meshcut.errors import BadInput
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
-from meshcut.job.guarded_reads import guarding_reads
 from meshcut.job.lookups import Lookups, recording_lookups
 from meshcut.job.opened_files import OpenedFiles, count_as_opened, recording_files
 from meshcut.job.reimports import ImportSnapshot, gin_allowing_reimports
@@ -45,7 +44,7 @@ def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
         build, opened = _build_function(path, source, spec.accelerator)
         count_as_opened(opened)
         _check_settings(build, spec)
-        with user_code(f"running build() of {path.name}"), guarding_reads():
+        with user_code(f"running build() of {path.name}"):
             return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
 
 

@@ -16,7 +16,6 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from meshcut.ir.graph import installed_path
-from meshcut.job import guarded_reads
 
 _PROBES = ("stat", "lstat", "access")
 _RESOLVERS = {"realpath", "resolve"}
@@ -97,7 +96,7 @@ def _callers(frame: FrameType | None) -> set[str]:
     names = set()
     while frame:
         names.add((code := frame.f_code).co_name)
-        if code.co_filename.startswith(("<frozen importlib", guarded_reads.__file__)):
+        if code.co_filename.startswith("<frozen importlib"):
             return set()
         if code.co_name == "<module>":
             return set() if installed_path(code.co_filename) else names

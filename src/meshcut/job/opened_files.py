@@ -16,7 +16,6 @@ from typing import Any
 
 from meshcut.corpus import Stamp, stamp_of
 from meshcut.ir.graph import installed_path
-from meshcut.job.guarded_reads import check_read, guarding_reads
 
 _NOT_DATA = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/share/", "/memfd:")
 _CODE = (".py", ".pyc", ".so")
@@ -59,12 +58,8 @@ def recording_files(opened: OpenedFiles) -> Iterator[OpenedFiles]:
     held_before = _held_files()
     _recordings.append(opened)
     try:
-        with guarding_reads():
-            yield opened
+        yield opened
         for path, flags in _held_files() - held_before:
-            if not os.path.isdir(path):
-                with contextlib.suppress(OSError):
-                    check_read(path, flags, os.lstat(path))
             _note(path, flags)
     finally:
         _recordings.remove(opened)

@@ -26,7 +26,6 @@ from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
-from meshcut.job.guarded_reads import guarding_reads
 
 logger = logging.getLogger(__name__)
 
@@ -135,7 +134,7 @@ def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) 
     def loaded(leaf: Any) -> Any:
         return leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf).copy()
 
-    with user_code(f"making batch {step}"), guarding_reads():
+    with user_code(f"making batch {step}"):
         batch = jax.tree.map(loaded, make_batch(step))
     arrays = zip(named_leaves(batch), _arrays(batch), strict=True)
     found = {name: (array.shape, array.dtype.name) for name, array in arrays}

@@ -19,7 +19,6 @@ from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves, user_code
-from meshcut.job.guarded_reads import guarding_reads
 from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, History, Kind, Totals, totals_of
@@ -100,7 +99,7 @@ def histories(job: Any, first: int, last: int) -> Iterator[History]:
 
 def batch_totals(job: Any, step: int) -> Totals:
     """Makes all of a step's batch, and returns its hashes."""
-    with user_code(f"running batch({step - 1})", remedy=""), guarding_reads():
+    with user_code(f"running batch({step - 1})", remedy=""):
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():

@@ -22,7 +22,6 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
-from meshcut.job.guarded_reads import guarding_reads
 from meshcut.job.target_devices import on_host
 from meshcut.runtime.input.job_code import text_of_module
 
@@ -127,7 +126,7 @@ def _hash_corpora(job: Job) -> Reply:
 def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     try:
-        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), guarding_reads():
+        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""):
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
         return Reply({}, str(error))
