@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
 from meshcut.checkpoint.failures import DiskFull
-from meshcut.checkpoint.shards import digest
+from meshcut.checkpoint.shards import digest, replicas
 from meshcut.rpc import Secret
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import WriterWatchdog
@@ -79,7 +79,8 @@ class Snapshot:
                 with self._recorder.span("write", save.step):
                     checksum = self._shards.write(self._schema, save, rank, self.blocks)
                     share = digest.partial_digest(self._schema, rank, self.blocks)
-                report = replace(report, checksums={rank: checksum}, partial_digest=share)
+                    held = replicas.hash_replicated(self._schema, rank, self.blocks)
+                report = replace(report, checksums={rank: checksum}, partial_digest=share, replicas={rank: held})
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
                 report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
