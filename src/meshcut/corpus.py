@@ -9,7 +9,7 @@ import dataclasses
 import os
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -79,8 +79,21 @@ def stamp_of(path: str) -> Stamp:
 
 def hash_file(path: str) -> str:
     """Returns the hash of all of a file's bytes, from the user's cache if that has it."""
+
+    def compute(path: str) -> str:
+        hasher = xxhash.xxh3_128()
+        with open(path, "rb") as file:
+            while chunk := file.read(CHUNK_BYTES):
+                hasher.update(chunk)
+        return hasher.hexdigest()
+
+    return remembered(path, "hashes", compute)
+
+
+def remembered(path: str, kind: str, compute: Callable[[str], str]) -> str:
+    """Returns 32 characters that are computed from a whole file, and caches them while the file is untouched."""
     _, size, _, changed_at_ns = stamp = stamp_of(path)
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", "file-hashes")
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", f"file-{kind}")
     entry = cache / xxhash.xxh3_128_hexdigest(repr((os.path.realpath(path), stamp)).encode())
     is_cached = size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S
     try:
@@ -91,14 +104,11 @@ def hash_file(path: str) -> str:
     with contextlib.suppress(OSError, ValueError):
         if is_cached and (text := entry.read_text())[:32] * 2 == text != "":
             return text[:32]
-    hasher = xxhash.xxh3_128()
-    with open(path, "rb") as file:
-        while chunk := file.read(CHUNK_BYTES):
-            hasher.update(chunk)
+    fact = compute(path)
     with contextlib.suppress(OSError):
         if is_cached and stamp_of(path) == stamp:
-            entry.write_text(hasher.hexdigest() * 2)  # Twice, so that a torn or damaged entry shows.
-    return hasher.hexdigest()
+            entry.write_text(fact * 2)  # Twice, so that a torn or damaged entry shows.
+    return fact
 
 
 def hash_dataset(dataset: Any) -> int:

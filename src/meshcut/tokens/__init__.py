@@ -1,0 +1,6 @@
+"""Files of tokens, as other tools write them.
+
+formats.py    finds where a file's tokens are, from its header or its index
+sniffing.py   recognises files that would otherwise be taken for raw tokens
+listing.py    turns patterns and prefixes into the files of a corpus
+"""

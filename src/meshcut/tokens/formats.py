@@ -1,0 +1,180 @@
+"""Finds where the tokens of a file are, from what its header or its index says.
+
+    .npy        NumPy's header gives the dtype and the shape
+    llm.c       256 int32s come first: a magic number, a version and the number of tokens
+    Megatron    X.bin is raw, and X.idx gives its dtype, and the length and offset of each sequence
+    Dolma       X.npy is raw despite its name, and X.csv.gz gives the first and last token of each document
+    raw         nothing says, as in nanoGPT's files, so the user's `dtype` does
+
+Whatever is stated is checked against the file's size, so a file that is cut off is never read as a shorter one.
+"""
+
+import collections
+import csv
+import gzip
+import os
+import struct
+import zlib
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from meshcut.corpus import remembered
+from meshcut.errors import BadInput
+from meshcut.tokens import sniffing
+
+INDEX_SUFFIXES = {".bin": ".idx", ".npy": ".csv.gz"}
+"""The suffix of the index that may lie beside a file of each suffix."""
+
+_HEAD_BYTES = 4096
+_LLMC_HEADER_BYTES = 1024
+_LLMC_MAGICS = {20240520: 1, 20240801: 7}
+"""The version that goes with each magic number."""
+_MEGATRON_MAGIC = b"MMIDIDX\0\0" + struct.pack("<Q", 1)
+_MEGATRON_HEADER = struct.Struct("<17xBQQ")
+_MEGATRON_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2", 9: "<u4", 10: "<u8"}
+
+
+class TokenFile(NamedTuple):
+    """An array of tokens in a file. It has one dimension, or two if each row is a sequence."""
+
+    path: str
+    dtype: np.dtype[np.integer]
+    shape: tuple[int, ...]
+    offset: int = 0
+    order: Literal["C", "F"] = "C"
+
+    def count_sequences(self, length: int) -> int:
+        """Returns how many sequences of `length` inputs the file holds."""
+        if len(self.shape) == 1:
+            return max(self.shape[0] - 1, 0) // length
+        if (width := self.shape[1]) != length + 1:
+            raise BadInput(
+                f"{self.path} has rows of {width} tokens, and a sequence of length={length} takes {length + 1}, with "
+                f"its last target. Give length={width - 1}, or save the array flat if it is one stream of tokens."
+            )
+        return self.shape[0]
+
+    def map(self) -> np.ndarray:
+        """Maps the array into memory."""
+        try:
+            return np.memmap(self.path, self.dtype, "r", self.offset, self.shape, self.order)
+        except (OSError, ValueError) as error:
+            raise BadInput(f"Cannot read tokens from {self.path}: {error}. Put the file back as it was.") from None
+
+
+def cut_sequence(tokens: np.ndarray, number: int, length: int) -> np.ndarray:
+    """Returns a copy of the `length + 1` tokens of one sequence. A view would keep the file open."""
+    return np.array(tokens[number] if tokens.ndim == 2 else tokens[number * length : (number + 1) * length + 1])
+
+
+def index_of(path: str) -> str | None:
+    """Returns the path of the index beside a file, if there is one."""
+    stem, suffix = os.path.splitext(path)
+    return index if suffix in INDEX_SUFFIXES and os.path.lexists(index := stem + INDEX_SUFFIXES[suffix]) else None
+
+
+def describe_file(path: str, dtype: np.dtype[np.integer] | None) -> TokenFile:
+    """Reads a file's header or index. `dtype` is that of a file with neither, by default uint16."""
+    try:
+        with open(path, "rb") as file:
+            head, size = file.read(_HEAD_BYTES), os.fstat(file.fileno()).st_size
+        sniffing.refuse_placeholder(head)
+        if head.startswith(np.lib.format.MAGIC_PREFIX):
+            return _numpy(path, size)
+        if int.from_bytes(head[:4], "little") in _LLMC_MAGICS:
+            return _llmc(path, head, size)
+        if index := index_of(path):
+            found = _megatron(path, index, size, dtype) if path.endswith(".bin") else _dolma(path, index, size)
+            if found:
+                return found
+        return _raw(path, head, size, dtype)
+    except (OSError, ValueError) as error:
+        raise BadInput(f"Cannot read tokens from {path}: {error}.") from None
+
+
+def _numpy(path: str, size: int) -> TokenFile:
+    try:
+        array = np.load(path, mmap_mode="r")
+    except Exception as error:  # NumPy parses the header as Python, and so fails in many ways.
+        raise ValueError(f"it is cut off, damaged or holds objects ({error}). Write it again, as integers") from None
+    if array.dtype.kind not in "iu":
+        raise ValueError(f"it holds {array.dtype}. Tokens must be integers")
+    if size > array.offset + array.nbytes:
+        raise ValueError(f"{size - array.offset - array.nbytes:,} bytes follow its array. Save one array to a file")
+    shape = tuple(extent for extent in array.shape if extent != 1) if array.size else (0,)
+    if len(shape) > 2:
+        raise ValueError(f"its shape is {list(array.shape)}. Save it flat, or with one sequence to a row")
+    return TokenFile(path, array.dtype, shape or (1,), array.offset, "C" if array.flags.c_contiguous else "F")
+
+
+def _llmc(path: str, head: bytes, size: int) -> TokenFile:
+    if size < _LLMC_HEADER_BYTES:
+        raise ValueError("it is cut off within its llm.c header. Copy or write it again")
+    magic, version, count = struct.unpack_from("<IiI", head)
+    if version != _LLMC_MAGICS[magic]:
+        raise ValueError(f"its llm.c header has the unknown version {version}. Convert it to a .npy file")
+    dtype = np.dtype("<u2" if version == 1 else "<u4")
+    _require_size(size, _LLMC_HEADER_BYTES + count * dtype.itemsize, f"its llm.c header ({count:,} of {dtype})")
+    return TokenFile(path, dtype, (count,), _LLMC_HEADER_BYTES)
+
+
+def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] | None) -> TokenFile | None:
+    """Reads the ends of the index. It returns None for another tool's index, if the user has declared the dtype."""
+    with open(index, "rb") as file:
+        header, index_size = file.read(_MEGATRON_HEADER.size), os.fstat(file.fileno()).st_size
+        if len(header) < _MEGATRON_HEADER.size or not header.startswith(_MEGATRON_MAGIC):
+            if declared:
+                return None
+            raise ValueError(f"{index} is not a memory-mapped index of Megatron's. Copy it again, or give `dtype`")
+        code, sequences, documents = _MEGATRON_HEADER.unpack(header)
+        if code not in _MEGATRON_DTYPES:
+            raise ValueError(f"{index} gives the dtype code {code}, which is not an integer's. Tokens must be integers")
+        dtype, lengths_at = np.dtype(_MEGATRON_DTYPES[code]), _MEGATRON_HEADER.size
+        if index_size == lengths_at - 8 + 12 * sequences:  # Fairseq's, from which Megatron's came, has no documents.
+            lengths_at -= 8
+        elif index_size < lengths_at + 12 * sequences + 8 * documents:
+            raise ValueError(f"its index {index} is cut off. Copy or write it again")
+        end = 0
+        if sequences:
+            (last_length,) = struct.unpack("<i", os.pread(file.fileno(), 4, lengths_at + 4 * sequences - 4))
+            (last_offset,) = struct.unpack("<q", os.pread(file.fileno(), 8, lengths_at + 12 * sequences - 8))
+            end = last_offset + last_length * dtype.itemsize
+    _require_size(size, end, index)
+    return TokenFile(path, dtype, (size // dtype.itemsize,))
+
+
+def _dolma(path: str, index: str, size: int) -> TokenFile:
+    """The index names no dtype, but it counts the tokens, and so the file's size gives their width."""
+    count = int(remembered(index, "tokens", _count_in_dolma_index))
+    width = size / count if count else 2
+    if width not in (1, 2, 4, 8):
+        raise ValueError(
+            f"{index} lists {count:,} tokens, which cannot take its {size:,} bytes. Copy or write both again"
+        )
+    return TokenFile(path, np.dtype(f"<u{int(width)}"), (count,))
+
+
+def _count_in_dolma_index(index: str) -> str:
+    try:
+        with gzip.open(index, "rt", encoding="utf-8", errors="replace", newline="") as file:
+            last = collections.deque(filter(None, csv.reader(file)), maxlen=1)
+        return f"{int(last[0][1]) if last else 0:032}"
+    except (gzip.BadGzipFile, EOFError, zlib.error, csv.Error, IndexError, ValueError) as error:
+        raise ValueError(f"{index} is not a whole index of Dolma's ({error}). Copy it again, or remove it") from None
+
+
+def _raw(path: str, head: bytes, size: int, declared: np.dtype[np.integer] | None) -> TokenFile:
+    dtype = declared or np.dtype(np.uint16)
+    sniffing.refuse_other_formats(path, head, may_be_text=dtype.itemsize == 1)
+    if size % dtype.itemsize:
+        raise ValueError(f"its {size:,} bytes are no whole number of {dtype}. Copy it again, or give its `dtype`")
+    if not declared:
+        sniffing.refuse_wide_tokens(head)
+    return TokenFile(path, dtype, (size // dtype.itemsize,))
+
+
+def _require_size(size: int, expected: int, by: str) -> None:
+    if size != expected:
+        fault = "is cut off" if size < expected else "is too long"
+        raise ValueError(f"it {fault}: it has {size:,} bytes, and should have {expected:,} by {by}. Copy it again")

@@ -1,0 +1,69 @@
+"""Turns the patterns, prefixes and folders that a user names into the files of a corpus."""
+
+import glob
+import os
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_exposed
+from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of
+
+Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
+
+
+def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
+    """Describes the files that the patterns name, in their order. An index stands for its file, and not for another."""
+    declared = _integer_dtype(dtype)
+    each = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
+    named = [path for pattern in each for path in matching_files(_completed(os.fspath(pattern)))]
+    present = set(named)
+    paths = [owner for path in named if (owner := _indexed_by(path) or path) == path or owner not in present]
+    for path in paths:
+        for read in filter(None, (path, index_of(path))):
+            refuse_if_exposed(read, may_be_missing=not os.path.lexists(read))
+    files = [describe_file(path, declared) for path in paths]
+    if declared and files and all(file.dtype.itemsize != declared.itemsize for file in files):
+        raise BadInput(
+            f"dtype is {declared}, but {files[0].path} holds {files[0].dtype}, by its header or index. "
+            "Leave `dtype` out: it is only for raw files."
+        )
+    return files
+
+
+def matching_files(pattern: str) -> list[str]:
+    """Returns the files that a pattern or a folder names, sorted. `**` stands for any number of folders."""
+    pattern = os.path.expanduser(pattern)
+    if os.path.isdir(pattern):
+        pattern = os.path.join(glob.escape(pattern), "*")
+    elif os.path.lexists(pattern):
+        return [pattern]
+    paths = sorted(set(glob.glob(pattern, recursive=True)))
+    folders = set(filter(os.path.isdir, paths))
+    if folders and "**" not in pattern:
+        raise BadInput(f"{pattern} matches the folder {min(folders)}. Name only files, or use ** to look into folders.")
+    if len(folders) == len(paths):
+        raise BadInput(f"No file matches {pattern}. Check the path.")
+    return [path for path in paths if path not in folders]
+
+
+def _completed(pattern: str) -> str:
+    """Megatron names a corpus by the prefix of its two files."""
+    return f"{pattern}.bin" if os.path.lexists(f"{pattern}.idx") and not os.path.isfile(pattern) else pattern
+
+
+def _indexed_by(path: str) -> str | None:
+    """Returns the file of tokens whose index this is, if it is one."""
+    owners = (path.removesuffix(index) + suffix for suffix, index in INDEX_SUFFIXES.items() if path.endswith(index))
+    return next(filter(os.path.lexists, owners), None)
+
+
+def _integer_dtype(dtype: Any) -> np.dtype[np.integer] | None:
+    try:
+        if dtype is None or np.dtype(dtype).kind in "iu":
+            return None if dtype is None else np.dtype(dtype)
+    except TypeError:
+        pass
+    raise BadInput(f"dtype is {dtype!r}. Tokens must be integers, such as np.uint16 or np.uint32.")

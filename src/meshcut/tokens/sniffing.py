@@ -1,0 +1,72 @@
+"""Recognises files that have no tokens, or not those that they would be read as. Any bytes are valid raw tokens.
+
+What is found here only ever refuses a file, by a ValueError with the cause. It never decides how one is read.
+"""
+
+import codecs
+import os
+import re
+
+import numpy as np
+
+_DECOMPRESS = "Decompress it"
+_CONVERT = "Save its tokens with numpy.save"
+_SIGNATURES = {
+    rb"\x1f\x8b\x08[\0-\x1f]": ("compressed with gzip", _DECOMPRESS),
+    rb"\x28\xb5\x2f\xfd": ("compressed with Zstandard", _DECOMPRESS),
+    rb"\xfd7zXZ\0": ("compressed with xz", _DECOMPRESS),
+    rb"BZh[1-9]1AY&SY": ("compressed with bzip2", _DECOMPRESS),
+    rb"\x04\x22\x4d\x18[\x40-\x7f]": ("compressed with LZ4", _DECOMPRESS),
+    rb".{257}ustar[\0 ]": ("a tar archive", "Unpack it"),
+    rb"PK\x03\x04.\0": ("a zip archive, as from numpy.savez or torch.save", _CONVERT),
+    rb"PAR1\x15": ("a Parquet file", _CONVERT),
+    rb"ARROW1\0\0|\xff{4}..\0\0\x10\0\0\0\0\0\x0a\0": ("an Arrow file", _CONVERT),
+    rb"\x89HDF\r\n\x1a\n": ("an HDF5 file", _CONVERT),
+    rb"LITPKDS": ("a packed dataset of Lit-GPT's", _CONVERT),
+    rb"\x80[\x04\x05]\x95.{4}\0{4}": ("a pickle", _CONVERT),
+    rb'.{4}\0{4}\{"': ("a safetensors file", _CONVERT),
+    rb"MMIDIDX\0\0|TNTIDX\0\0": ("an index of Megatron's, with no .bin beside it", "Copy that too"),
+    rb"\x8a\xd8\x34\x01.\0\0\0": ("an evaluation set of llm.c's", "Leave it out of the pattern"),
+    rb".?NUMPY": ("a .npy file with a damaged header", "Copy it again"),
+}
+_OTHER_SUFFIXES = {".pkl", ".pickle", ".pt", ".pth", ".tfrecord", ".tfrecords", ".array_record", ".arrayrecord", ".mds"}
+"""Formats whose first bytes do not always tell."""
+_CONTROL_CHARACTERS = re.compile("[\0-\x08\x0e-\x1f\x7f]")
+_LEAST_TEXT_BYTES = 32
+_LEAST_WIDE_TOKENS = 32
+_MOST_UPPER_HALF = 15
+"""No vocabulary has a million entries, so the upper 16 bits of a token are at most this."""
+
+
+def refuse_placeholder(head: bytes) -> None:
+    """Refuses the small file that Git LFS leaves in place of one that it has not downloaded."""
+    if head.startswith(b"version https://git-lfs."):
+        raise ValueError("it is a Git LFS pointer. Download the file itself, with `git lfs pull`")
+
+
+def refuse_other_formats(path: str, head: bytes, may_be_text: bool) -> None:
+    """Refuses archives, containers and text, given their first bytes. Text is the tokens of a model of bytes."""
+    for signature, (kind, advice) in _SIGNATURES.items():
+        if re.match(signature, head, re.DOTALL):
+            raise ValueError(f"it is {kind}. {advice}")
+    if (suffix := os.path.splitext(path)[1]) in _OTHER_SUFFIXES:
+        raise ValueError(f"it is a {suffix} file. {_CONVERT}, or leave it out of the pattern")
+    if not may_be_text and _is_text(head):
+        raise ValueError("it is text. Turn it into tokens with `meshcut tokenize`, or leave it out of the pattern")
+
+
+def _is_text(head: bytes) -> bool:
+    encoding = "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8"
+    text = head.decode(encoding, errors="replace")
+    is_decoded = 10 * text.count("\ufffd") < len(text)  # A few letters may be in an older encoding.
+    return len(head) >= _LEAST_TEXT_BYTES and is_decoded and not _CONTROL_CHARACTERS.search(text)
+
+
+def refuse_wide_tokens(head: bytes) -> None:
+    """Refuses a file that is read as uint16 by default, if every second token would be the upper half of another."""
+    lower, upper = np.frombuffer(head, "<u2", len(head) // 4 * 2).reshape(-1, 2).T
+    if len(lower) >= _LEAST_WIDE_TOKENS and upper.max() <= _MOST_UPPER_HALF < lower.max():
+        raise ValueError(
+            f"it has no header or index, and as uint16 it begins {lower[0]}, {upper[0]}, {lower[1]}, {upper[1]}, which "
+            "look like halves of wider tokens. Give its `dtype`, such as np.uint32, or np.uint16 if those are right"
+        )

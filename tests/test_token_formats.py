@@ -1,0 +1,163 @@
+"""`TokenFiles` reads other tools' files by their headers and indexes, and refuses what it would misread."""
+
+import bz2
+import gzip
+import lzma
+import os
+import pickle
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from meshcut.data import TokenFiles
+from meshcut.errors import BadInput
+from tests.support.token_files import write_dolma, write_llmc, write_megatron
+
+NARROW = np.random.default_rng(0).integers(0, 50257, 500).astype("<u2")
+WIDE = np.random.default_rng(1).integers(0, 128256, 500).astype("<i4")
+TEXT = "Über allen Gipfeln ist Ruh, in allen Wipfeln spürest du kaum einen Hauch.\n" * 4
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def sequences(files, **options):
+    source = TokenFiles(files, 1, 16, seed=None, **options)
+    batches = [source(step) for step in range(source.sequences)]
+    return [[*batch["inputs"][0], batch["targets"][0, -1]] for batch in batches]
+
+
+def cut(*streams):
+    return [list(tokens[start : start + 17]) for tokens in streams for start in range(0, len(tokens) - 16, 16)]
+
+
+@pytest.mark.parametrize("tokens", [NARROW, WIDE], ids=["narrow", "wide"])
+@pytest.mark.parametrize("name", ["web", "web.bin", "web.idx", "web*", ".", ["web.idx", "web.bin"], [Path("web")]])
+@pytest.mark.parametrize("as_fairseq", [False, True])
+def test_megatrons_files_are_read_by_their_index_however_they_are_named(tokens, name, as_fairseq):
+    write_megatron("web", tokens, as_fairseq=as_fairseq)
+    assert sequences(name) == cut(tokens)
+
+
+@pytest.mark.parametrize("tokens", [NARROW, WIDE], ids=["narrow", "wide"])
+@pytest.mark.parametrize("write", [write_llmc, write_dolma, np.save])
+def test_a_header_or_an_index_gives_the_dtype(tokens, write):
+    write("part", tokens)
+    assert sequences("part*") == sequences("part*", dtype=tokens.dtype) == cut(tokens)
+    with pytest.raises(BadInput, match=r"dtype is uint8, but part.* holds"):
+        sequences("part*", dtype=np.uint8)
+
+
+@pytest.mark.parametrize("name", ["train.bin", "part.npy"])
+def test_a_raw_file_is_uint16_unless_its_dtype_is_given(name):
+    NARROW.tofile(name)
+    assert sequences(name) == cut(NARROW)
+    WIDE.tofile(name)
+    assert sequences(name, dtype=np.uint32) == cut(WIDE)
+    assert sequences(name, dtype=np.uint16) == cut(WIDE.view("<u2"))
+    with pytest.raises(BadInput, match="halves of wider tokens"):
+        sequences(name)
+
+
+def test_dtype_is_for_the_raw_files_of_a_mixed_corpus():
+    np.save("a.npy", WIDE)
+    NARROW.tofile("b.bin")
+    assert sequences("*", dtype=np.uint16) == cut(WIDE, NARROW)
+
+
+def test_text_is_the_tokens_of_a_model_of_bytes():
+    Path("enwik8").write_text(TEXT)
+    assert sequences("enwik8", dtype=np.uint8) == cut(TEXT.encode())
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_each_row_of_a_packed_array_is_a_sequence(order):
+    np.save("packed.npy", rows := np.asarray(WIDE[:170].reshape(10, 17), ">i8", order))
+    assert sequences("packed.npy") == rows.tolist()
+
+
+@pytest.mark.parametrize("shape", [(1, -1), (-1, 1)])
+def test_a_single_row_or_column_is_a_stream(shape):
+    np.save("stream.npy", NARROW.reshape(shape))
+    assert sequences("stream.npy") == cut(NARROW)
+
+
+@pytest.mark.parametrize("pattern", ["corpus/**/*.bin", "corpus/**"])
+def test_a_recursive_pattern_finds_every_depth_and_passes_over_empty_files(pattern):
+    os.makedirs("corpus/web/2024")
+    shards = {"a": NARROW[:100], "b": NARROW[:0], "web/2024/c": NARROW[100:200], "web/d": NARROW[200:]}
+    for name, tokens in shards.items():
+        tokens.tofile(f"corpus/{name}.bin")
+    assert sequences(pattern) == cut(*shards.values())
+    with pytest.raises(BadInput, match="matches the folder corpus/web"):
+        sequences("corpus/*")
+
+
+def test_a_list_keeps_its_order_and_its_repeats_and_each_entry_must_match():
+    NARROW[:50].tofile("a[1].bin")
+    NARROW[50:].tofile("b.bin")
+    assert sequences(["b.bin", "a[1].bin", "b*"]) == cut(NARROW[50:], NARROW[:50], NARROW[50:])
+    with pytest.raises(BadInput, match=r"No file matches c\.bin"):
+        sequences(["b.bin", "c.bin"])
+
+
+def test_the_corpus_has_the_hash_that_earlier_runs_recorded():
+    write_megatron("a", np.arange(100, dtype=np.uint16))
+    np.save("b.npy", np.arange(50))
+    assert (
+        TokenFiles(["a.bin", "b.npy"], 2, 4).hash_corpus()
+        == TokenFiles("*", 2, 4).hash_corpus()
+        == 17829362525404087503
+    )
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (gzip.compress(NARROW.tobytes()), "gzip"),
+        (bz2.compress(NARROW.tobytes()), "bzip2"),
+        (lzma.compress(NARROW.tobytes()), "xz"),
+        (pickle.dumps({"vocab_size": 65}), "pickle"),
+        (b"version https://git-lfs.github.com/spec/v1\noid sha256:4d7a\nsize 12345\n", "LFS pointer"),
+        *((TEXT.encode(encoding), "it is text") for encoding in ("utf-8", "utf-8-sig", "utf-16", "cp1252")),
+        (NARROW.tobytes()[:-1], "no whole number of uint16"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_file_of_something_else_is_refused_with_the_cause(content, cause):
+    Path("train.bin").write_bytes(content)
+    with pytest.raises(BadInput, match=cause):
+        sequences("train.bin")
+
+
+@pytest.mark.parametrize("write", [write_llmc, write_megatron, write_dolma, np.save])
+@pytest.mark.parametrize("change", [-400, -4, 4])
+def test_a_file_that_is_not_as_long_as_it_says_is_refused(write, change):
+    write("part", WIDE)
+    (path,) = [name for name in os.listdir() if not name.endswith((".idx", ".gz"))]
+    os.truncate(path, os.path.getsize(path) + change)
+    with pytest.raises(BadInput, match=r"cut off|too long|bytes follow|cannot take"):
+        sequences(path)
+
+
+@pytest.mark.parametrize(("write", "index"), [(write_megatron, "part.idx"), (write_dolma, "part.csv.gz")])
+@pytest.mark.parametrize("kept", [20, 50])
+def test_an_index_that_is_cut_off_is_refused(write, index, kept):
+    write("part", WIDE)
+    os.truncate(index, kept)
+    with pytest.raises(BadInput, match=index):
+        sequences("part*")
+
+
+@pytest.mark.parametrize(
+    ("array", "cause"),
+    [(WIDE.reshape(25, 20), "rows of 20 tokens"), (WIDE.reshape(5, 5, 20), "shape is"), (WIDE / 2, "float64")],
+    ids=["rows", "rank", "floats"],
+)
+def test_an_array_that_is_not_sequences_of_the_length_is_refused(array, cause):
+    np.save("tokens.npy", array)
+    with pytest.raises(BadInput, match=cause):
+        sequences("tokens.npy")
