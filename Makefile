@@ -5,21 +5,30 @@ BIN := $(VENV)/bin
 INSTALLED_FOR_DEMO := $(VENV)/.installed-for-demo
 INSTALLED := $(VENV)/.installed
 BUILD_INPUTS := pyproject.toml constraints.txt $(shell find native -type f)
-# How many tests run at once follows from the machine's cores and memory. Those that start workers need more of both.
-JOBS ?= $(word 1,$(shell $(BIN)/python -m tests.support.machine jobs))
-PROCESS_JOBS ?= $(word 2,$(shell $(BIN)/python -m tests.support.machine jobs))
 # The newest JAX needs a later Python than the oldest does, so it has an environment of its own.
 NEWEST := $(VENV)/newest
 NEWEST_INSTALLED := $(NEWEST)/.installed
-# These tests do not depend on the release of JAX, so `make test` runs them on the oldest alone.
+# These tests do not depend on the release of JAX, so they run on the oldest alone.
 NOT_ON_NEWEST := accelerators checker checkpoint known_issues rpc runtime simulation torch
 # The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
 ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 DEMO_RUN := runs/demo
-export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: demo quick test test-oldest test-newest test-between test-known-issues test-accelerators run-on-newest run-between lint system-packages clean
+# How much runs at once follows from the machine's cores and memory.
+JOBS ?= $(word 1,$(shell $(PYTHON) -m tests.support.machine jobs))
+PROCESS_JOBS ?= $(word 2,$(shell $(PYTHON) -m tests.support.machine jobs))
+PHASE_JOBS ?= $(word 3,$(shell $(PYTHON) -m tests.support.machine jobs))
+IDLE = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0)
+PHASES := $(PYTHON) -m tests.support.phases
+
+export PATH := $(PATH):/usr/sbin:/sbin
+# Container images often set this. Each of the tests' thousands of processes would then compile Meshcut's source again.
+unexport PYTHONDONTWRITEBYTECODE
+MAKEFLAGS += --no-print-directory
+
+.PHONY: demo quick test test-releases durations clean lint ruff-check ruff-format mypy lint-imports system-packages
+.PHONY: test-oldest test-newest test-all-on-newest test-between test-accelerators run-between
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -27,81 +36,121 @@ demo: $(INSTALLED_FOR_DEMO)
 	$(BIN)/meshcut export $(DEMO_RUN) $(DEMO_RUN)/weights.safetensors
 	$(BIN)/python examples/demo.py $(DEMO_RUN)/weights.safetensors
 
-# $(call run-tests,ENVIRONMENT,PYTEST ARGUMENTS)
-define run-tests
-$(1)/bin/pytest -q -n $(JOBS) --dist worksteal -m "not processes" $(2)
-$(1)/bin/pytest -q -n $(PROCESS_JOBS) --dist worksteal -m processes $(2)
-endef
-
 # The linters and a cross-section of the tests, in under two minutes.
 quick: lint
-	$(BIN)/pytest -q -n $(JOBS) --dist worksteal $$(grep -v '^#' tests/quick.txt)
+	$(BIN)/pytest -q -n $(JOBS) $$(grep -v '^#' tests/quick.txt)
 
-test: lint
-	$(MAKE) test-oldest
-	$(MAKE) test-newest
-	$(MAKE) --jobs 2 --output-sync=recurse test-between test-known-issues
-
-test-oldest: system-packages
-	$(call run-tests,$(VENV),--ignore tests/accelerators --ignore tests/known_issues)
-
-# $(call with-newest-python,TARGET)
-# Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
-define with-newest-python
-@python=$$($(BIN)/python -m tests.support.newest_python) && \
-  if [ -n "$$python" ]; then $(MAKE) $(1) NEWEST_PYTHON="$$python"; fi
+# $(call make-all,TARGETS,HOW MANY AT ONCE) goes on after a failure, and ends with the failed tests and the times.
+define make-all
+@$(PHASES) clear
+@$(MAKE) --keep-going --jobs $(2) $(1); status=$$?; $(PHASES) summary; exit $$status
 endef
 
-test-newest: $(INSTALLED)
-	$(call with-newest-python,run-on-newest)
+test:
+	$(call make-all,lint test-oldest test-newest $(ALSO),$(PHASE_JOBS))
 
-run-on-newest: $(NEWEST_INSTALLED)
-	$(call run-tests,$(NEWEST),$(NOT_ON_NEWEST:%=--ignore tests/%))
+# What `make test` leaves out of JAX's other releases. Run it before a release of Meshcut.
+test-releases: system-packages
+	$(call make-all,test-all-on-newest test-between,1)
 
-# A cross-section of the tests on each release in between. RELEASES="0.11.0 0.12.1" chooses some.
-test-between: $(INSTALLED)
-	$(call with-newest-python,run-between)
-
-run-between: $(NEWEST_INSTALLED)
-	$(NEWEST)/bin/python -m tests.support.between $(RELEASES)
-
-# Some open bugs, which are expected to fail. The others are marked beside their neighbours.
-test-known-issues: $(INSTALLED)
-	$(BIN)/pytest -q -n $(PROCESS_JOBS) --dist worksteal -rX tests/known_issues
-
-# This compiles for GPUs and TPUs, and needs neither.
-test-accelerators: $(INSTALLED) $(ACCELERATORS_INSTALLED)
-	$(call run-tests,$(ACCELERATORS),tests/accelerators)
-
-lint: $(INSTALLED)
-	$(BIN)/ruff check .
-	$(BIN)/ruff format --check .
-	$(BIN)/mypy
-	$(BIN)/lint-imports
-
-system-packages: $(INSTALLED)
-	@$(BIN)/python -m tests.support.machine install
-
-$(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
-	$(BIN)/pip install -q -c constraints.txt -e .
-	touch $@
-
-$(INSTALLED): $(BUILD_INPUTS) | $(BIN)/pip
-	$(BIN)/pip install -q -c constraints.txt -e ".[dev,dev-torch]"
-	touch $@ $(INSTALLED_FOR_DEMO)
-
-$(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
-	test -x $(NEWEST)/bin/pip || "$(NEWEST_PYTHON)" -m venv $(NEWEST)
-	$(NEWEST)/bin/pip install -q -c constraints-newest.txt -e ".[dev]"
-	touch $@
-
-$(ACCELERATORS_INSTALLED): $(BUILD_INPUTS)
-	test -x $(ACCELERATORS)/bin/pip || $(PYTHON) -m venv $(ACCELERATORS)
-	$(ACCELERATORS)/bin/pip install -q -c constraints.txt -e ".[dev,cuda,tpu]"
-	touch $@
-
-$(BIN)/pip:
-	$(PYTHON) -m venv $(VENV)
+# This rewrites tests/durations.txt, by which the longest tests start first, from the last `make test` or `.ci/run`.
+durations: $(INSTALLED)
+	$(BIN)/python -m tests.support.longest_first
 
 clean:
 	rm -rf $(VENV) build runs
+
+# ---- The parts of the tests ----
+
+lint: ruff-check ruff-format mypy lint-imports
+
+ruff-check: $(INSTALLED)
+	@$(PHASES) run $@ $(BIN)/ruff check .
+
+ruff-format: $(INSTALLED)
+	@$(PHASES) run $@ $(BIN)/ruff format --check .
+
+mypy lint-imports: $(INSTALLED)
+	@$(PHASES) run $@ $(BIN)/$@
+
+# Each suite has two queues. Tests marked `processes` depend on real time, so the others get only the cores that they
+# leave idle (journal/ci-time.md).
+%-processes:
+	@$(PHASES) run $@ $(PYTEST) -q -n $(PROCESS_JOBS) -m processes --junitxml build/phases/$@.xml
+
+%-idle:
+	@$(PHASES) run $@ $(IDLE) $(PYTEST) -q -n $(JOBS) -m "not processes" --junitxml build/phases/$@.xml
+
+test-oldest: oldest-processes oldest-idle
+oldest-processes oldest-idle: $(INSTALLED) system-packages
+oldest-%: PYTEST = $(BIN)/pytest --ignore tests/accelerators
+
+# This compiles for GPUs and TPUs, and needs neither.
+test-accelerators: accelerators-processes accelerators-idle
+accelerators-processes accelerators-idle: $(ACCELERATORS_INSTALLED) system-packages
+accelerators-%: PYTEST = $(ACCELERATORS)/bin/pytest tests/accelerators --maxprocesses $(SMALL_SUITE_JOBS)
+
+# $(call with-newest-python,TARGETS)
+# Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
+define with-newest-python
++@python=$$($(PYTHON) -m tests.support.newest_python) && \
+  if [ -n "$$python" ]; then $(MAKE) $(1) NEWEST_PYTHON="$$python"; fi
+endef
+
+test-newest:
+	$(call with-newest-python,newest-processes newest-idle)
+
+test-all-on-newest:
+	$(call with-newest-python,all-on-newest-processes all-on-newest-idle)
+
+# The cross-section on each release in between. RELEASES="0.11.0 0.12.1" chooses some.
+test-between:
+	$(call with-newest-python,run-between)
+
+newest-processes newest-idle all-on-newest-processes all-on-newest-idle run-between: $(NEWEST_INSTALLED)
+newest-%: PYTEST = $(NEWEST)/bin/pytest $$(grep -v '^\#' tests/between.txt) --maxprocesses $(SMALL_SUITE_JOBS)
+all-on-newest-%: PYTEST = $(NEWEST)/bin/pytest $(NOT_ON_NEWEST:%=--ignore tests/%)
+
+# The small suites run beside the large one, so they get few workers.
+%-processes: SMALL_SUITE_JOBS = 2
+%-idle: SMALL_SUITE_JOBS = 4
+
+run-between:
+	@$(PHASES) run between $(NEWEST)/bin/python -m tests.support.between $(RELEASES)
+
+# ---- The environments ----
+
+# $(call install,NAME OF THE PHASE,ENVIRONMENT,PIP'S ARGUMENTS)
+# pip would compile the bytecode on one core. Some libraries have files for later Pythons, which do not compile.
+define install
+@$(PHASES) run $(1) $(2)/bin/pip install -q --no-compile $(3)
+@$(2)/bin/python -m compileall -qq -j 0 $(2)/lib src || true
+@touch $@
+endef
+
+system-packages:
+	@$(PHASES) run $@ $(PYTHON) -m tests.support.machine install
+
+$(BIN)/pip $(ACCELERATORS)/bin/pip:
+	$(PYTHON) -m venv $(@:/bin/pip=)
+
+$(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
+	$(call install,install,$(VENV),-c constraints.txt -e .)
+
+# Asking for the installed Meshcut by name adds its extras without building the C++ again. `pip show` makes sure that
+# it is installed, because pip would otherwise look for that name in a registry.
+$(INSTALLED): $(INSTALLED_FOR_DEMO)
+	@$(BIN)/pip show -q meshcut
+	$(call install,install-dev,$(VENV),-c constraints.txt "meshcut[dev,dev-torch]")
+
+# This environment has the same Python, so it starts with a copy of the built Meshcut.
+$(ACCELERATORS_INSTALLED): $(INSTALLED_FOR_DEMO) | $(ACCELERATORS)/bin/pip
+	@rm -rf $(ACCELERATORS)/lib/python*/site-packages/*meshcut*
+	@cp -R $(VENV)/lib/python*/site-packages/*meshcut* $(ACCELERATORS)/lib/python*/site-packages
+	@cp $(BIN)/meshcut $(ACCELERATORS)/bin && sed -i 's|$(BIN)/python|$(ACCELERATORS)/bin/python|' $(ACCELERATORS)/bin/meshcut
+	@$(ACCELERATORS)/bin/pip show -q meshcut
+	$(call install,install-accelerators,$(ACCELERATORS),-c constraints.txt "meshcut[dev,cuda,tpu]")
+
+$(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
+	test -x $(NEWEST)/bin/pip || "$(NEWEST_PYTHON)" -m venv $(NEWEST)
+	$(call install,install-newest,$(NEWEST),-c constraints-newest.txt -e ".[dev]")

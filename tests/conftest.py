@@ -1,12 +1,19 @@
 """Settings for every test."""
 
-import math
-
 import hypothesis
 import jax
 import pytest
 
 VIRTUAL_DEVICES = 24
+IN_REAL_TIME = (
+    "tests/backends/transport/test_checksums.py",
+    "tests/backends/transport/test_faults.py",
+    "tests/checkpoint/",
+    "tests/known_issues/",
+    "tests/rpc/",
+    "tests/runtime/",
+)
+"""These tests inject faults and wait for real timeouts, so all of them get the mark `processes`."""
 
 # Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
 jax.config.update("jax_platforms", "cpu")
@@ -17,7 +24,7 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("untimed")
 pytest.register_assert_rewrite("tests.support")
-pytest_plugins = ["tests.support.needs"]
+pytest_plugins = ["tests.support.longest_first", "tests.support.needs"]
 
 
 def pytest_addoption(parser):
@@ -26,11 +33,6 @@ def pytest_addoption(parser):
     parser.addoption("--every-pair", action="store_true", help="reshard every pair of shardings on the jax engine too")
 
 
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Moves each long test to the head of another worker's share. xdist cuts the list into equal, consecutive parts."""
-    if workers := getattr(config, "workerinput", {}).get("workercount"):
-        total, long = len(items), [each for each in items if each.get_closest_marker("long")]
-        items[:] = [each for each in items if each not in long]
-        for position, item in enumerate(long):
-            items.insert(math.ceil(total * (position * workers // len(long)) / workers), item)
+def pytest_itemcollected(item):
+    if item.nodeid.startswith(IN_REAL_TIME):
+        item.add_marker("processes")

@@ -1,14 +1,16 @@
-"""`make demo` and `make test` on a machine that lacks the system packages."""
+"""`make demo` and `make test` themselves: what they install, in what order they test, and what they report."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from tests.support import machine
+from tests.support import longest_first, machine
 
 ROOT = Path(__file__).parent.parent
 FAKE_APT_GET = """#!/bin/sh
@@ -63,6 +65,51 @@ def test_parallelism_follows_the_cores_and_the_memory_that_a_container_allows(tm
     (tmp_path / "cpu.max").write_text("100000 100000\n")
     (tmp_path / "memory.max").write_text(f"{machine.GIB}\n")
     assert machine.usable_cores_and_memory(tmp_path) == (1, machine.GIB)
-    assert machine.jobs(1, machine.GIB) == (1, 1)
-    assert machine.jobs(32, 128 * machine.GIB) == (24, 8)
-    assert machine.jobs(32, 16 * machine.GIB) == (8, 2)
+    assert machine.jobs(1, machine.GIB) == (1, 1, 1)
+    assert machine.jobs(2, 24 * machine.GIB) == (2, 1, 1)
+    assert machine.jobs(32, 128 * machine.GIB) == (24, 16, 16)
+    assert machine.jobs(32, 16 * machine.GIB) == (8, 2, 1)
+
+
+def test_a_failed_phase_hides_no_other_and_its_tests_are_named_at_the_end(tmp_path):
+    """This runs the real Makefile on a suite of three tests, in an environment that is already installed."""
+    for file in ("Makefile", "tests/support/phases.py", "tests/support/machine.py"):
+        (tmp_path / file).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(ROOT / file, tmp_path / file)
+    (tmp_path / "tests/test_it.py").write_text(
+        "import pytest\n@pytest.mark.processes\ndef test_timed(): assert 0\n"
+        "def test_wrong(): assert 0\ndef test_right(): pass\n"
+    )
+    settings = f"PYTHON={sys.executable}", f"BIN={Path(sys.executable).parent}", "INSTALLED=", "BUILD_INPUTS="
+    left_out = [f"--assume-old={target}" for target in ("system-packages", "test-newest", "mypy", "lint-imports")]
+    command = ["make", "test", *settings, "JOBS=1", "PROCESS_JOBS=1", f"MAKE=make {' '.join(left_out)}"]
+    environment = {"PATH": os.environ["PATH"], "PYTEST_DEBUG_TEMPROOT": str(tmp_path)}
+    done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    ending = done.stdout[done.stdout.index("\n\noldest-") :]
+    assert done.returncode != 0
+    assert sorted(re.findall(r"^FAILED tests/test_it.py::(\w+)", ending, re.M)) == ["test_timed", "test_wrong"]
+    assert dict(re.findall(r"^(\S+) +(\w+) +\d+ s$", ending, re.M)) == {
+        "ruff-check": "FAILED",
+        "ruff-format": "FAILED",
+        "oldest-processes": "FAILED",
+        "oldest-idle": "FAILED",
+    }
+
+
+def test_each_worker_starts_with_one_of_the_longest_tests():
+    durations = {"long": 100, "medium": 10, "short": 0, "awaited": 1}
+    names = "short[0]", "short[1]", "medium", "new", "long[0]", "long[1]", "awaited"
+    items = [Mock(nodeid=name, get_closest_marker=lambda _, name=name: name == "awaited") for name in names]
+    order = [item.nodeid for item in longest_first.in_order(items, durations, workers=2)]
+    assert order == ["awaited", "short[1]", "long[0]", "short[0]", "long[1]", "new", "medium"]
+
+
+def test_durations_follow_the_last_reports_and_the_tests_that_exist(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("t.py").write_text("def ran(): ...\ndef skipped(): ...")
+    Path("durations").write_text("t.py::gone 5\nt.py::ran 50\nt.py::skipped 7\n")
+    Path("report").write_text("""<testsuite>
+        <testcase classname="t" name="ran[a]" time="9.5"/><testcase classname="t" name="ran[b]" time="2"/>
+        <testcase classname="t" name="skipped" time="0"><skipped type="pytest.skip"/></testcase></testsuite>""")
+    longest_first.update(Path("durations"), [Path("report")])
+    assert longest_first.read(Path("durations")) == {"t.py::ran": 9, "t.py::skipped": 7}

@@ -39,14 +39,14 @@ def passes_on(release: str, jobs: int) -> bool:
     tests = [*NNX_TESTS, *tests] if release == NEWEST_WITH_NNX else tests
     environment = os.environ | {"PYTHONPATH": str(installed(release)), "MESHCUT_TESTED_JAX": release}
     with tempfile.TemporaryDirectory() as scratch:  # Runs of pytest that share a folder delete each other's files.
-        pytest = [sys.executable, "-m", "pytest", "-q", "-n", str(jobs), "--dist", "worksteal", "--basetemp", scratch]
+        pytest = [sys.executable, "-m", "pytest", "-q", "-n", str(jobs), "--basetemp", scratch]
         done = subprocess.run([*pytest, *tests], cwd=ROOT, env=environment, capture_output=True, text=True)
     print(f"JAX {release}\n{done.stdout}{done.stderr}", flush=True)
     return done.returncode == 0
 
 
 def main(releases: list[str]) -> int:
-    jobs, _ = machine.jobs(*machine.usable_cores_and_memory())
+    jobs, *_ = machine.jobs(*machine.usable_cores_and_memory())
     at_once = min(jobs, len(releases))
     with ThreadPoolExecutor(at_once) as pool:
         passed = list(pool.map(passes_on, releases, [jobs // at_once] * len(releases)))

@@ -93,11 +93,15 @@ def _apt_get(*arguments: str) -> bool:
     return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL).returncode == 0
 
 
-def jobs(cores: int, memory_bytes: int) -> tuple[int, int]:
-    """Returns how many ordinary tests to run at once, and how many of those that start worker processes."""
-    ordinary = min(cores if cores <= 2 else cores * 3 // 4, memory_bytes // (2 * GIB))
-    with_processes = min((cores + 3) // 4, memory_bytes // (6 * GIB))
-    return max(ordinary, 1), max(with_processes, 1)
+def jobs(cores: int, memory_bytes: int) -> tuple[int, int, int]:
+    """Returns how many ordinary tests to run at once, how many of those marked `processes`, and how many phases.
+
+    A small machine runs one phase at a time, because tests at idle priority would starve there.
+    """
+    side_by_side = cores >= 16 and memory_bytes >= 60 * GIB
+    ordinary = min(cores if cores <= 2 else cores * 3 // 4, memory_bytes // ((5 if side_by_side else 2) * GIB))
+    with_processes = min(cores // 2, memory_bytes // (6 * GIB))
+    return max(ordinary, 1), max(with_processes, 1), 16 if side_by_side else 1
 
 
 def usable_cores_and_memory(cgroups: Path = Path("/sys/fs/cgroup")) -> tuple[int, int]:

@@ -98,7 +98,6 @@ def failures_of(seed, falsely_refused, runaway):
     return [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES]
 
 
-@pytest.mark.long
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
     if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
@@ -112,7 +111,6 @@ def test_a_small_model_of_a_later_campaign_is_planned_soon_and_is_not_refused_if
     assert failures_of(seed, STILL_FALSELY_REFUSED, STILL_RUNAWAY) == []
 
 
-@pytest.mark.long
 def test_a_cap_is_not_refused_if_loops_save_far_more_than_their_estimate():
     model, setup, (uncapped, _, capped, *_) = draw(309042)
     outcomes = run_cases(model, setup, [uncapped, replace(capped, cap_share=0.45)], 309042)
