@@ -169,7 +169,8 @@ def train(
         command += system.command(cache, commit_every, steps, faulty=kill_every_s is not None)
         command += [*case.arguments(), "--steps", str(steps), "--seed", str(seed), "--run-dir", str(run_dir)]
         run = Run(system, submitted=time.time())
-        with subprocess.Popen(command, stdout=output, env=os.environ | {"XDG_CACHE_HOME": str(cache)}) as process:
+        environment = os.environ | {"XDG_CACHE_HOME": str(cache), "MESHCUT_REHEARSAL": "1"}
+        with subprocess.Popen(command, stdout=output, env=environment) as process:
             try:
                 watch(process, run, run_dir / "events.jsonl", steps, kill_every_s)
             finally:

@@ -26,6 +26,7 @@ class System:
 
     def environment(self) -> dict[str, str]:
         settings = {"PYTHONPATH": self.source, "XDG_CACHE_HOME": self.cache, "JAX_PLATFORMS": "cpu"}
+        settings["MESHCUT_REHEARSAL"] = "1"  # The lab's machines share one host, and keep their runs in memory.
         return {**os.environ, **{name: value for name, value in settings.items() if value}}
 
 

@@ -1,6 +1,7 @@
 """Settings for every test."""
 
 import math
+import os
 
 import hypothesis
 import jax
@@ -8,6 +9,7 @@ import pytest
 
 VIRTUAL_DEVICES = 24
 
+os.environ["MESHCUT_REHEARSAL"] = "1"  # The machines of these tests share one host, and some keep their runs in memory.
 # Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)

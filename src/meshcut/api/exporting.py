@@ -6,6 +6,7 @@ from typing import Any
 from meshcut import checkpoint
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
 from meshcut.checkpoint.formats.orbax import export_orbax
+from meshcut.storage import refuse_url
 
 
 def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orbax: bool = False, **access: Any) -> int:
@@ -18,6 +19,8 @@ def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orb
         orbax: Whether to write an Orbax checkpoint.
         access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
+    refuse_url(run_dir)
+    refuse_url(out)
     path = export_destination(Path(out))
     with checkpoint.read_saved(run_dir, step, **access) as reader:
         (export_orbax if orbax else export_safetensors)(reader, path)

@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from meshcut import runtime
+from meshcut import runtime, storage
 from meshcut.cli import agent as flags
 from meshcut.cli import etcd as disks
 from meshcut.errors import BadInput
@@ -45,6 +45,7 @@ def calibrate(
     if out.is_dir() or not out.parent.is_dir():
         raise BadInput(f"{out} cannot be written. Name a file in a folder that exists.")
     with tempfile.TemporaryDirectory(prefix="meshcut-calibrate-") as scratch:
+        rehearsal = run_dir is None or storage.is_rehearsal()  # Nothing in the scratch directory is meant to last.
         run_dir = run_dir or Path(scratch)
         cluster = runtime.Cluster(
             listen=Address.parse(listen),
@@ -54,6 +55,7 @@ def calibrate(
             host=host,
             ports=parse_ports(ports),
             etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
+            rehearsal=rehearsal,
         )
         links = calibration.calibrate(machines, workers_per_machine, run_dir, cluster)
     text = msgspec.json.format(msgspec.json.encode(links)).decode()

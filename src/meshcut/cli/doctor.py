@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from meshcut import runtime
+from meshcut import runtime, storage
 from meshcut.api.plan_options import PlanOptions, engine_of, option_fields
 from meshcut.cli import agent as flags
 from meshcut.cli import etcd as disks
@@ -64,6 +64,7 @@ def doctor(
         workers = workers_per_machine or default_workers(uses_gpus)
         options = option_fields(PlanOptions(target=target, workers_per_machine=workers, memory=MEMORY))
         with tempfile.TemporaryDirectory(prefix="meshcut-doctor-") as scratch:
+            rehearsal = run_dir is None or storage.is_rehearsal()  # Nothing in the scratch directory is meant to last.
             run_dir = run_dir or Path(scratch)
             request = runtime.Training(
                 job.__file__,
@@ -83,6 +84,7 @@ def doctor(
                 host=host,
                 ports=parse_ports(ports),
                 etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
+                rehearsal=rehearsal,
             )
             trial = Trial(request, options["target"], cluster, lambda text: print(text, file=sys.stderr))
             findings += _printed(trial.run())

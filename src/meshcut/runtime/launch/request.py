@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import UNSET, UnsetType
 
+from meshcut import storage
 from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.checkpoint.run_dir import etcd_log
@@ -97,6 +98,7 @@ class Training:
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 
     def __post_init__(self) -> None:
+        storage.refuse_url(self.run_dir)
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
             if (value := getattr(self, name)) not in (None, UNSET) and value < minimum:
@@ -140,6 +142,8 @@ class Cluster:
     """Whether the log's name was derived from the directory, so that with standbys another run could have it too."""
     copies: int | UnsetType = UNSET
     """The number of machines that keep each shard, with etcd. The default is the run's earlier value, or else 2."""
+    rehearsal: bool = field(default_factory=storage.is_rehearsal)
+    """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
     @property
     def has_standbys(self) -> bool:
@@ -153,6 +157,12 @@ class Cluster:
     def needs_other_machines(self, training: Training) -> bool:
         """Returns whether the mesh has more devices than this machine has workers."""
         return self.local_workers(training) < Mesh.of(training.mesh).size
+
+    def check_storage(self, run_dir: str | Path) -> None:
+        """Refuses a run directory that would not keep what is committed there."""
+        storage.refuse_url(run_dir)
+        if not self.rehearsal:
+            storage.refuse_if_in_memory(run_dir, Path(run_dir, "shards"), Path(run_dir, "log"))
 
     def __post_init__(self) -> None:
         if self.copies is not UNSET and self.copies < 1:
@@ -169,6 +179,7 @@ def check_request(training: Training, cluster: Cluster) -> None:
     """Refuses a request whose parts contradict each other, or whose run directory cannot be used."""
     is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
     check_engine(training.engine)
+    cluster.check_storage(training.run_dir)
     if cluster.etcd:
         etcd_log(cluster.etcd)
     if os.path.exists(training.run_dir) and not os.path.isdir(training.run_dir):

@@ -101,6 +101,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
 
     check_engine(training.engine)
     refuse_if_exposed(training.run_dir, may_be_missing=True)
+    cluster.check_storage(training.run_dir)
     checkpoint.refuse_if_live(training.run_dir)
     _check_etcd_name(training, cluster, claims=False)
     bundle = prepare_run(training, cluster, training.job_source, say).program.bundle

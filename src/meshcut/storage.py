@@ -1,0 +1,89 @@
+"""Says what kind of storage a path names, and refuses the kinds that would not keep what is saved there.
+
+A rehearsal accepts storage that would not survive. That choice is kept in the environment, so that every process that a
+command starts sees it too.
+"""
+
+import ctypes
+import enum
+import os
+import re
+from pathlib import Path
+
+from meshcut.errors import BadInput
+
+REHEARSAL_VARIABLE = "MESHCUT_REHEARSAL"
+HOW_TO_REHEARSE = f"give --rehearsal, or set {REHEARSAL_VARIABLE}=1"
+
+_URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
+"""One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""
+_STATFS_LONGS = 32
+
+
+class Medium(enum.Enum):
+    """What a file system keeps its files on."""
+
+    LOCAL_DISK = enum.auto()
+    MEMORY = enum.auto()
+    UNKNOWN = enum.auto()
+    """A network's or a container's file system. Its files may be on any machine's disk."""
+
+
+_MEDIA = {  # By the magic numbers of statfs(2).
+    0x0000EF53: Medium.LOCAL_DISK,  # ext2, ext3 and ext4
+    0x58465342: Medium.LOCAL_DISK,  # XFS
+    0x9123683E: Medium.LOCAL_DISK,  # Btrfs
+    0x2FC12FC1: Medium.LOCAL_DISK,  # ZFS
+    0xF2F52010: Medium.LOCAL_DISK,  # F2FS
+    0xCA451A4E: Medium.LOCAL_DISK,  # bcachefs
+    0x01021994: Medium.MEMORY,  # tmpfs
+    0x858458F6: Medium.MEMORY,  # ramfs
+    0x958458F6: Medium.MEMORY,  # hugetlbfs
+}
+
+
+def is_rehearsal() -> bool:
+    """Returns whether storage that would not survive is accepted."""
+    return os.environ.get(REHEARSAL_VARIABLE) == "1"
+
+
+def rehearse() -> None:
+    """Accepts storage that would not survive, in this process and in those that it starts from now on."""
+    os.environ[REHEARSAL_VARIABLE] = "1"
+
+
+def refuse_url(path: str | os.PathLike[str]) -> None:
+    """Raises BadInput for a URL, which would otherwise be taken for a local folder with a name such as `s3:`."""
+    if _URL.match(text := os.fspath(path)):
+        scheme, _, rest = text.partition(":")
+        raise BadInput(
+            f"{scheme}://{rest.lstrip('/')} is a URL, and Meshcut reads and writes only files. Name a path on a file "
+            "system, and copy to or from the store with its own tool. For a local folder of that name, give its "
+            "absolute path."
+        )
+
+
+def refuse_if_in_memory(*directories: str | Path) -> None:
+    """Raises BadInput if a restart would empty any of these directories, which need not exist yet."""
+    for directory in directories:
+        if medium_of(directory) is Medium.MEMORY:
+            raise BadInput(
+                f"{directory} is in memory, so a restart would lose everything that is saved there. "
+                f"Name a directory on a disk. For a trial, {HOW_TO_REHEARSE}."
+            )
+
+
+def medium_of(path: str | Path) -> Medium:
+    """Returns what a path is kept on, or would be if it were created."""
+    place = Path(os.path.realpath(path))
+    place = next(each for each in (place, *place.parents) if os.path.exists(each))
+    fields = (ctypes.c_ulong * _STATFS_LONGS)()
+    try:
+        device = os.stat(place).st_dev
+    except OSError:
+        return Medium.UNKNOWN
+    if re.fullmatch(r"z?ram\d+", Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name):
+        return Medium.MEMORY
+    if ctypes.CDLL(None).statfs(os.fsencode(place), fields):
+        return Medium.UNKNOWN
+    return _MEDIA.get(fields[0] & 0xFFFFFFFF, Medium.UNKNOWN)
