@@ -1,5 +1,7 @@
 """Settings for every test."""
 
+import os
+
 import hypothesis
 import jax
 import pytest
@@ -15,6 +17,7 @@ IN_REAL_TIME = (
 )
 """These tests inject faults and wait for real timeouts, so all of them get the mark `processes`."""
 
+os.environ["MESHCUT_REHEARSAL"] = "1"  # The machines of these tests share one host, and some keep their runs in memory.
 # Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
