@@ -37,7 +37,7 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
         if elapsed_s > QUIET_FOR_S:
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
-    loggers = [logging.getLogger(f"meshcut.{package}") for package in ("frontend", "compiler")]
+    loggers = [logging.getLogger(f"meshcut.{package}") for package in ("job", "frontend", "compiler")]
     with ExitStack() as stack:
         if not loggers[0].isEnabledFor(logging.INFO):  # With -v, the same messages are shown already.
             handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow, say_now)
