@@ -1,0 +1,3 @@
+# CI in twenty minutes
+
+The measurements follow.
