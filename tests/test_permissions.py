@@ -12,7 +12,7 @@ from py_compile import PycInvalidationMode
 import pytest
 
 from meshcut import corpus, data, rpc
-from meshcut.checkpoint import check_weights, lock_run, read_saved
+from meshcut.checkpoint import lock_run, read_saved
 from meshcut.checkpoint.formats.export import export_destination
 from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
@@ -26,6 +26,7 @@ from tests.checkpoint.support import small_schema
 from tests.runtime.commands import JOB, Command, train
 from tests.support.needs import needs_etcd
 from tests.support.stranger import STRANGER, as_stranger, public_directory
+from tests.support.weights import describe_weights
 
 pytestmark = pytest.mark.needs("other users")
 
@@ -121,7 +122,7 @@ def test_a_strangers_link_is_followed_neither_to_a_secret_nor_by_an_export(scrat
 
 
 READERS = {
-    "weights": lambda path: check_weights(str(path / "w.safetensors"), small_schema().leaves),
+    "weights": lambda path: describe_weights(str(path / "w.safetensors"), small_schema().leaves),
     "plan": lambda path: read_file(path / "plan.json", "--plan"),
     "target": lambda path: read_target(path / "target.json"),
     "tokens": lambda path: data.TokenFiles(str(path / "*.bin"), 1, 4),

@@ -28,6 +28,7 @@ from .target import Link as Link
 from .target import Target as Target
 from .target import Work as Work
 from .target import WorkKind as WorkKind
+from .weights import Weights as Weights
 
 __version__: str
 

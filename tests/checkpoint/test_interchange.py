@@ -20,12 +20,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from meshcut import checkpoint
-from meshcut.checkpoint.formats import export, weights
+from meshcut.checkpoint.formats import export, weight_files, weights
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import MESH, blocks_of, flip_byte, leaf, save_step, small_schema, start_run, state_at
 from tests.checkpoint.test_shards import ARRAYS, schemas
+from tests.support.weights import arrays_at, describe_weights
 
 
 def exported(run_dir, schema, write=export.export_safetensors):
@@ -38,13 +39,13 @@ def exported(run_dir, schema, write=export.export_safetensors):
 def assert_blocks_load(source, schema, state):
     if not schema.leaves:
         return
-    initial, _ = checkpoint.check_weights(str(source), schema.leaves)
+    initial = describe_weights(str(source), schema.leaves)
     on_another_machine = replace(initial, stamps=dict.fromkeys(initial.stamps, ""))
     with checkpoint.reopen_weights(on_another_machine, checkpoint.Disk()) as stored:
         for rank in range(schema.mesh.size):
             for saved, expected in zip(schema.leaves, blocks_of(schema, state, rank), strict=True):
                 block = np.zeros_like(expected)
-                stored.read_block(saved, rank, block)
+                checkpoint.read_block(stored[saved.name], saved, rank, block)
                 assert block.tobytes() == expected.tobytes(), saved.name
 
 
@@ -76,8 +77,7 @@ def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
         export.export_safetensors(reader, tmp_path / "out")
     assert tracemalloc.get_traced_memory()[1] < 3 << 20
     tracemalloc.reset_peak()
-    with checkpoint.open_weights(str(tmp_path / "out")) as stored:
-        stored.read_block(schema.leaves[0], 3, block)
+    checkpoint.read_block(arrays_at(tmp_path / "out")[schema.leaves[0].name], schema.leaves[0], 3, block)
     assert tracemalloc.get_traced_memory()[1] < checkpoint.SCRATCH_BYTES
     tracemalloc.stop()
     assert block.tobytes() == blocks_of(schema, state_at(schema, 1), 3)[0].tobytes()
@@ -97,20 +97,19 @@ def test_weights_are_gathered_from_many_files_prefixed_and_converted(tmp_path):
     safetensors.numpy.save_file({"b": b, "extra": b}, tmp_path / "model-2.safetensors")
     schema = small_schema()
     with pytest.raises(BadInput, match="PREFIX=PATH"):
-        checkpoint.check_weights(str(tmp_path), schema.leaves)
-    initial, note = checkpoint.check_weights(f"params={tmp_path}", schema.leaves)
-    source = initial.source
-    assert "2 of the state's 3" in note and "`init`: count" in note and "ignored: params/extra" in note
+        describe_weights(str(tmp_path), schema.leaves)
+    source = f"params={tmp_path}"
+    assert describe_weights(source, schema.leaves).arrays.keys() == {"params/w", "params/b"}
     assert_blocks_load(source, checkpoint.Schema.of(MESH, schema.leaves[:2]), {"params/w": w, "params/b": b})
     with pytest.raises(BadInput, match=r"bfloat16\[9, 7\] in .* float32\[7, 9\] in the job"):
-        checkpoint.check_weights(source, [leaf(MESH, "params/w", (7, 9), "float32")])
+        describe_weights(source, [leaf(MESH, "params/w", (7, 9), "float32")])
 
 
 @pytest.mark.parametrize("trouble", ["missing", "one value", "cut short", "written meanwhile"])
 def test_a_worker_loads_no_other_weights_than_the_command_found(tmp_path, trouble):
     w, file = np.arange(63, dtype="float32").reshape(9, 7), tmp_path / "model.safetensors"
     safetensors.numpy.save_file({"w": w}, file)
-    initial, _ = checkpoint.check_weights(f"params={tmp_path}", small_schema().leaves)
+    initial = describe_weights(f"params={tmp_path}", small_schema().leaves)
     content = file.read_bytes()
     if trouble != "written meanwhile":
         file.rename(tmp_path / "original")
@@ -123,26 +122,26 @@ def test_a_worker_loads_no_other_weights_than_the_command_found(tmp_path, troubl
 
 
 def test_a_file_that_is_replaced_once_its_header_has_been_read_is_refused(tmp_path, monkeypatch):
-    def replace_after_reading(path, read=weights._arrays_in):
+    def replace_after_reading(path, read=weight_files.arrays_in):
         arrays = read(path)
         safetensors.numpy.save_file({"a": np.zeros(3, "float32"), "b": np.ones(7, "float32")}, path)
         return arrays
 
     safetensors.numpy.save_file({"b": np.ones(7, "float32")}, tmp_path / "model.safetensors")
-    monkeypatch.setattr(weights, "_arrays_in", replace_after_reading)
+    monkeypatch.setattr(weight_files, "arrays_in", replace_after_reading)
     with pytest.raises(BadInput, match="changed while it was being read"):
-        checkpoint.check_weights(str(tmp_path), [leaf(MESH, "b", (7,), "float32")])
+        describe_weights(str(tmp_path), [leaf(MESH, "b", (7,), "float32")])
 
 
 def test_a_worker_holds_nothing_for_unused_weights_and_reads_the_rest_through_its_timer(tmp_path):
     unused = {f"expert{index}": np.zeros(1, "float32") for index in range(5000)}
     safetensors.numpy.save_file({"b": np.ones(7, "float32"), **unused}, tmp_path / "model.safetensors")
     bias = leaf(MESH, "b", (7,), "float32")
-    initial, _ = checkpoint.check_weights(str(tmp_path), [bias])
+    initial = describe_weights(str(tmp_path), [bias])
     disk = mock.Mock(wraps=checkpoint.Disk())
     tracemalloc.start()
     with checkpoint.reopen_weights(initial, disk) as stored:
-        stored.read_block(bias, 0, np.zeros(7, "float32"))
+        checkpoint.read_block(stored[bias.name], bias, 0, np.zeros(7, "float32"))
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < 500_000 and disk.read_through.called and disk.read_into.called
@@ -151,17 +150,17 @@ def test_a_worker_holds_nothing_for_unused_weights_and_reads_the_rest_through_it
 def test_a_read_error_in_the_weights_is_the_machines_fault_and_not_the_jobs(tmp_path, monkeypatch):
     safetensors.numpy.save_file({"b": np.ones(7, "float32")}, tmp_path / "model.safetensors")
     bias = leaf(MESH, "b", (7,), "float32")
-    initial, _ = checkpoint.check_weights(str(tmp_path), [bias])
+    initial = describe_weights(str(tmp_path), [bias])
     monkeypatch.setattr("meshcut.checkpoint.retries.RETRY_DELAYS_S", ())
     monkeypatch.setattr(checkpoint.Disk, "read_into", mock.Mock(side_effect=OSError(errno.EIO, "I/O error")))
     with pytest.raises(checkpoint.Unreachable), checkpoint.reopen_weights(initial, checkpoint.Disk()) as stored:
-        stored.read_block(bias, 0, np.zeros(7, "float32"))
+        checkpoint.read_block(stored[bias.name], bias, 0, np.zeros(7, "float32"))
 
 
 @pytest.mark.parametrize("source", ["", "params="])
 def test_an_empty_path_does_not_mean_the_working_directory(source):
     with pytest.raises(BadInput, match="names no path"):
-        checkpoint.check_weights(source, small_schema().leaves)
+        describe_weights(source, small_schema().leaves)
 
 
 @settings(max_examples=300, deadline=None)
@@ -171,9 +170,12 @@ def test_any_weights_file_loads_or_is_bad_input(tmp_path_factory, start, length,
     content[start : start + length] = noise
     path = tmp_path_factory.getbasetemp() / "fuzzed.safetensors"
     path.write_bytes(content)
-    with contextlib.suppress(BadInput), checkpoint.open_weights(str(path)) as stored:
-        if "w" in stored.names:
-            stored.read_block(leaf(MESH, "w", (4, 3), "float32", "data"), 2, np.empty((2, 3), "float32"))
+    w = leaf(MESH, "w", (4, 3), "float32", "data")
+    with (
+        contextlib.suppress(BadInput),
+        checkpoint.reopen_weights(describe_weights(path, [w]), checkpoint.Disk()) as stored,
+    ):
+        checkpoint.read_block(stored[w.name], w, 2, np.empty((2, 3), "float32"))
 
 
 def test_a_dtype_that_orbax_lacks_is_refused_by_its_leafs_name(tmp_path):
@@ -225,7 +227,7 @@ def test_an_orbax_checkpoint_that_is_not_whole_is_refused_by_name(tmp_path, dama
         named = (path if damage == "draft" else path.parent).rename(tmp_path / "0.orbax-checkpoint-tmp-1")
         path = named
     with pytest.raises(BadInput, match=named.name):
-        checkpoint.check_weights(str(path), schema.leaves)
+        describe_weights(str(path), schema.leaves)
 
 
 @pytest.mark.parametrize("options", [{}, {"use_zarr3": True}, {"use_ocdbt": False}, {"use_compression": False}])
@@ -234,13 +236,13 @@ def test_one_large_orbax_chunk_is_read_with_no_other_process_and_never_held_whol
     schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (2, 1500, 2000), "float32", "data", None, "model")])
     ocp.Checkpointer(ocp.PyTreeCheckpointHandler(**options)).save(tmp_path / "0", state := state_at(schema, 1))
     monkeypatch.setattr(subprocess, "Popen", None)
-    initial, _ = checkpoint.check_weights(str(tmp_path / "0"), schema.leaves)
+    initial = describe_weights(str(tmp_path / "0"), schema.leaves)
     shutil.copytree((tmp_path / "0").rename(tmp_path / "original"), tmp_path / "0")  # As on another machine's disk.
     block = np.ones(schema.leaves[0].block_shape, "float32")
     monkeypatch.setitem(sys.modules, "tensorstore", None)  # Its memory is not traced.
     tracemalloc.start()
     with checkpoint.reopen_weights(initial, checkpoint.Disk()) as stored:
-        stored.read_block(schema.leaves[0], 3, block)
+        checkpoint.read_block(stored[schema.leaves[0].name], schema.leaves[0], 3, block)
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < 2 * checkpoint.SCRATCH_BYTES and block.tobytes() == blocks_of(schema, state, 3)[0].tobytes()
@@ -298,7 +300,7 @@ def test_an_unfinished_download_is_refused(tmp_path, loss):
         safetensors.numpy.save_file({name: np.ones(3, "float32")}, tmp_path / file)
     (index := tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": files}))
     leaves = [leaf(MESH, name, (3,), "float32") for name in files]
-    checkpoint.check_weights(str(tmp_path), leaves)
+    describe_weights(str(tmp_path), leaves)
     if loss == "array":
         safetensors.numpy.save_file({}, tmp_path / files["b"])
     elif loss == "end of the index":
@@ -307,16 +309,7 @@ def test_an_unfinished_download_is_refused(tmp_path, loss):
         for path in (tmp_path / files["b"], index)[: 1 + ("index" in loss)]:
             path.unlink()
     with pytest.raises(BadInput, match=r"(?i)download"):
-        checkpoint.check_weights(str(tmp_path), leaves)
-
-
-def test_the_note_names_each_part_of_the_model_that_is_left_to_init(tmp_path):
-    layers = [f"layer{n}/{name}" for n in range(20) for name in "wb"]
-    loaded = {name: np.ones(1, "float32") for name in layers if name not in ("layer7/w", "layer7/b", "layer9/b")}
-    safetensors.numpy.save_file(loaded, tmp_path / "model.safetensors")
-    leaves = [leaf(MESH, f"{part}/{name}", (1,), "float32") for part in ("opt/mu", "params") for name in layers]
-    _, note = checkpoint.check_weights(f"params={tmp_path}", leaves)
-    assert "Left to `init`: params/layer7 (2 leaves), params/layer9/b, opt (40 leaves)." in note
+        describe_weights(str(tmp_path), leaves)
 
 
 def weights_of(directory: Path, array: np.ndarray, write) -> str:
@@ -347,4 +340,4 @@ def test_weights_are_converted_only_if_the_leaf_can_hold_them(tmp_path, source, 
     good, bad = (np.array(values, source) for values in (fitting, [*fitting[1:], unfit]))
     assert_blocks_load(weights_of(tmp_path / "good", good, write), schema, {"w": np.array(fitting, dtype)})
     with pytest.raises(BadInput, match=f"w has the value .* {dtype} cannot hold"):
-        checkpoint.check_weights(weights_of(tmp_path / "bad", bad, write), schema.leaves)
+        describe_weights(weights_of(tmp_path / "bad", bad, write), schema.leaves)

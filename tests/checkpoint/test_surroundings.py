@@ -5,6 +5,7 @@ import fcntl
 import os
 import stat
 import struct
+from pathlib import Path
 
 import pytest
 from safetensors.numpy import load_file
@@ -20,7 +21,6 @@ from meshcut.checkpoint import (
     is_live,
     lock_run,
     open_log,
-    open_weights,
     read_saved,
     refuse_if_live,
     remember_etcd,
@@ -29,6 +29,7 @@ from meshcut.cli.etcd import etcd_settings
 from meshcut.cli.status import status
 from meshcut.errors import BadInput, MeshcutError
 from tests.checkpoint.support import MESH, assert_holds_step, leaf, save_step, small_schema, start_run
+from tests.support.weights import arrays_at
 
 
 def saved_run(run_dir, schema=None):
@@ -175,8 +176,7 @@ def test_reading_orbax_runs_no_code_from_the_current_directory(tmp_path, monkeyp
     export(tmp_path / "run", tmp_path / "orbax", orbax=True)
     (tmp_path / "msgspec.py").write_text("raise SystemExit")
     monkeypatch.chdir(tmp_path)
-    with open_weights("run/../orbax") as weights:
-        assert "count" in weights.names
+    assert "count" in arrays_at(Path("run/../orbax"))
 
 
 def test_directories_of_one_name_have_their_own_logs_in_etcd_and_remember_them(tmp_path):

@@ -35,6 +35,7 @@ from meshcut.runtime.telemetry import events
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 from tests.checkpoint.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
+from tests.support.weights import describe_weights
 
 fuzz = settings(max_examples=300, deadline=None, derandomize=True)
 MOST_GROWTH_KB = 500_000
@@ -272,9 +273,10 @@ def test_an_orbax_checkpoint_with_any_description_gives_its_weights_or_bad_input
     intact, out = path.read_bytes(), np.zeros(6)
     path.write_bytes(garbled_json(choices, intact))
     try:
-        with contextlib.suppress(BadInput), store.open_weights(str(orbax_directory)) as weights:
-            if "w" in weights.names:
-                weights.read_block(leaf(mesh, "w", (6,), "float64"), 0, out)
+        with contextlib.suppress(BadInput):
+            initial = describe_weights(orbax_directory, [w := leaf(mesh, "w", (6,), "float64")])
+            with store.reopen_weights(initial, store.Disk()) as arrays:
+                store.read_block(arrays["w"], w, 0, out)
                 assert out.tolist() == list(range(6))
     finally:
         path.write_bytes(intact)

@@ -17,6 +17,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
+from meshcut.weights import Weights
 from tests.runtime.commands import files_of
 
 JOB = """
@@ -151,9 +152,9 @@ def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_a
     plain, warm = prepare(training), prepare(replace(training, init_from=str(weights)))
     assert plain.run.key != warm.run.key
     record_run(training, Cluster(), warm)
-    monkeypatch.setattr("meshcut.runtime.launch.prepare.starts_afresh", lambda *_: False)
+    monkeypatch.setattr("meshcut.runtime.launch.initial_weights.starts_afresh", lambda *_: False)
     later = prepare(training).program
-    assert (later.id, later.weights.source) == (warm.program.id, str(weights))
+    assert (later.id, later.weights.sources) == (warm.program.id, (Weights(weights),))
 
 
 def forge(training: Training, **fields) -> None:
@@ -178,6 +179,7 @@ def test_the_log_cannot_name_a_private_file_as_the_weights(training):
     weights = Path(training.run_dir).with_name("private.safetensors")
     save_file({"w": np.zeros((16, 64, 64), np.float32)}, weights)
     called = checkpoint.open_log(training.run_dir).run.invocation
-    forge(training, invocation=msgspec.structs.replace(called, policy=called.policy | {"init_from": str(weights)}))
+    named = checkpoint.InitialWeights((Weights(weights),), arrays={}, stamps={})
+    forge(training, invocation=msgspec.structs.replace(called, weights=named))
     with pytest.raises(BadInput, match="give --init-from again"):
         prepare(training)

@@ -6,8 +6,11 @@ from typing import Any, Unpack
 
 from meshcut.api.arguments import is_file, resolve_job, running_job_code
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.compiler import compile_job
+from meshcut.compiler import Compiled, Options
+from meshcut.job import Job
 from meshcut.report.plan import Plan
+from meshcut.runtime.launch.initial_weights import choose_start, compile_from
+from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 
 def plan(
@@ -16,6 +19,9 @@ def plan(
     *,
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
+    init_from: Sources = None,
+    rename: Renamings = (),
+    ignore_weights: Patterns = (),
     **options: Unpack[PlanOptions],
 ) -> Plan:
     """Compiles a job from shapes alone, and returns a plan that says what it holds and sends, and why.
@@ -25,13 +31,21 @@ def plan(
         mesh: The axis sizes, such as `{"data": 64, "model": 8}`. A `Job` has its own, which is the default.
         devices: A number of devices, in place of `mesh`, for a job file. Meshcut then chooses the mesh.
         settings: The further arguments of a job file's `build`, as strings.
+        init_from: Weights to start from: a path, "PREFIX=PATH", a `meshcut.Weights`, or a list of those.
+        rename: Regular expressions and their replacements, for the names in those weights.
+        ignore_weights: Regular expressions for the names of arrays there that are not to be loaded.
         options: The fields of `PlanOptions`, such as `memory="32GB"`.
 
     Raises:
         BadInput: The job or an argument is not acceptable.
         DoesNotFit: No plan stays under the memory cap. The message lists the largest arrays, and what would fit.
     """
-    chosen = compiler_options(options)
+    chosen, weights = compiler_options(options), parse_sources(init_from, rename, ignore_weights)
     with running_job_code(job):
-        compiled = compile_job(resolve_job(job, mesh, devices, settings, chosen), chosen)
+        compiled = plan_job(resolve_job(job, mesh, devices, settings, chosen), chosen, weights)
     return Plan(compiled, os.path.basename(job) if is_file(job) else "job")
+
+
+def plan_job(job: Job, options: Options, weights: tuple[Weights, ...]) -> Compiled:
+    """Compiles a job that is built already, with whatever it needs to start from these weights and its own."""
+    return compile_from(job, choose_start(job, weights, options), options)

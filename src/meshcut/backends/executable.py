@@ -115,6 +115,7 @@ class Bundle(msgspec.Struct, frozen=True):
         init:      (key data) -> state
         step:      (state..., batch...) -> (state..., metrics...), with the state donated
         evaluate:  (state..., batch...) -> metrics, if the job has one
+        derive:    (state..., key data, arrays that `init` reads...) -> state, if leaves follow from loaded weights
 
     A plain function becomes a bundle with the single function "call".
     """

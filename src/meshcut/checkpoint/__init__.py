@@ -22,7 +22,7 @@ from meshcut.checkpoint.etcd_settings import (
     remembered_etcd,
 )
 from meshcut.checkpoint.failures import Damaged, Fenced, LogUnavailable, SaveFailed, Unreachable, WrongDirectory
-from meshcut.checkpoint.formats.weights import check_weights, open_weights, reopen_weights
+from meshcut.checkpoint.formats.weights import read_block, reopen_weights
 from meshcut.checkpoint.locks import is_live, lock_run, refuse_if_live
 from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import (
@@ -77,14 +77,13 @@ __all__ = [
     "Unreachable",
     "WrongDirectory",
     "check_name",
-    "check_weights",
     "default_etcd_name",
     "digest",
     "is_live",
     "lock_run",
     "name_among_coordinators",
     "open_log",
-    "open_weights",
+    "read_block",
     "read_saved",
     "refuse_if_live",
     "remember_etcd",

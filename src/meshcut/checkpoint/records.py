@@ -14,6 +14,7 @@ from meshcut.checkpoint.shards.schema import Schema
 from meshcut.checkpoint.shards.shard_file import NO_FILE
 from meshcut.rpc import Address
 from meshcut.target import Target
+from meshcut.weights import Weights
 
 _CHECKSUM = struct.Struct("<Q")
 
@@ -212,7 +213,8 @@ class InitialArray(msgspec.Struct, frozen=True, array_like=True):
 class InitialWeights(msgspec.Struct, frozen=True):
     """The arrays that `--init-from` named, as the command found them. Every machine must find the same."""
 
-    source: str
+    sources: tuple[Weights, ...]
+    """What the flags said, with absolute paths. A job may declare more."""
     arrays: dict[str, InitialArray]
     """The arrays by the names of the leaves that they initialise."""
     stamps: dict[str, str]

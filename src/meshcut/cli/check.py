@@ -36,8 +36,8 @@ def check(
     options = given.options()
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
-    with planning_progress(say=partial(print, file=sys.stderr)):
-        result = check_job(given.load_job(), steps, seed, options, virtual, force_rewrites)
+    with planning_progress(say := partial(print, file=sys.stderr)):
+        result = check_job(given.load_job(), steps, seed, options, virtual, force_rewrites, given.weights(), say)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

@@ -26,7 +26,7 @@ def plan(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Compile a job without running it, and say whether it fits and what it sends."""
-    from meshcut.compiler import compile_job
+    from meshcut.api.planning import plan_job
     from meshcut.compiler.dump import dump_stages
     from meshcut.report.plan import Plan
     from meshcut.report.planning_progress import planning_progress
@@ -36,10 +36,10 @@ def plan(
             raise BadInput(f"{path} cannot be written. Name a file in a folder that exists.")
     options = given.options()
     with planning_progress():
-        found = Plan(compile_job(given.load_job(), options), given.job.name)
+        found = Plan(plan_job(given.load_job(), options, given.weights()), given.job.name)
     answers = [found.why(array) for array in why or []]
     if against:
-        other = compile_job(given.load_job(flags.parse_mesh(against)), options)
+        other = plan_job(given.load_job(flags.parse_mesh(against)), options, given.weights())
         answers.append(found.compare(Plan(other, given.job.name)))
     if program:
         answers.append(found.text())

@@ -14,6 +14,7 @@ from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, o
 from meshcut.cli.options import parse_mesh, parse_settings, parse_xla_options, read_file
 from meshcut.errors import BadInput
 from meshcut.hardware import TARGETS, find_target, read_target
+from meshcut.weights import Weights, parse_sources
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options
@@ -22,6 +23,10 @@ if TYPE_CHECKING:
 
 def _flag(name: str, help: str, **more: Any) -> Any:
     return typer.Option(name, help=help, rich_help_panel="The job and its plan", **more)
+
+
+def _weights(name: str, help: str, metavar: str) -> Any:
+    return typer.Option(name, help=help, metavar=metavar, rich_help_panel="Initial weights (each may be repeated)")
 
 
 @dataclass(frozen=True)
@@ -53,6 +58,18 @@ class PlanFlags:
         list[str] | None, _flag("--xla-option", "An option for an accelerator's compiler.", metavar="NAME=VALUE")
     ] = None
     replay: Annotated[Path | None, _flag("--plan", "Replay a plan from `meshcut plan --save`.")] = None
+    init_from: Annotated[
+        list[str] | None, _weights("--init-from", "Start from safetensors or Orbax weights.", "[PREFIX=]PATH|none")
+    ] = None
+    rename: Annotated[list[str] | None, _weights("--rename", "Change the names in the weights.", "REGEX=TEXT")] = None
+    ignore_weights: Annotated[
+        list[str] | None, _weights("--ignore-weights", "Load no array whose name there matches.", "REGEX")
+    ] = None
+
+    def weights(self) -> tuple[Weights, ...]:
+        """Returns the sources of weights that the flags give."""
+        sources = [] if self.init_from == ["none"] else self.init_from
+        return parse_sources(sources, self.rename or (), self.ignore_weights or ())
 
     def option_fields(self) -> dict[str, Any]:
         """Returns the compiler's options other than the engine, as a dict, without importing the compiler."""

@@ -78,9 +78,6 @@ def train(
         str | None, _remembered("Steps between commits. `auto` follows the cost of saving.", "K|auto", "auto")
     ] = None,
     keep: Annotated[int | None, _remembered("How many commits to keep. 0 keeps all.", "N", "2")] = None,
-    init_from: Annotated[
-        str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH|none")
-    ] = None,
     from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
@@ -123,7 +120,7 @@ def train(
         keep=UNSET if keep is None else keep or None,
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
-        init_from=None if init_from == "none" else _if_given(init_from),
+        init_from=given.weights() or (None if given.init_from else UNSET),
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),

@@ -1,7 +1,7 @@
-"""Plans a job's auxiliary functions, `init` and `evaluate`.
+"""Plans a job's auxiliary functions, `init`, `derive` and `evaluate`.
 
 The step chooses the shardings of the state, because it runs far more often. `init` must then return the state in those
-shardings, and `evaluate` must take it in them.
+shardings, `evaluate` must take it in them, and `derive` must do both.
 """
 
 from dataclasses import replace
@@ -23,9 +23,9 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
     mesh = step.problem.mesh
     boundary = function.boundary(mesh)
     state = [Constraint(sharding.dims, "the state's sharding") for sharding in step.state_shardings]
-    if name == "init":
+    if name != "evaluate":
         boundary = replace(boundary, outputs=state)
-    else:
+    if name != "init":
         boundary = replace(boundary, inputs=[*state, *boundary.inputs[len(state) :]])
     return Variant.as_written(function, mesh, step.target, QUICK, boundary)
 

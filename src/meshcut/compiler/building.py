@@ -11,7 +11,7 @@ from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Lea
 from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler.auxiliary import plan_auxiliary
-from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
+from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
@@ -156,8 +156,8 @@ def plan_hash(functions: Mapping[str, PlannedFunction]) -> str:
 
 
 def _deciding(functions: Mapping[str, PlannedFunction]) -> list[PlannedFunction]:
-    """Returns the functions that decide the state's bits."""
-    return [functions[name] for name in sorted(functions) if name != "evaluate"]
+    """Returns the functions that decide the state's bits, apart from the weights that it starts from."""
+    return [functions[name] for name in sorted(functions) if defines_run(name)]
 
 
 def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
@@ -167,9 +167,9 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
     A run that is compiled again on another machine then notices if this has changed.
     """
     numerics = {key: value for key, value in pinned.items() if key not in ("f16", "pipelined")}
-    if any(executable.fuses_f16 for name, executable in executables.items() if name != "evaluate"):
+    if any(executable.fuses_f16 for name, executable in executables.items() if defines_run(name)):
         numerics["f16"] = "fused"
-    if pipelined := sorted(name for name, each in executables.items() if each.overlaps and name != "evaluate"):
+    if pipelined := sorted(name for name, each in executables.items() if each.overlaps and defines_run(name)):
         numerics["pipelined"] = " and ".join(pipelined)
     return numerics
 

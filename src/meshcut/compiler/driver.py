@@ -45,7 +45,7 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
     options = _settled(options)
     with as_target(options.target.accelerator):
-        functions = trace_job(job, options.ignore_constraints, options.target.platform)
+        functions = trace_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
 
@@ -121,7 +121,7 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
     platform = backend.platform
     numerics = xla_options.without_options(options.numerics or platform.detect_numerics()) | _own_numerics(options)
     with own_settings():
-        request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics)
+        request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics, loaded=())
         key = cache.key_for(functions, platform.compiler_identity(), request) if options.cache else None
     if key and (compiled := _from_cache(key, functions, mesh, cap_bytes)):
         return compiled

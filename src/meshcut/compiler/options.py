@@ -39,6 +39,8 @@ class Options:
     """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()
     """The user's own options for an accelerator's compiler, by name."""
+    loaded: tuple[str, ...] = ()
+    """The leaves that start from files of weights. What `init` derives from those is then compiled as `derive`."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own. It never exceeds what an accelerator has."""

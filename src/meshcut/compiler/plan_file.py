@@ -10,7 +10,7 @@ from functools import reduce
 import msgspec
 
 from meshcut.compiler.auxiliary import auxiliary_variant
-from meshcut.compiler.planned_function import Candidate, PlannedFunction, main_name
+from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
@@ -143,13 +143,14 @@ class PlanFile(_Versioned, frozen=True):
         """Returns the names of the functions that are not those which the plan was made for.
 
         `evaluate` is left out. It does not change the state, so a user may add or edit it in the middle of a run.
+        So is `derive`, which depends on the weights that are given.
         """
         stored = {name: each.fingerprint for name, each in self.functions.items()}
-        deciding = (name for name in functions if name != "evaluate")
+        deciding = (name for name in functions if defines_run(name))
         return [name for name in deciding if stored.get(name) != functions[name].fingerprint.digest]
 
     def replay(self, functions: Mapping[str, TracedFunction], mesh: Mesh) -> dict[str, PlannedFunction]:
-        """Lowers the functions other than `evaluate` as the plan says."""
+        """Lowers the functions as the plan says, other than `evaluate` and a `derive` for other weights."""
         if self.mesh != mesh:
             raise PlanDoesNotApply(f"The stored plan is for the mesh {self.mesh}, not {mesh}.")
         if changed := self.changed_among(functions):
@@ -158,9 +159,10 @@ class PlanFile(_Versioned, frozen=True):
         with own_settings(functions[name].settings):
             as_written = Variant.as_written(functions[name], mesh, self.target)
             planned = {name: self.functions[name].replay(as_written).lower()}
-            if "init" in functions:
-                init = auxiliary_variant("init", functions["init"], planned[name])
-                planned["init"] = self.functions["init"].replay(init).lower()
+            for other in ("init", "derive"):
+                stored, function = self.functions.get(other), functions.get(other)
+                if stored and function and stored.fingerprint == function.fingerprint.digest:
+                    planned[other] = stored.replay(auxiliary_variant(other, function, planned[name])).lower()
         return planned
 
 

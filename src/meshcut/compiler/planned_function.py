@@ -94,6 +94,11 @@ class PlannedFunction(Candidate):
         return DeviceFunction(trace, *ends, function.carried, self.problem.mesh, self.target, function.settings)
 
 
+def defines_run(name: str) -> bool:
+    """Returns whether a function is part of a run's identity. A resume may have another `evaluate` or `derive`."""
+    return name not in ("evaluate", "derive")
+
+
 def main_name(functions: Mapping[str, object]) -> str:
     """Returns the name of the function that the plan is chosen for: a job's step, or a plain function."""
     return "step" if "step" in functions else "call"

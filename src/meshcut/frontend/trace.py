@@ -2,7 +2,7 @@
 
 import logging
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial, wraps
 from typing import Any
 
@@ -11,15 +11,18 @@ import numpy as np
 
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, of_state, replicated
+from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.frontend.from_jaxpr import import_jaxpr
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.placement import ConstraintPolicy
 from meshcut.frontend.retracing import require_one_program
 from meshcut.frontend.signatures import leaf_types
-from meshcut.ir.fingerprint import fingerprint
+from meshcut.ir import Region
+from meshcut.ir.annotate import Spec
+from meshcut.ir.fingerprint import Fingerprint, fingerprint
 from meshcut.ir.phases import infer_phases
-from meshcut.ir.settings import function_settings, own_settings
+from meshcut.ir.settings import Settings, function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job.definition import Job, named_leaves
 from meshcut.job.user_code import user_code
@@ -29,12 +32,16 @@ from meshcut.rules import decomposition_for, users_code_for
 logger = logging.getLogger(__name__)
 
 
-def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu") -> dict[str, TracedFunction]:
+def trace_job(
+    job: Job, ignore_constraints: bool = False, platform: str = "cpu", loaded: Collection[str] = ()
+) -> dict[str, TracedFunction]:
     """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
 
         init        (key data)      -> state
         step        (state, batch)  -> (state, metrics)
         evaluate    (state, batch)  -> metrics               only if the job has one
+        derive      (state, key data, arrays that `init` reads) -> state
+                                                             only if other leaves follow from those that are `loaded`
 
     Metrics are replicated. `ignore_constraints` leaves the job's partition rules as the only annotations.
     `platform` chooses the branches of `lax.platform_dependent`.
@@ -63,7 +70,22 @@ def trace_job(job: Job, ignore_constraints: bool = False, platform: str = "cpu")
 
     # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.
     require_one_program(job, step, evaluate)
+    if loaded and (derive := _derive(trace_init(job, platform), loaded, functions["init"])):
+        functions["derive"] = derive
     return functions
+
+
+def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> TracedFunction | None:
+    """Returns the function that computes again what `init` derives from the loaded leaves, if there is any of that."""
+    with own_settings(whole.settings):
+        if not (derivation := Derivation(whole, loaded)).sources:
+            return None
+        hashed = _simplify(graph := derivation.region(), whole.settings)
+    inputs = [*init.outputs, *init.inputs]
+    inputs += [AnnotatedLeaf(read.name, read.type, Spec.open(read.rank)) for read in graph.params[len(inputs) :]]
+    return TracedFunction(
+        graph, hashed, inputs, init.outputs, init.result_shapes, len(init.outputs), settings=whole.settings
+    )
 
 
 def trace_function(
@@ -105,16 +127,21 @@ def _to_graph(
         graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
         for param, leaf in zip(graph.params, inputs, strict=True):
             param.name = leaf.name
-        infer_phases(graph)
-        run_pass(graph, Simplify())
-        run_pass(graph, DecideOnce())
-        hashed = fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
+        hashed = _simplify(graph, settings)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
     trailing = tuple(range(len(inputs) - len(jax.tree.leaves(batch)), len(inputs)))
     return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, trailing, settings)
+
+
+def _simplify(graph: Region, settings: Settings) -> Fingerprint:
+    """Runs the passes that every graph gets, in place, and returns the result's fingerprint."""
+    infer_phases(graph)
+    run_pass(graph, Simplify())
+    run_pass(graph, DecideOnce())
+    return fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
 
 
 def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:

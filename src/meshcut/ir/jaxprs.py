@@ -36,8 +36,13 @@ def read_jaxpr(
     values = dict(zip(jaxpr.invars, operands, strict=True))
     values.update((var, constant_like(array, var.aval)) for var, array in zip(jaxpr.constvars, consts, strict=True))
 
+    # A scalar that is returned is one value wherever else it is used, so that its uses can be found.
+    returned = {id(atom): constant_like(atom.val, atom.aval) for atom in jaxpr.outvars if isinstance(atom, Literal)}
+
     def read(atom: Any) -> Value:
-        return constant_like(atom.val, atom.aval) if isinstance(atom, Literal) else values[atom]
+        if isinstance(atom, Literal):
+            return returned.get(id(atom)) or constant_like(atom.val, atom.aval)
+        return values[atom]
 
     for equation in jaxpr.eqns:
         params = NEEDED_UNDER_A_MESH.get(equation.primitive.name, {}) | dict(equation.params)

@@ -9,11 +9,15 @@ import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.weights import Sources
 
 _REQUIRED = ("init", "batch", "step")
 
 AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 """Maps each of Flax's logical axis names to a mesh axis, to several, or to None."""
+
+Read = Callable[[str, str, jax.ShapeDtypeStruct], jax.Array]
+"""Takes the path of some weights, an array's name there and the type to load it as, and returns the traced array."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,10 @@ class Job:
     """A batch as a pytree of `jax.ShapeDtypeStruct`s. With it, planning does not have to call `batch(0)`."""
     logical_axis_rules: AxisRules = ()
     """Maps the logical axis names in Flax's partitioning metadata to mesh axes, such as `{"mlp": "model"}`."""
+    init_from: Sources = ()
+    """Weights that a new run starts from, as with `--init-from`. For a leaf that both name, the flag counts."""
+    init_reading: Callable[[jax.Array, Read], Any] | None = None
+    """`init` for a front end that computes the state from stored arrays. `init` must equal it when those are zeros."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

@@ -9,6 +9,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
+from meshcut.storage import refuse_url
 from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of
 
 Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
@@ -35,6 +36,7 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 def matching_files(pattern: str) -> list[str]:
     """Returns the files that a pattern or a folder names, sorted. `**` stands for any number of folders."""
+    refuse_url(pattern)
     pattern = os.path.expanduser(pattern)
     if os.path.isdir(pattern):
         pattern = os.path.join(glob.escape(pattern), "*")

@@ -17,13 +17,15 @@ from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
-from meshcut.compiler import Compiled, Options, compile_job
+from meshcut.compiler import Compiled, Options
 from meshcut.compiler.forced import KINDS, Forced, build_side_by_side, plan_forced_rewrites
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
 from meshcut.job import Job, as_target
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
+from meshcut.runtime.launch.initial_weights import choose_start, compile_from
+from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 STATE_COPIES = 4
 """A check holds the state at least this many times: once before a step, and then on one device, on the workers,
@@ -40,12 +42,15 @@ def check(
     settings: Mapping[str, str] | None = None,
     virtual: bool = False,
     force_rewrites: bool = True,
+    init_from: Sources = None,
+    rename: Renamings = (),
+    ignore_weights: Patterns = (),
     **options: Unpack[PlanOptions],
 ) -> CheckResult:
     """Runs a job on the mesh and on one device, and compares every leaf. The result is true if they agree.
 
-    `job`, `mesh`, `devices`, `settings` and `options` are as for `meshcut.plan`. If the target is an accelerator,
-    CPUs stand in for it: they run its plan with its lowering, but not with its kernels.
+    `job`, `mesh`, `devices`, `settings`, the weights and `options` are as for `meshcut.plan`. If the target is an
+    accelerator, CPUs stand in for it: they run its plan with its lowering, but not with its kernels.
 
     Args:
         steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
@@ -53,14 +58,21 @@ def check(
         virtual: Whether to run the mesh on JAX's virtual CPU devices in this process, in place of worker processes.
         force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
     """
-    chosen = compiler_options(options)
+    chosen, weights = compiler_options(options), parse_sources(init_from, rename, ignore_weights)
     with running_job_code(job):
         built = resolve_job(job, mesh, devices, settings, chosen)
-        return check_job(built, steps, seed, chosen, virtual, force_rewrites)
+        return check_job(built, steps, seed, chosen, virtual, force_rewrites, weights)
 
 
 def check_job(
-    job: Job, steps: int, seed: int, options: Options, virtual: bool, force_rewrites: bool = True
+    job: Job,
+    steps: int,
+    seed: int,
+    options: Options,
+    virtual: bool,
+    force_rewrites: bool = True,
+    weights: tuple[Weights, ...] = (),
+    say: Callable[[str], None] = lambda note: None,
 ) -> CheckResult:
     """Compiles a job that is built already, and compares it with one device."""
     if steps < 0:
@@ -69,15 +81,18 @@ def check_job(
         virtual_devices(math.prod(job.mesh.values()))
     if virtual or options.target.accelerator:
         options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
-    compiled = compile_job(job, options)
+    compiled = compile_from(job, start := choose_start(job, weights, options), options)
     _require_enough_memory(compiled.bundle)
+    if start:
+        start.describe()  # This refuses the values that `train` would.
+        say(start.note)
     if force_rewrites and steps:
         forced = plan_forced_rewrites(compiled.main, options)
     else:
         forced = Forced({}, dict.fromkeys(KINDS, "no step was taken" if force_rewrites else "it was not asked for"))
     on_mesh = _on_virtual_devices if virtual else _on_workers
     with on_mesh(compiled, list(forced.plans.values())) as loaders, as_target(compiled.bundle.target.accelerator):
-        lockstep, runs = Lockstep(job, compiled.bundle), []
+        lockstep, runs = Lockstep(job, compiled, start), []
         comparisons = lockstep.compare_run(loaders[0](), steps, seed)
         if forced.plans and not all(each.passed for each in comparisons):
             skipped = dict.fromkeys(KINDS, "the job's own plan fails already")

@@ -11,21 +11,28 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 
 from meshcut.api.checking import rounding
 from meshcut.api.checking.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.checking.reference import Reference
 from meshcut.api.checking.variants import with_float32_sums
-from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.executable import Leaf
+from meshcut.compiler import Compiled
 from meshcut.errors import BadInput
+from meshcut.frontend.jaxprs import type_of
 from meshcut.frontend.retracing import with_checked_batches
+from meshcut.ir import Region
+from meshcut.ir.evaluate import evaluate
 from meshcut.ir.graph import is_narrow_float
-from meshcut.ir.keys import to_stored
+from meshcut.ir.keys import from_stored, to_stored
 from meshcut.job import Job, named_leaves, user_code
+from meshcut.runtime.launch.initial_weights import Start
 
 logger = logging.getLogger(__name__)
 
@@ -49,10 +56,13 @@ class _Run(NamedTuple):
 class Lockstep:
     """Makes each call of a job on one device and on the mesh, and compares the results."""
 
-    def __init__(self, job: Job, bundle: Bundle):
-        job = with_checked_batches(job)
-        self._job, self._bundle = job, bundle
-        functions, axes = {name: getattr(job, name) for name in bundle.functions}, list(job.mesh)
+    def __init__(self, job: Job, compiled: Compiled, start: Start | None = None):
+        job, bundle = with_checked_batches(job), compiled.bundle
+        self._job, self._bundle, self._start, axes = job, bundle, start, list(job.mesh)
+        functions = {
+            name: partial(_derive, compiled.functions[name].function.graph) if name == "derive" else getattr(job, name)
+            for name in bundle.functions
+        }
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
@@ -62,6 +72,9 @@ class Lockstep:
         """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
         job, bundle = self._job, self._bundle
         state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
+        if self._start:
+            state, compared = self._load_weights(on_mesh, self._start, state, seed)
+            comparisons += compared
         for step in range(steps):
             self._last_step = (state, _batch(job.batch, step, bundle.batch))
             (state, _), compared = self._compare(on_mesh, f"step {step + 1}", "step", *self._last_step)
@@ -70,6 +83,21 @@ class Lockstep:
             batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
             comparisons += self._compare(on_mesh, "evaluate", "evaluate", state, batch)[1]
         return comparisons
+
+    def _load_weights(self, on_mesh: MeshCall, start: Start, state: Any, seed: int) -> tuple[Any, list[Comparison]]:
+        """Returns the state that a run starts from, and compares the leaves that follow from the weights."""
+
+        def loaded(leaf: Leaf, made: Any) -> Any:
+            if leaf.name not in start.choice.arrays:
+                return made
+            return from_stored(jnp.asarray(start.read_whole(leaf.name, leaf.dtype)), type_of(made))
+
+        leaves, tree = jax.tree.flatten(state)
+        state = jax.tree.unflatten(tree, map(loaded, self._bundle.state, leaves))
+        if not (derive := self._bundle.functions.get("derive")):
+            return state, []
+        reads = [start.read_whole(each.name, each.dtype) for each in derive.inputs[len(leaves) + 1 :]]
+        return self._compare(on_mesh, "init from weights", "derive", state, jax.random.key(seed), reads)
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
@@ -120,6 +148,12 @@ class Lockstep:
         """Returns for each of the function's outputs the array that it updates, or None."""
         state = _arrays(arguments[0]) if function == "step" else []
         return [*state, *[None] * (len(self._bundle.functions[function].outputs) - len(state))]
+
+
+def _derive(graph: Region, state: Any, key: jax.Array, reads: list[Any]) -> Any:
+    """Runs the compiler's `derive` on one device. The user wrote no such function to compare with."""
+    leaves, tree = jax.tree.flatten(state)
+    return jax.tree.unflatten(tree, evaluate(graph, *leaves, jax.random.key_data(key), *reads))
 
 
 def _arrays(tree: Any) -> list[np.ndarray]:

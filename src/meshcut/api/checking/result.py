@@ -87,7 +87,7 @@ class CheckResult:
         passed = [each for each in self.comparisons if each.passed]
         if noisy := [each for each in passed if each.noise and not each.inconclusive]:
             yield f"Note: {_name_leaves(noisy)} missed the tolerance, but rounding alone moves them about as far."
-        judged = {each.leaf for each in self.comparisons if each.stage != "init" and not each.inconclusive}
+        judged = {each.leaf for each in self.comparisons if not each.stage.startswith("init") and not each.inconclusive}
         if inconclusive := [each for each in passed if each.inconclusive and each.leaf not in judged]:
             yield f"Note: {_name_leaves(inconclusive)} changed only by rounding, so a fault would not be seen."
         if non_finite := next((each for each in self.comparisons if each.not_finite), None):

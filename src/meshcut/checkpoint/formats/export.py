@@ -101,7 +101,7 @@ def export_safetensors(reader: Reader, path: Path) -> None:
             "Export with --orbax, or rename the leaf in the job."
         )
     leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # This keeps every array aligned.
-    metadata = {"step": str(reader.commit.step)}
+    metadata = {"format": "pt", "step": str(reader.commit.step)}  # Transformers 4 refuses metadata without a format.
     for leaf in leaves:
         if leaf.dtype not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype

@@ -22,6 +22,15 @@ def _describe_the_command(run: Record) -> None:
     run["plan_flags"] = run.get("plan_flags") or {}
 
 
+def _list_the_sources_of_weights(run: Record) -> None:
+    """A run had one source of weights, as the text "PATH" or "PREFIX=PATH" with an absolute path, in two places."""
+    invocation = run["invocation"]
+    if text := invocation["policy"].pop("init_from", None):
+        prefix, _, path = ("", "", text) if text.startswith("/") else text.partition("=")
+        weights = invocation.get("weights") or {"arrays": {}, "stamps": {}}
+        invocation["weights"] = weights | {"sources": [{"path": path, "prefix": prefix}]}
+
+
 _ENTRY_STEPS: Steps = {
     1: [],
 }
@@ -29,6 +38,7 @@ _ENTRY_STEPS: Steps = {
 _RUN_STEPS: Steps = {
     1: [
         _describe_the_command,
+        _list_the_sources_of_weights,
     ],
 }
 

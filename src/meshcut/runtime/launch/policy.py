@@ -14,9 +14,6 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
     given = {field: value for field, value in asked.items() if value is not UNSET}
     remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
-    if not starts_afresh(training, log):  # The weights matter only until a commit has them.
-        given.pop("init_from", None)
-        inherited = [name for name in inherited if name != "init_from"]
     return msgspec.structs.replace(remembered, **given), [remembered.describe(field) for field in inherited]
 
 

@@ -23,6 +23,7 @@ from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 if TYPE_CHECKING:
     from meshcut.job import Job
@@ -60,8 +61,12 @@ class Training:
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
-    init_from: str | UnsetType | None = UNSET
-    """The path of weights that replace what `init` makes, for the leaves that they name."""
+    init_from: Sources | UnsetType = UNSET
+    """Weights that replace what `init` makes, for the leaves that they name: a path, a `Weights`, or several."""
+    rename: Renamings = ()
+    """Regular expressions and their replacements, for the names in those weights."""
+    ignore_weights: Patterns = ()
+    """Regular expressions for the names of the arrays there that are not to be loaded."""
     from_step: int | None = None
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
@@ -86,6 +91,12 @@ class Training:
         accelerator = self.compiler_options.get("target", Target()).accelerator
         return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes, accelerator=accelerator)
 
+    @property
+    def weights(self) -> tuple[Weights, ...] | UnsetType:
+        """The sources of weights that the request gives."""
+        sources = parse_sources(None if self.init_from is UNSET else self.init_from, self.rename, self.ignore_weights)
+        return UNSET if self.init_from is UNSET else sources
+
     @functools.cached_property
     def request_hash(self) -> str:
         """A hash of everything that can make a resume differ from its run, and is known before the job is built."""
@@ -93,7 +104,7 @@ class Training:
         with contextlib.suppress(OSError):  # Building the job reports it.
             if self.job_file and os.path.isfile(self.job_file):
                 text = Path(self.job_file).read_bytes()
-        job = text, sorted(self.settings.items()), self.seed, self.init_from, self.eval_every
+        job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 

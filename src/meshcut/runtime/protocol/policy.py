@@ -13,7 +13,6 @@ class Policy(msgspec.Struct, frozen=True):
     keep: int | None = 2
     eval_every: int | None = None
     on_nan: str = "stop"
-    init_from: str | None = None
     step_deadline_s: float = STEP_DEADLINE_S
     stall_limit_s: float = STALL_LIMIT_S
     longest_operation_s: float = Timing().deadlock_s

@@ -14,6 +14,7 @@ import os
 import socket
 import time
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Literal
 
 import msgspec
@@ -189,19 +190,30 @@ class Worker:
         return to_message({leaf.name or "value": self._device.view(block) for leaf, block in reported})
 
     def _initialise(self, generation: int, rank: int) -> None:
-        """Runs the job's `init`, and then replaces the leaves that `--init-from` has weights for."""
-        (key,) = self._bundle.functions["init"].inputs
+        """Runs the job's `init`, replaces the leaves that have weights, and computes again what follows from those."""
+        device, bundle = self._device, self._bundle
+        (key,) = bundle.functions["init"].inputs
         key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
-        self._state = self._device.call("init", [self._device.put(key_data)])
+        self._state = device.call("init", [device.put(key_data)])
         if self._program.weights is None:
             return
-        with self._reading(generation), checkpoint.reopen_weights(self._program.weights, self._disk) as weights:
+        derive = bundle.functions.get("derive")
+        with self._reading(generation), checkpoint.reopen_weights(self._program.weights, self._disk) as arrays:
+
+            def read(leaf: Leaf, out: np.ndarray) -> None:
+                out.fill(0)  # This is for the padding.
+                checkpoint.read_block(arrays[leaf.name], leaf, rank, out)
+
             self._snapshot.forget()
-            for index, (leaf, block) in enumerate(zip(self._bundle.state, self._snapshot.blocks, strict=True)):
-                if leaf.name in weights.names:
-                    weights.read_block(leaf, rank, block)
+            for index, (leaf, block) in enumerate(zip(bundle.state, self._snapshot.blocks, strict=True)):
+                if leaf.name in arrays:
+                    read(leaf, block)
                     self._state[index] = None  # The old block is freed first, so that the memory bound holds.
-                    self._state[index] = self._device.put(block)
+                    self._state[index] = device.put(block)
+            others = derive.inputs[len(bundle.state) + 1 :] if derive else ()
+            reads = [device.fill(each.block_shape, np.dtype(each.dtype), partial(read, each)) for each in others]
+        if derive:
+            self._state = device.call("derive", [*self._state, device.put(key_data), *reads])
 
     def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
         if not self._snapshot.holds(rank, latest.commit.save):

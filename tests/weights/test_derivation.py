@@ -1,0 +1,156 @@
+"""What `init` derives from a loaded weight comes from the loaded value, and nothing else changes."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+import pytest
+from jax import lax
+from jax.random import normal
+
+from meshcut import BadInput
+from tests.weights.support import KEY, assert_same, by_name, first_state, holding, saved, start_of, values
+
+WEIGHTS = {"w": values(4, 6), "b": values(6), "scale": values(6, seed=1), "t": values(seed=2)}
+
+
+def random_params(key):
+    return {"w": normal(key, (4, 6)), "b": jnp.zeros(6), "scale": jnp.ones(6), "t": jnp.full((), 2.5, "f4")}
+
+
+def cast(tree, dtype):
+    return jax.tree.map(lambda w: w.astype(dtype), tree)
+
+
+def quantised(w):
+    return jnp.round(w / (jnp.abs(w).max() / 127)).astype(jnp.int8)
+
+
+STATES = {
+    "master copy": lambda p: {"params": (half := cast(p, jnp.bfloat16)), "master": cast(half, "f4")},
+    "rounded from the master": lambda p: {"params": cast(p, jnp.bfloat16), "master": p, "ema": p},
+    "master under jit": jax.jit(lambda p: {"params": (half := cast(p, jnp.bfloat16)), "master": cast(half, "f4")}),
+    "average": lambda p: {"params": p, "ema": p, "copy": jax.tree.map(jnp.copy, p), "adam": optax.adam(1.0).init(p)},
+    "arithmetic": lambda p: {"params": p, "twice": jax.tree.map(lambda w: 2 * w, p), "norm": optax.tree.norm(p)},
+    "schedule-free": lambda p: {"params": p, "opt": optax.contrib.schedule_free_adamw(1e-3).init(p)},
+    "lookahead": lambda p: {"params": p, "slow": optax.LookaheadParams.init_synced(p).slow},
+    "transposed and quantised": lambda p: {"params": p, "head": p["w"].T, "small": quantised(p["w"])},
+    "in a loop": lambda p: {"params": p, "rows": lax.map(lambda row: row - row.mean(), p["w"])},
+    "with noise": lambda p: {"params": p, "noisy": p["w"] + normal(jax.random.key(7), (4, 6))},
+}
+
+
+@pytest.fixture
+def params(tmp_path):
+    return f"params={saved(tmp_path / 'model.safetensors', WEIGHTS)}"
+
+
+@pytest.mark.parametrize("kind", STATES)
+def test_the_state_is_what_init_would_make_of_the_loaded_weights(params, kind):
+    found = first_state(holding(lambda key: STATES[kind](random_params(key))), params)
+    assert_same(found, STATES[kind](jax.tree.map(jnp.asarray, WEIGHTS)))
+
+
+@pytest.mark.parametrize("kind", ["master copy", "rounded from the master", "average"])
+def test_weights_that_init_makes_with_numpy_count_too(params, kind):
+    made = {"w": values(4, 6, seed=5), "b": np.zeros(6, "f4"), "scale": np.ones(6, "f4"), "t": np.float32(2.5)}
+    found = first_state(holding(lambda key: STATES[kind](made)), params)
+    assert_same(found, STATES[kind](WEIGHTS))
+
+
+def test_a_master_copy_of_placeholders_is_filled(params):
+    found = first_state(holding(lambda key: STATES["master copy"](jax.tree.map(jnp.zeros_like, WEIGHTS))), params)
+    assert_same(found, STATES["master copy"](WEIGHTS))
+
+
+def test_a_leaf_that_the_loaded_one_was_rearranged_from_is_filled(tmp_path):
+    def state_of(w):
+        return {"loaded": w.reshape(2, 2, 6).transpose(2, 0, 1), "w": w, "sum": w.sum(0)}
+
+    wanted = state_of(WEIGHTS["w"])
+    file = saved(tmp_path / "w.safetensors", {"loaded": wanted["loaded"]})
+    assert_same(first_state(holding(lambda key: state_of(normal(key, (4, 6)))), file), wanted)
+
+
+def stacked(key):
+    both = normal(key, (2, 4, 6)) * 0.02
+    return {"w": both[0], "other": both[1]}
+
+
+def looped(key):
+    def layer(key):
+        return {"w": normal(key, (6,)), "other": normal(jax.random.fold_in(key, 1), (6,))}
+
+    return lax.map(layer, jax.random.split(key, 4))
+
+
+UNRELATED = {
+    "one key": lambda key: {"w": normal(key, (4, 6)), "other": normal(key, (4, 6))},
+    "key data": lambda key: {
+        "w": normal(raw := jax.random.key_data(key), (4, 6)),
+        "other": normal(raw, (4, 6)),
+        "k": raw,
+    },
+    "equal zeros": lambda key: {"w": jnp.zeros((4, 6)), "other": jnp.zeros((4, 6))},
+    "zeros like it": lambda key: {"w": (w := normal(key, (4, 6))), "other": jnp.zeros_like(w)},
+    "one scale": lambda key: {"scale": (scale := jnp.sqrt(2.0)), "w": normal(key, (4, 6)) * scale},
+    "rows of one draw": stacked,
+    "halves of one draw": lambda key: dict(zip(("w", "other"), jnp.split(normal(key, (8, 6)), 2), strict=True)),
+    "one loop": looped,
+}
+
+
+@pytest.mark.parametrize("kind", UNRELATED)
+def test_a_leaf_that_only_resembles_the_loaded_one_stays_as_init_made_it(tmp_path, kind):
+    found = first_state(holding(UNRELATED[kind]), saved(tmp_path / "w.safetensors", {"w": WEIGHTS["w"]}))
+    assert_same(found, jax.jit(UNRELATED[kind])(jax.random.key(KEY)) | {"w": WEIGHTS["w"]})
+
+
+def test_a_loaded_key_changes_no_other_leaf(tmp_path):
+    job = holding(lambda key: {"key": key, "w": normal(key, (3,))})
+    found = first_state(job, saved(tmp_path / "key.safetensors", {"key": np.array([1, 2], "u4")}))
+    assert_same(found, by_name(job.init(jax.random.key(KEY))) | {"key": np.array([1, 2], "u4")})
+
+
+UNCLEAR = {
+    "scaled from it": lambda key: {"other": (w := normal(key, (4, 6))), "w": 2 * w},
+    "a part of it": lambda key: {"other": (w := normal(key, (8, 6))), "w": w[:4]},
+    "a sibling": lambda key: {"other": quantised(w := normal(key, (4, 6))), "w": jnp.tanh(w)},
+    "the same part": lambda key: {"other": (w := normal(key, (8, 6)))[:4], "w": w.astype(jnp.bfloat16)[:4]},
+    "in one loop": lambda key: lax.map(lambda k: {"other": (w := normal(k, (6,))), "w": -w}, jax.random.split(key, 4)),
+    "from a placeholder": lambda key: {"other": (w := jnp.ones((4, 6))), "w": jnp.tanh(w)},
+    "one array of zeros": lambda key: dict.fromkeys(("w", "other"), jnp.zeros((4, 6))),
+    "equal constants": lambda key: {"w": values(4, 6, seed=9), "other": values(4, 6, seed=9)},
+}
+
+
+@pytest.mark.parametrize("kind", UNCLEAR)
+def test_a_related_leaf_that_cannot_be_filled_is_refused_with_both_names_unless_it_is_loaded(tmp_path, kind):
+    job, file = holding(UNCLEAR[kind]), saved(tmp_path / "w.safetensors", {"w": WEIGHTS["w"]})
+    with pytest.raises(BadInput, match=r"\bw\b.*\bother\b"):
+        start_of(job, file)
+    other = np.ones_like(job.init(jax.random.key(0))["other"])
+    found = first_state(job, [file, saved(tmp_path / "other.safetensors", {"other": other})])
+    np.testing.assert_array_equal(found["other"], other)
+
+
+def test_a_copy_of_two_leaves_that_were_one_is_filled_only_if_they_still_agree(tmp_path):
+    job = holding(lambda key: {"a": (w := normal(key, (6,))), "b": w, "copy": 2 * w})
+    same = saved(tmp_path / "same.safetensors", {"a": values(6), "b": values(6)})
+    np.testing.assert_array_equal(first_state(job, same)["copy"], 2 * values(6))
+    with pytest.raises(BadInput, match="makes copy from an array that is both a and b"):
+        start_of(job, saved(tmp_path / "different.safetensors", {"a": values(6), "b": values(6, seed=1)}))
+
+
+def test_the_note_names_each_part_of_the_state_by_where_it_starts_from(tmp_path):
+    def init(key):
+        params = {f"layer{n}": {name: normal(key, (1,)) for name in "wb"} for n in range(20)}
+        return {"params": params, "ema": cast(params["layer1"], "f2"), "opt": jax.tree.map(jnp.zeros_like, params)}
+
+    names = {f"layer{n}/{name}" for n in range(20) for name in "wb"} - {"layer7/w", "layer7/b", "layer9/b"}
+    file = saved(tmp_path / "model.safetensors", dict.fromkeys(names, values(1)) | {"extra": values(2)})
+    assert start_of(holding(init), f"params={file}").note == (
+        f"37 of the state's 82 leaves start from params={file}. Computed from them: ema (2 leaves). "
+        "Left to `init`: params/layer7 (2 leaves), params/layer9/b, opt (40 leaves). "
+        "Not in the state, and ignored: params/extra."
+    )

@@ -1,0 +1,70 @@
+"""Workers load their own blocks of the weights, and compute the rest of the state from those."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax.sharding import PartitionSpec as P
+from safetensors import safe_open
+from safetensors.numpy import load_file
+
+import meshcut
+from tests.weights.support import assert_same, holding, saved, values
+
+STORED = {"w": values(9, 7), "expert.0": values(5, 6, seed=1), "expert.1": values(5, 6, seed=2)}
+
+
+def job_reading(path):
+    def init_reading(key, read):
+        experts = [read(path, f"expert.{n}", jax.ShapeDtypeStruct((5, 6), jnp.float32)) for n in range(2)]
+        return state_of(jax.random.normal(key, (9, 7)), experts)
+
+    return holding(
+        lambda key: init_reading(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
+        {"x": 2, "y": 2},
+        state_rules={"^w$": P("x", "y"), "master": P(None, ("y", "x")), "head|experts": P(None, "x")},
+        init_reading=init_reading,
+    )
+
+
+def state_of(w, experts):
+    half = w.astype(jnp.bfloat16)
+    head = half.T.astype("f4") / jnp.abs(half).max().astype("f4")
+    return {"w": half, "master": w, "head": head, "experts": jnp.stack(experts), "first": experts[0]}
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_run_starts_from_the_weights_and_resumes_without_them(tmp_path, engine):
+    file = saved(tmp_path / "model.safetensors", STORED)
+    flags = {"run_dir": tmp_path / "run", "engine": engine, "init_from": file, "observers": []}
+    first = meshcut.train(job_reading(file), steps=1, **flags)
+    assert first.measured_process_bytes <= first.process_bytes
+    file.unlink()
+    assert meshcut.train(job_reading(file), steps=2, **flags).plan_hash == first.plan_hash
+    meshcut.export(tmp_path / "run", out := tmp_path / "out.safetensors")
+    assert_same(load_file(out), state_of(jnp.asarray(STORED["w"]), [STORED["expert.0"], STORED["expert.1"]]))
+    with safe_open(out, "np") as exported:
+        assert exported.metadata()["format"] == "pt"  # Transformers 4 requires it.
+
+
+@pytest.mark.processes
+def test_check_compares_the_steps_from_the_weights(tmp_path):
+    file = saved(tmp_path / "model.safetensors", STORED)
+    result = meshcut.check(job_reading(file), init_from=file, force_rewrites=False)
+    assert result and {"head", "experts"} <= {each.leaf for each in result.comparisons if "weights" in each.stage}
+
+
+def test_weights_change_no_hash_and_what_follows_from_them_is_split_and_counted(tmp_path):
+    def init_reading(key, read):
+        like = jax.ShapeDtypeStruct((512, 512), jnp.float32)
+        return jnp.stack([read(tmp_path / "w.safetensors", f"e{n}", like) for n in range(4)])
+
+    saved(tmp_path / "w.safetensors", {f"e{n}": np.zeros((512, 512), "f4") for n in range(4)})
+    fields = {"init": lambda key: jnp.zeros((4, 512, 512)), "mesh": {"x": 8}, "state_rules": {"": P(None, "x")}}
+    plain, loading = (
+        meshcut.plan(holding(**fields, init_reading=each)).compiled.bundle for each in (None, init_reading)
+    )
+    assert (plain.plan_hash, plain.program_hash) == (loading.plan_hash, loading.program_hash)
+    assert [leaf.block_shape for leaf in loading.functions["derive"].inputs[2:]] == [(64, 512)] * 4
+    assert loading.peak_bytes > plain.peak_bytes
