@@ -92,7 +92,8 @@ def silenced(hosts: list[str]) -> Iterator[None]:
 @contextlib.contextmanager
 def started(command: list[str], **options) -> Iterator[subprocess.Popen]:
     """Runs a command, and in the end kills whatever is left of it."""
-    with subprocess.Popen(command, start_new_session=True, **options) as process:
+    environment = os.environ | {"MESHCUT_REHEARSAL": "1"}  # Every run is in a temporary folder.
+    with subprocess.Popen(command, start_new_session=True, env=environment, **options) as process:
         try:
             yield process
         finally:

@@ -99,7 +99,10 @@ async def copies_row(run_dir: Path, commit: store.Commit) -> None:
         await store.CopyService.start(store.Shards(path), secret, name, rpc.Address())
         for name, path in directories.items()
     ]
-    machines = store.Machine("here", here.address, tuple(commit.shards)), store.Machine("there", there.address, ())
+    machines = (
+        store.Machine("here", here.address, tuple(commit.shards), "here"),
+        store.Machine("there", there.address, (), "there"),
+    )
     began = time.perf_counter()
     await here.replicate(store.Placement(machines), commit.save, commit.shards)
     print(f"second copy over TLS: {time.perf_counter() - began:.3f} s")

@@ -2,7 +2,6 @@ import asyncio
 import errno
 import shutil
 import socket
-import time
 from unittest import mock
 
 import pytest
@@ -22,9 +21,9 @@ from meshcut.checkpoint import (
     read_saved,
 )
 from meshcut.checkpoint.replication import peers
-from meshcut.checkpoint.replication.disks import Location, locate, name_disks
 from meshcut.checkpoint.replication.recount import ask_all, recount
-from meshcut.runtime.protocol.coordinator.membership import RETURN_S, Membership
+from meshcut.checkpoint.replication.sites import identify_directory
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
@@ -48,8 +47,8 @@ class Machines:
     async def serve(self, index):
         return await CopyService.start(self.shards[index], SECRET, f"m{index}", rpc.Address())
 
-    def place(self, copies=2):
-        machines = (Machine(s.name, s.address, (rank,)) for rank, s in enumerate(self.services))
+    def place(self, copies=2, domains="abcd"):
+        machines = (Machine(s.name, s.address, (rank,), domains[rank]) for rank, s in enumerate(self.services))
         self.log.record_placement(Placement(tuple(machines), copies))
 
     async def commit(self, step):
@@ -105,7 +104,7 @@ async def test_each_shard_is_on_as_many_machines_as_asked(machines, _):
     machines.place(copies=3)
     assert machines.holders(await machines.commit(2), 3) == [0, 1, 3]
     machines.place(copies=5)
-    with pytest.raises(SaveFailed, match="on 4 of 5 machines"):
+    with pytest.raises(SaveFailed, match="in 4 of 5 failure domains"):
         await machines.commit(3)
 
 
@@ -143,131 +142,50 @@ async def test_two_machines_in_one_directory_count_as_one_disk(machines, _):
 
     membership = Membership((0, 1, 2, 3), copies=2)
     for service, shards in zip(machines.services, machines.shards, strict=True):
-        membership.hear(0, Status(service.name, service.name, 1, copy_address=service.address, location=locate(shards)))
+        site = {"failure_domain": service.name, "directory": identify_directory(shards)}
+        membership.hear(0, Status(service.name, service.name, 1, copy_address=service.address, **site))
     membership.assign()
-    assert "m0 and m1 use one directory" in membership.cannot_keep_copies(4)
+    membership.copies = 4
+    assert membership.is_short and "m0 and m1 use one directory" in membership.describe_shortage()
     machines.log.record_placement(Placement(membership.machines()))
     save = await machines.commit(2)
     assert machines.shards[2].path(save, 0).exists() and await machines.recount() is None
     assert machines.services[1].ranks_to_keep(machines.log.checkpoint()) == [1]
 
 
-def test_directories_on_one_device_are_one_disk_unless_there_are_too_few_devices(tmp_path):
-    machines = [
-        ("a", Location("1", "x")),
-        ("b", Location("1", "y")),
-        ("c", Location("2", "z")),
-        ("d", Location("3", "z")),
-    ]
-    assert name_disks(machines, copies=2) == ["a", "a", "c", "c"]
-    assert name_disks(machines, copies=3) == ["a", "b", "c", "c"]
+def test_a_copy_of_a_directory_is_another_directory(tmp_path):
     (tmp_path / "a").mkdir()
-    original = locate(Shards(tmp_path / "a"))
-    assert locate(Shards(shutil.copytree(tmp_path / "a", tmp_path / "b"))).directory != original.directory
+    original = identify_directory(Shards(tmp_path / "a"))
+    assert identify_directory(Shards(shutil.copytree(tmp_path / "a", tmp_path / "b"))) != original
 
 
-def placement_on(devices: str, copies: int) -> Placement:
-    """Each machine has one rank, and a directory of its own on the device that its letter names."""
-    located = [(f"{device}{rank}", Location(device, str(rank))) for rank, device in enumerate(devices)]
-    named = enumerate(zip(located, name_disks(located, copies), strict=True))
-    return Placement(tuple(Machine(name, rpc.Address(), (rank,), disk) for rank, ((name, _), disk) in named), copies)
+@on_machines
+async def test_copies_count_only_in_distinct_domains(machines, _):
+    await machines.commit(1)
+    machines.place(domains="aabb")
+    assert await machines.recount() == (0, "shard 0 of step 1 has vanished from the disk of m2", True)
+    assert [await machines.heal(index) for index in range(4)] == [[]] * 4 and await machines.recount() is None
+    save = await machines.commit(2)
+    assert [machines.holders(save, rank) for rank in range(4)] == [[0, 2], [1, 2], [0, 2], [0, 3]]
 
 
-def test_every_device_gets_a_copy_although_there_are_fewer_devices_than_copies():
-    placement = placement_on("aaaab", copies=3)
-    for rank in range(5):
-        assert sorted(machine.name[0] for machine in placement.holders(rank)) == ["a", "a", "b"]
+@on_machines
+async def test_a_machine_with_no_domain_keeps_no_copy_that_counts(machines, _):
+    await machines.commit(1)
+    machines.place(domains=["", "b", "c", "d"])
+    assert (await machines.recount()).is_certain
+    save = await machines.commit(2)
+    assert [machines.holders(save, rank) for rank in (0, 3)] == [[0, 1, 2], [1, 3]] and not await machines.recount()
 
 
-def test_the_devices_of_one_host_are_one_disk_unless_there_are_too_few_hosts():
-    """They may be partitions of one drive, or what two containers see of it."""
-    devices = ["h:1", "h:1", "h:2", "i:1", "i:2"]
-    machines = [(name, Location(device, name)) for name, device in zip("abcde", devices, strict=True)]
-    assert ["".join(name_disks(machines, copies)) for copies in (2, 3, 4, 5)] == ["aaadd", "aacdd", "aacde", "abcde"]
-    assert name_disks(machines[:3], copies=2) == ["a", "a", "c"]
-
-
-@pytest.mark.parametrize("devices", [["h:1", "h:1", "i:1"], ["h:1", "h:2", "i:1"], ["h:1", "h:1", "h:2"]])
-@pytest.mark.parametrize("slots", [1, 2])
-@pytest.mark.parametrize("is_late", [False, True])
-def test_the_mesh_does_not_stay_in_one_place_while_a_spare_is_in_another(devices, slots, is_late):
-    membership = Membership(tuple(range(2 * slots)), copies=2)
-    for name, device in zip("abc", devices, strict=True):
-        if is_late:
-            membership.assign()
-        membership.hear(0, Status(name, name, slots, location=Location(device, name)))
-    membership.assign()
-    machines = membership.machines()
-    assert sorted(rank for machine in machines for rank in machine.ranks) == [*range(2 * slots)]
-    for rank in range(2 * slots):
-        assert "c" in [machine.name for machine in Placement(machines, 2).holders(rank)]
-    assert not membership.assign() and membership.machines() == machines
-
-
-def test_a_rank_that_is_held_back_for_two_other_hosts_goes_to_one_of_them():
-    membership = Membership((0, 1, 2), copies=3)
-    for name in "abc":
-        membership.hear(0, Status(name, name, 1, location=Location("h:1", name)))
-    membership.assign()
-    for name, device in zip("de", ["i:1", "j:1"], strict=True):
-        membership.hear(0, Status(name, name, 1, location=Location(device, name)))
-    while membership.assign():
-        pass
-    assert [machine.name for machine in membership.machines()] == ["a", "e", "d"]
-
-
-def in_places(places: list[tuple[str, str]], ranks: int, copies: int) -> Membership:
-    """Agents on these devices and directories, of which the first have a rank each."""
-    membership = Membership(tuple(range(ranks)), copies)
-    for number, place in enumerate(places):
-        member = membership.hear(0, Status(str(number), str(number), 1, location=Location(*place)))
-        member.ranks = (number,) if number < ranks else ()
-    return membership
-
-
-def test_a_leader_soon_finds_that_none_of_many_spares_has_another_directory():
-    """All use one shared directory without `--copies 1`. A leader that is silent for seconds is taken for hung."""
-    membership = in_places([(f"h{number}:1", "shared") for number in range(512)], ranks=256, copies=2)
-    began_at = time.thread_time()
-    assert "use one directory" in membership.cannot_keep_copies(2) and not membership.move_to_another_directory()
-    assert time.thread_time() - began_at < 2
-
-
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-def test_three_copies_on_two_hosts_are_not_all_on_mounts_of_one_file_system():
-    """The two spares show that only b:2 is another file system."""
-    places = [("a:1", "0"), ("a:2", "1"), ("b:1", "2"), ("b:2", "3"), ("b:1", "0"), ("b:1", "1")]
-    membership = in_places(places, ranks=4, copies=3)
-    holders = Placement(membership.machines(), 3).holders(0)
-    assert membership.cannot_keep_copies(3) or "3" in [machine.name for machine in holders]
-
-
-def test_no_generation_is_ended_for_a_spare_that_could_not_be_given_a_rank_yet():
-    membership = Membership((0, 1), copies=2)
-    for name, device, ranks in [("a", "h:1", (0,)), ("b", "h:1", (1,)), ("c", "i:1", ())]:
-        facts = {"generation": 1, "program": "p", "led": True, "is_loaded": True, "location": Location(device, name)}
-        spare = membership.hear(0, Status(name, name, 1, ranks=ranks, **facts))
-        membership.assign()
-    assert not spare.ranks and not membership.giver_to_ready_spare("p")  # More agents of the last leader may return.
-    membership.lift_bars(RETURN_S)
-    assert membership.giver_to_ready_spare("p") and membership.assign() == [spare]
-
-
-def test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_device():
-    membership = Membership((0, 1), copies=2)
-    for name, device in zip("abc", ["h:1", "h:1", "i:1"], strict=True):
-        last = membership.hear(0, Status(name, name, 1, location=Location(device, name)))
-    membership.assign()
-    membership.spread = membership.next_spread
-    assert not membership.spares_for([last], committed=1)
-    membership.hand_over([last], [], committed=1)
-    membership.assign()
-    assert last.ranks and not membership.missing_machines
-
-
-@pytest.mark.xfail(strict=True, reason="One host rehearses a cluster in this way (README, Known issues).")
-def test_agents_on_the_only_device_are_one_disk():
-    assert len({machine.disk for machine in placement_on("aa", copies=2).machines}) == 1
+@on_machines
+async def test_a_copy_that_a_machine_refuses_goes_to_another_of_a_domain_that_has_none(machines, _):
+    machines.place(copies=3, domains="abbc")
+    machines.services[1].close()
+    save = Save(1, 1)
+    checksum = machines.shards[0].write(SCHEMA, save, 0, blocks_of(SCHEMA, state_at(SCHEMA, 1), 0))
+    await machines.services[0].replicate(machines.log.placement, save, {0: checksum})
+    assert machines.holders(save, 0) == [0, 2, 3]
 
 
 @on_machines

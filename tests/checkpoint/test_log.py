@@ -31,7 +31,7 @@ from meshcut.checkpoint import (
     read_saved,
     remember_etcd,
 )
-from meshcut.checkpoint.log import entries, files
+from meshcut.checkpoint.log import entries, files, upgrade
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
@@ -266,10 +266,12 @@ def test_a_commit_writes_again_the_records_that_its_readers_need(tmp_path, damag
                 assert_holds_step(reader)
 
 
-def test_a_run_that_an_earlier_version_spread_over_hosts_is_still_no_rehearsal(tmp_path):
-    log, _ = run_with_steps(tmp_path, 0, keep=2)
-    log.record_placement(msgspec.convert({"type": "placement", "machines": [], "is_spread": True}, Placement))
-    assert open_log(tmp_path).spread == 2
+def test_a_placement_of_the_first_format_still_names_the_machines_that_got_the_copies():
+    machines = [{"name": name, "address": ["", 0], "ranks": [rank]} for rank, name in enumerate("abc")]
+    machines[1]["shares_disk_with"] = "a"
+    body = upgrade.entry({"head": {}, "body": {"type": "placement", "machines": machines, "spread": 2}}, 1)["body"]
+    holders = map(msgspec.convert(body, Placement).holders, range(3))
+    assert [[machine.name for machine in each] for each in holders] == [["a", "c"], ["b", "c"], ["c", "a"]]
 
 
 def test_a_damaged_placement_does_not_keep_a_run_from_resuming(tmp_path):

@@ -115,7 +115,7 @@ def test_a_machine_neither_takes_nor_serves_copies_for_another_run(tmp_path):
         checksums = write_step(ours, SCHEMA, save)
         theirs.put(save, 0, [b"their own shard"])
         services = [await CopyService.start(each, secret, each.owner.run, rpc.Address()) for each in (ours, theirs)]
-        machines = [Machine(each.name, each.address, (rank,)) for rank, each in enumerate(services)]
+        machines = [Machine(each.name, each.address, (rank,), each.name) for rank, each in enumerate(services)]
         with pytest.raises(SaveFailed, match="does not work for this run"):
             await services[0].replicate(Placement(tuple(machines)), save, {0: checksums[0]})
         assert theirs.path(save, 0).read_bytes() == b"their own shard"

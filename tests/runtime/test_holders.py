@@ -11,7 +11,7 @@ from meshcut.runtime.launch.holders import Holders
 
 
 def placement(names):
-    return Placement(tuple(Machine(name, Address(), (rank,)) for rank, name in enumerate(names)))
+    return Placement(tuple(Machine(name, Address(), (rank,), name) for rank, name in enumerate(names)))
 
 
 def holders(down="", now="abcd", cluster="abcdef"):

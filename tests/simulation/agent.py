@@ -40,7 +40,8 @@ class AgentProcess(Process):
         self.machine, self.world = machine, machine.world
         number = next(self.world.pids)
         self.name = f"{machine.name}/{number}"
-        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing, machine.open_shards().log_extent())
+        extent = machine.open_shards().log_extent()
+        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing, extent, machine.failure_domain)
         self.children: dict[int, ChildProcess] = {}
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
         self._connections: dict[int, Connection] = {}
@@ -105,9 +106,9 @@ class AgentProcess(Process):
                 self.world.record(name, fields)
             case s.FetchProgram() if self.machine.blocked_stage != "fetch":
                 address = self.copies.location if self.copies else None
-                setup, location = self.world.setup, self.machine.location
+                setup, directory = self.world.setup, self.machine.directory
                 fetched = s.ProgramFetched(
-                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s, location
+                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s, directory
                 )
                 self.later(FETCH_S, self.feed, fetched)
             case s.Quit(finish):

@@ -127,13 +127,13 @@ class Copies(CopyService):
 
     def _place(self, placement: Placement, save: Save, rank: int, checksum: int) -> bool:
         here, *others = placement.ring(rank)
-        disks = {here.disk}
+        domains = {here.domain} - {""}
         for machine in others:
-            if len(disks) < placement.copies and machine.disk not in disks:
+            if len(domains) < placement.copies and machine.domain not in {"", *domains}:
                 with contextlib.suppress(rpc.ChannelClosed):
                     if self._have_pulled(reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)):
-                        disks.add(machine.disk)
-        return len(disks) == placement.copies
+                        domains.add(machine.domain)
+        return len(domains) == placement.copies
 
     def _have_pulled(self, other: "Copies", pull: peers.Pull) -> bool:
         """Has another machine make a copy, and returns whether it did. Its process may die or be paused halfway."""

@@ -197,7 +197,7 @@ def test_free_slots_on_a_working_machine_are_no_spare_if_too_few_machines_would_
     assert slow_hosts(world) == ["host1"] and not world.events("resume")
     world.machines["host1"].power_off()
     world.run(30)
-    assert "a copy on 2 machines" in world.events("waiting")[-1]["reason"]
+    assert "a copy in 2 failure domains" in world.events("waiting")[-1]["reason"]
     world.machines["host1"].power_on()
     world.run(10)
     assert hosts_at_work(world) == {"host0", "host1"} and world.outcome(0) is None

@@ -10,7 +10,6 @@ import msgspec
 from meshcut import checkpoint
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.files import FileLog
-from meshcut.checkpoint.replication.disks import Location
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
@@ -70,7 +69,9 @@ class Machine:
     def __init__(self, world: "World", name: str, slots: int, index: int | None) -> None:
         self.world, self.name, self.slots, self.coordinator_index = world, name, slots, index
         self.disk = world.shared_disk or SimulatedDisk(world)
-        self.location: Location | None = None
+        self.failure_domain = name
+        self.directory = name
+        """The identifier that its agent reports for the run directory."""
         self.agent: AgentProcess | None = None
         self.coordinator: CoordinatorProcess | None = None
         self.outages = 0

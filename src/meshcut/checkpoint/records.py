@@ -3,9 +3,11 @@
 These are the stored format, in which a few fields have other names. A change here needs a step in log/upgrade.py.
 """
 
+import functools
 import hashlib
+import itertools
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -95,45 +97,45 @@ class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
     address: Address
     """The address of its `CopyService`."""
     ranks: tuple[int, ...]
-    shares_disk_with: str = ""
-    """The first machine of the placement that uses the same disk, if that is another one."""
-
-    @property
-    def disk(self) -> str:
-        """A name that two machines of a placement have in common just if they share a disk."""
-        return self.shares_disk_with or self.name
+    domain: str = ""
+    """The failure domain for which its copies count, or "" if they do not count."""
+    partners: tuple[int, ...] = ()
+    """The positions, in the placement, of the machines that keep the other copies of its ranks' shards."""
 
 
-class Placement(msgspec.Struct, frozen=True, tag="placement"):
+class Placement(msgspec.Struct, frozen=True, dict=True, tag="placement"):
     """The assignment of shards to machines, when machines have only local disks.
 
-    The machines form a ring, and a shard is kept on `copies` consecutive ones, starting with its writer's. With
-    machines A, B and C and two copies, the shards of C's ranks are on C and A. A machine is passed over if its disk has
-    a copy already.
+    A shard is kept in `copies` distinct failure domains: on its writer's machine, and on that machine's partners. The
+    machines form a ring, and one that cannot take a copy is replaced by the next whose domain has none.
     """
 
     machines: tuple[Machine, ...]
     copies: int = 2
-    spread: int = 0
-    """The most hosts on which the run has had its copies. It is no rehearsal of those, and needs as many devices."""
-    next_spread: int = 0
-    """What `spread` is once a commit has followed. Until then a host that is new may prove to be of no use."""
-    is_spread: bool = False
-    """What an earlier version wrote in place of `spread`, for two hosts or more."""
 
     def ring(self, rank: int) -> list[Machine]:
-        """Returns all machines, starting with the rank's own. Ranks of an earlier, larger mesh wrap around."""
-        rank %= sum(len(machine.ranks) for machine in self.machines) or 1
-        first = next((index for index, machine in enumerate(self.machines) if rank in machine.ranks), 0)
-        return list(self.machines[first:] + self.machines[:first])
+        """Returns all machines, starting with the rank's own and its partners."""
+        return [self.machines[position] for position in dict.fromkeys(self._walk(rank))]
 
     def holders(self, rank: int) -> list[Machine]:
         """Returns the machines that should keep the rank's shard."""
-        by_disk: dict[str, Machine] = {}
-        for machine in self.ring(rank):
-            if len(by_disk) < self.copies:
-                by_disk.setdefault(machine.disk, machine)
-        return list(by_disk.values())
+        by_domain: dict[str, Machine] = {}
+        for machine in map(self.machines.__getitem__, self._walk(rank)):
+            if machine.domain:
+                by_domain.setdefault(machine.domain, machine)
+            if len(by_domain) == self.copies:
+                break
+        return list(by_domain.values())
+
+    def _walk(self, rank: int) -> Iterator[int]:
+        """Yields the positions of `ring`, some of them twice. Ranks of an earlier, larger mesh wrap around."""
+        first = self._position_of_rank.get(rank % (len(self._position_of_rank) or 1), 0)
+        preferred = (first, *self.machines[first].partners) if self.machines else ()
+        return itertools.chain(preferred, range(first + 1, len(self.machines)), range(first))
+
+    @functools.cached_property
+    def _position_of_rank(self) -> dict[int, int]:
+        return {rank: position for position, machine in enumerate(self.machines) for rank in machine.ranks}
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

@@ -37,6 +37,14 @@ Ports = Annotated[
     str | None,
     typer.Option(metavar="FIRST-LAST", help="Ports that workers may listen on. By default any.", rich_help_panel=PANEL),
 ]
+FailureDomain = Annotated[
+    str | None,
+    typer.Option(
+        metavar="NAME",
+        help="With --etcd: what this machine's disk fails together with, such as a rack. By default its host.",
+        rich_help_panel=PANEL,
+    ),
+]
 EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help="As for the run. GPUs need jax.")]
 
 
@@ -53,6 +61,7 @@ def agent(
     machine: MachineName = "",
     host: Host = None,
     ports: Ports = None,
+    failure_domain: FailureDomain = None,
     engine: EngineName = "native",
     patience: Annotated[
         float, typer.Option(metavar="SECONDS", help="Give up when no coordinator has answered for this long.")
@@ -66,6 +75,7 @@ def agent(
         machine=machine or socket.gethostname(),
         host=host,
         ports=parse_ports(ports),
+        failure_domain=failure_domain,
     )
     if stopped_by := runtime.run_agent(run_dir, cluster, engine, patience):
         raise typer.Exit(128 + stopped_by)

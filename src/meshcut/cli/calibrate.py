@@ -31,6 +31,7 @@ def calibrate(
     machine: flags.MachineName = "",
     host: flags.Host = None,
     ports: flags.Ports = None,
+    failure_domain: flags.FailureDomain = None,
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
@@ -54,6 +55,7 @@ def calibrate(
             machine=machine or socket.gethostname(),
             host=host,
             ports=parse_ports(ports),
+            failure_domain=failure_domain,
             etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
             rehearsal=rehearsal,
         )

@@ -100,10 +100,11 @@ def train(
     machine: machines.MachineName = "",
     host: machines.Host = None,
     ports: machines.Ports = None,
+    failure_domain: machines.FailureDomain = None,
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
-    copies: Annotated[int | None, _remembered("With --etcd: how many machines keep each shard.", "N", "2")] = None,
+    copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
@@ -143,6 +144,7 @@ def train(
         machine=machine,
         host=host,
         ports=parse_ports(ports),
+        failure_domain=failure_domain,
         etcd=log_in_etcd,
         has_default_etcd_name=bool(etcd) and not etcd_name,
         copies=_if_given(copies),

@@ -82,7 +82,7 @@ class Workspace:
         self.directory, self._case, self._python = directory, case, python
         self.run_dir, self.cache = directory / "run", directory / "cache"
         self._settings = {"JAX_PLATFORMS": "cpu", "JAX_ENABLE_X64": str(int(case.x64))}
-        self._environment = os.environ | self._settings | {"XDG_CACHE_HOME": str(self.cache)}
+        self._environment = os.environ | self._settings | {"XDG_CACHE_HOME": str(self.cache), "MESHCUT_REHEARSAL": "1"}
         self._events_read = 0
         dropped = frozenset(index for index, part in enumerate(case.parts) if part is None)
         text = JOB_FILE.format(root=str(ROOT), preamble=preamble, seed=case.seed, dropped=dropped)

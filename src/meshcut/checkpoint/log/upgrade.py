@@ -22,8 +22,17 @@ def _describe_the_command(run: Record) -> None:
     run["plan_flags"] = run.get("plan_flags") or {}
 
 
+def _name_the_failure_domains(entry: Record) -> None:
+    """A placement named the machines that it took to share a disk. That says where the copies of its time were put."""
+    if entry["body"]["type"] == "placement":
+        for machine in entry["body"]["machines"]:
+            machine["domain"] = machine.pop("shares_disk_with", machine["name"])
+
+
 _ENTRY_STEPS: Steps = {
-    1: [],
+    1: [
+        _name_the_failure_domains,
+    ],
 }
 
 _RUN_STEPS: Steps = {

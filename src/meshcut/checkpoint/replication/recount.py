@@ -1,7 +1,7 @@
 """Counts the copies of a save again just before its commit, since a disk may have been lost after they were synced.
 
-Only a positive answer counts: the machine has just found the shard's header and length, on a disk that holds no other
-copy that was counted. Silence is not a copy.
+Only a positive answer counts: the machine has just found the shard's header and length, in a failure domain and a
+directory that hold no other copy that was counted. Silence is not a copy.
 """
 
 import queue
@@ -52,16 +52,16 @@ def ask_all(
 
 
 def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]) -> Shortfall | None:
-    """Returns None as soon as the answers show every shard on enough disks, and otherwise what is lacking."""
+    """Returns None as soon as the answers show every shard in enough domains, and otherwise what is lacking."""
     lacking: dict[int, list[tuple[Machine, str]]] = {
         rank: [] for rank, checksum in enumerate(request.checksums) if checksum != NO_FILE
     }
     heard: dict[str, Shown | str] = {}
     for machine, answer in answers:
         heard[machine.name] = answer
-        if isinstance(answer, Shown):
+        if isinstance(answer, Shown) and machine.domain:
             for rank in answer.ranks & lacking.keys():
-                if all(other.disk != machine.disk and at != answer.directory for other, at in lacking[rank]):
+                if all(other.domain != machine.domain and at != answer.directory for other, at in lacking[rank]):
                     lacking[rank].append((machine, answer.directory))
                 if len(lacking[rank]) == placement.copies:
                     del lacking[rank]
@@ -74,8 +74,8 @@ def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]
     for machine in placement.ring(rank):  # Any machine may have taken a copy in another's stead.
         if isinstance(why := heard.get(machine.name, f"{machine.name} has not answered"), str):
             return Shortfall(min(machine.ranks), f"too few copies of {shard} have been shown: {why}", False)
-    counted = {machine.disk for machine, _ in lacking[rank]}
-    machine = next((one for one in placement.ring(rank) if one.disk not in counted), placement.ring(rank)[0])
+    counted = {"", *(machine.domain for machine, _ in lacking[rank])}
+    machine = next((one for one in placement.ring(rank) if one.domain not in counted), placement.ring(rank)[0])
     is_there = isinstance(shown := heard[machine.name], Shown) and rank in shown.ranks
     what = "is in a directory that another machine shares with" if is_there else "has vanished from the disk of"
     return Shortfall(rank, f"{shard} {what} {machine.name}", True)

@@ -141,7 +141,9 @@ class Cluster:
     has_default_etcd_name: bool = False
     """Whether the log's name was derived from the directory, so that with standbys another run could have it too."""
     copies: int | UnsetType = UNSET
-    """The number of machines that keep each shard, with etcd. The default is the run's earlier value, or else 2."""
+    """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
+    failure_domain: str | None = None
+    """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
@@ -167,6 +169,8 @@ class Cluster:
     def __post_init__(self) -> None:
         if self.copies is not UNSET and self.copies < 1:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
+        if self.failure_domain is not None and not self.failure_domain.strip():
+            raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
         if self.workers is not None and self.workers < 0:
             raise BadInput(f"--workers is {self.workers}. It cannot be negative.")
         if self.ports and self.workers and self.ports[1] - self.ports[0] + 1 < self.workers + SPARE_PORTS:

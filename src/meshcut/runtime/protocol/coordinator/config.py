@@ -30,7 +30,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     commit_every: int | None = None
     """The number of steps between commits, or None to choose it from the cost of saving."""
     copies: int | None = None
-    """How many machines keep each shard, or None on a shared file system."""
+    """How many failure domains keep each shard, or None on a shared file system."""
     index: int = 0
     """This coordinator's position among the run's coordinators. Earlier ones take over sooner."""
     num_coordinators: int = 1

@@ -1,0 +1,106 @@
+"""Counts failure domains, and chooses which machines keep copies for which. Everything here is a pure function.
+
+A failure domain is whatever its agents declare to fail together. Two copies of a shard count as two only if they are in
+distinct domains and in distinct directories. With two copies, racks a and b, and a machine that has no domain:
+
+    machine    a1     a2     b1     b2     x
+    partners   b1     b2     a1     a2     a1, b1
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from meshcut.checkpoint import Machine, Placement
+from meshcut.checkpoint.replication.sites import DIRECTORY_ID_FILE
+from meshcut.storage import HOW_TO_REHEARSE
+
+MOST_NAMED = 4
+
+
+class Site(NamedTuple):
+    """Where an agent keeps its shards, by its own account."""
+
+    machine: str
+    domain: str
+    """Its failure domain, or "" if it has none."""
+    directory: str
+    """The identifier of its run directory, or "" if that is not known."""
+
+
+def counted_domains(sites: Sequence[Site], copies: int) -> list[str]:
+    """Returns the domain for which each site's copies count, or "" if they do not.
+
+    Agents that share a directory all count for one of their domains. A single copy is safe from no loss, and so may be
+    anywhere.
+    """
+    claims = sorted(((site.domain, site.directory) for site in sites if site.domain and site.directory), reverse=True)
+    by_directory = {directory: domain for domain, directory in claims}
+    return [by_directory.get(site.directory, site.domain) or (site.machine if copies == 1 else "") for site in sites]
+
+
+def count(domains: Iterable[str]) -> int:
+    """Returns how many distinct domains these are."""
+    return len(set(domains) - {""})
+
+
+def explain_lack(sites: Sequence[Site], copies: int) -> str:
+    """Returns why these sites are too few for the copies, and what to do about it."""
+    sites = sorted(sites)
+    found = sorted(set(counted_domains(sites, copies)) - {""})
+    text = f"each shard needs a copy in {copies} failure domains, and the agents are in {len(found)}"
+    text += f" ({_some(found)})" if found else ""
+    if homeless := [site.machine for site in sites if not site.domain]:
+        return (
+            f"{text}: the run directory of {_some(homeless)} is not on a local disk, and counts only if its agent is "
+            "given a --failure-domain. On a shared file system, give --copies 1"
+        )
+    directory, users = max(_tally(site.directory for site in sites), key=lambda each: each[1], default=("", 0))
+    if users > 1:
+        twins = [site.machine for site in sites if site.directory == directory]
+        return (
+            f"{text}: {twins[0]} and {twins[1]} use one directory. Give each agent a --run-dir on its own disk. On a "
+            f"shared file system, give --copies 1. If the disks are clones, delete {DIRECTORY_ID_FILE} there on each"
+        )
+    return f"{text}. For a trial on one host, {HOW_TO_REHEARSE}, for every agent" if len(sites) >= copies else text
+
+
+def choose_partners(machines: Sequence[Machine], copies: int, previous: Placement | None = None) -> Placement:
+    """Returns a placement in which each machine's shards go to the least loaded machines of other domains.
+
+    Of those it takes the next in the ring. If the same groups of ranks had partners before, they keep them where they
+    can, so that replacing one machine does not make all the others fetch new copies.
+    """
+    partners: list[list[int]] = [[] for _ in machines]
+    covered = [{machine.domain, ""} for machine in machines]
+    load = [0] * len(machines)
+
+    def add(index: int, partner: int) -> None:
+        if machines[partner].domain not in covered[index] and count(covered[index]) < copies:
+            partners[index].append(partner)
+            covered[index].add(machines[partner].domain)
+            load[partner] += 1
+
+    if previous and [set(one.ranks) for one in previous.machines] == [set(one.ranks) for one in machines]:
+        for index, machine in enumerate(previous.machines):
+            for partner in machine.partners:
+                add(index, partner)
+    for _ in range(copies):
+        for index in (each for each in range(len(machines)) if count(covered[each]) < copies):
+            ring = chain(range(index + 1, len(machines)), range(index))
+            if others := [other for other in ring if machines[other].domain not in covered[index]]:
+                add(index, min(others, key=load.__getitem__))
+    paired = (replace(machine, partners=tuple(chosen)) for machine, chosen in zip(machines, partners, strict=True))
+    return Placement(tuple(paired), copies)
+
+
+def _tally(names: Iterable[str]) -> Iterable[tuple[str, int]]:
+    return Counter(filter(None, names)).items()
+
+
+def _some(names: Sequence[str]) -> str:
+    more = len(names) - MOST_NAMED
+    return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")
