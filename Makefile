@@ -120,6 +120,9 @@ run-between:
 
 # ---- The environments ----
 
+EXTRAS := dev,dev-torch
+ACCELERATORS_EXTRAS := dev,cuda,tpu
+
 # $(call install,NAME OF THE PHASE,ENVIRONMENT,PIP'S ARGUMENTS)
 # pip would compile the bytecode on one core. Some libraries have files for later Pythons, which do not compile.
 define install
@@ -141,7 +144,7 @@ $(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
 # it is installed, because pip would otherwise look for that name in a registry.
 $(INSTALLED): $(INSTALLED_FOR_DEMO)
 	@$(BIN)/pip show -q meshcut
-	$(call install,install-dev,$(VENV),-c constraints.txt "meshcut[dev,dev-torch]")
+	$(call install,install-dev,$(VENV),-c constraints.txt "meshcut[$(EXTRAS)]")
 
 # This environment has the same Python, so it starts with a copy of the built Meshcut.
 $(ACCELERATORS_INSTALLED): $(INSTALLED_FOR_DEMO) | $(ACCELERATORS)/bin/pip
@@ -149,7 +152,7 @@ $(ACCELERATORS_INSTALLED): $(INSTALLED_FOR_DEMO) | $(ACCELERATORS)/bin/pip
 	@cp -R $(VENV)/lib/python*/site-packages/*meshcut* $(ACCELERATORS)/lib/python*/site-packages
 	@cp $(BIN)/meshcut $(ACCELERATORS)/bin && sed -i 's|$(BIN)/python|$(ACCELERATORS)/bin/python|' $(ACCELERATORS)/bin/meshcut
 	@$(ACCELERATORS)/bin/pip show -q meshcut
-	$(call install,install-accelerators,$(ACCELERATORS),-c constraints.txt "meshcut[dev,cuda,tpu]")
+	$(call install,install-accelerators,$(ACCELERATORS),-c constraints.txt "meshcut[$(ACCELERATORS_EXTRAS)]")
 
 $(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt
 	test -x $(NEWEST)/bin/pip || "$(NEWEST_PYTHON)" -m venv $(NEWEST)
