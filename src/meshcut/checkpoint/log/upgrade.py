@@ -31,8 +31,17 @@ def _list_the_sources_of_weights(run: Record) -> None:
         invocation["weights"] = weights | {"sources": [{"path": path, "prefix": prefix}]}
 
 
+def _name_the_failure_domains(entry: Record) -> None:
+    """A placement named the machines that it took to share a disk. That says where the copies of its time were put."""
+    if entry["body"]["type"] == "placement":
+        for machine in entry["body"]["machines"]:
+            machine["domain"] = machine.pop("shares_disk_with", machine["name"])
+
+
 _ENTRY_STEPS: Steps = {
-    1: [],
+    1: [
+        _name_the_failure_domains,
+    ],
 }
 
 _RUN_STEPS: Steps = {
