@@ -20,7 +20,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from meshcut import checkpoint
-from meshcut.checkpoint.formats import export, weight_files, weights
+from meshcut.checkpoint.formats import export, safetensors_arrays, weight_files
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
@@ -87,7 +87,10 @@ def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
 @given(ARRAYS.flatmap(lambda arrays: st.tuples(schemas(arrays), schemas(arrays))), st.sampled_from([16, 64, 512]))
 def test_any_export_starts_a_run_of_any_sharding(tmp_path_factory, pair, strip_bytes):
     old, new = pair
-    with mock.patch.object(weights, "STRIP_BYTES", strip_bytes), mock.patch.object(export, "WINDOW_BYTES", 200):
+    with (
+        mock.patch.object(safetensors_arrays, "STRIP_BYTES", strip_bytes),
+        mock.patch.object(export, "WINDOW_BYTES", 200),
+    ):
         assert_blocks_load(exported(tmp_path_factory.mktemp("run"), old), new, state_at(old, 1))
 
 

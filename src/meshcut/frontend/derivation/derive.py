@@ -126,6 +126,10 @@ class Derivation:
             if all(op.name == _CAST for op in fix.undone)
             and self._others[name].dtype.itemsize > self._loaded[fix.name].dtype.itemsize
         }
+        for name, original in self._copies.constants.items():
+            constant, rounded = self._others[name].constant, self._loaded[original].constant
+            if constant.itemsize > rounded.itemsize and (constant != rounded.astype(constant.dtype)).any():
+                finer[name] = original
         parts = {differing_parts(*pair) for pair in finer.items()}
         return finer | dict(pair for pair in self._copies.constants.items() if differing_parts(*pair) in parts)
 
