@@ -19,6 +19,9 @@ _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
 """The entry that JAX's transposition leaves in the name stack of each equation that it makes."""
 _RECOMPUTED = "rematted_computation"
 """The scope in which `jax.checkpoint` repeats the forward pass."""
+BACKWARD_NAMES = new_name_stack().transform("transpose")
+RECOMPUTED_NAMES = BACKWARD_NAMES.extend(_RECOMPUTED)
+"""A front end that makes a backward pass or a recomputation itself marks its equations with these name stacks."""
 _CALLERS = tuple(os.path.join(os.path.dirname(os.path.dirname(__file__)), name, "") for name in ("frontend", "job"))
 """The packages that call the user's code."""
 
@@ -34,7 +37,7 @@ def source_of(equation: Any, caller: Source) -> Source:
     is_transposed = any(type(each) is type(_TRANSPOSE) and each == _TRANSPOSE for each in info.name_stack.stack)
     phase = Phase.BACKWARD if is_transposed else caller.phase
     is_recomputed = caller.is_recomputed or any(each.name == _RECOMPUTED for each in info.name_stack.stack)
-    if not (stack := _model_frames(info.traceback) if info.traceback else ()):
+    if not (stack := model_frames(info.traceback) if info.traceback else ()):
         return caller.in_phase(phase, is_recomputed)
     if stack[0] not in caller.stack:  # JAX may start a nested jaxpr's tracebacks at the function that it traced.
         stack = caller.stack + stack
@@ -42,7 +45,7 @@ def source_of(equation: Any, caller: Source) -> Source:
 
 
 @lru_cache(maxsize=1 << 14)
-def _model_frames(traceback: Any) -> tuple[Frame, ...]:
+def model_frames(traceback: Any) -> tuple[Frame, ...]:
     """Returns the frames of model code below Meshcut's own call of it, outermost first."""
     frames: list[Frame] = []
     for code, offset in zip(*traceback.raw_frames(), strict=True):

@@ -4,7 +4,7 @@ import os
 import sys
 import sysconfig
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import cache
 
@@ -13,7 +13,7 @@ from meshcut.ir.graph import installed_path
 
 FRAMEWORKS = frozenset(
     {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
-    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt"}
+    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt", "torch"}
     | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
 )
 """Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
@@ -47,7 +47,7 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     except MeshcutError:
         raise
     except (Exception, SystemExit) as error:
-        places = _places(error)
+        places = describe_frames(traceback.extract_tb(error.__traceback__))
         if isinstance(error, SyntaxError):
             places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
         reason = str(error).strip().splitlines()[:_MOST_LINES]
@@ -55,9 +55,9 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
         raise BadInput("\n".join(filter(None, [*lines, remedy]))) from error
 
 
-def _places(error: BaseException) -> list[str]:
+def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:
     """Describes the user's own last frames, and the last frames of the installed libraries that those called."""
-    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if is_model_file(frame.filename)]
+    frames = [frame for frame in stack if is_model_file(frame.filename)]
     own = [index for index, frame in enumerate(frames) if not installed_path(frame.filename)][-_MOST_FRAMES:]
     in_libraries = range(own[-1] + 1 if own else 0, len(frames))[-_MOST_FRAMES:]
     return [

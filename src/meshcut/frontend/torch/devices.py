@@ -1,0 +1,127 @@
+"""Lets code that is written for a GPU run on the CPU, and compute there what it would on the GPU.
+
+Meshcut decides where arrays are, so the device that the user names matters for one thing only: autocast, which on a
+GPU casts other operators than on the CPU. A CPU build of PyTorch would ignore `autocast("cuda")` with a warning.
+"""
+
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import Any
+from unittest import mock
+
+import torch
+from torch.overrides import TorchFunctionMode, redispatch_function
+
+from meshcut.frontend.torch import private
+
+_ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
+_RUNS_USER_CODE = (torch.Tensor.backward, torch.autograd.backward, torch.autograd.grad)
+
+# These are the lists in PyTorch's autocast_mode.h. CUDA's other operators run in float32.
+_NARROW_ON_GPU = """_convolution conv1d conv2d conv3d conv_tbc conv_transpose1d conv_transpose2d conv_transpose3d
+    convolution prelu addmm addmv addr matmul einsum mm mv linalg_vecdot linear addbmm baddbmm bmm chain_matmul
+    linalg_multi_dot lstm_cell gru_cell rnn_tanh_cell rnn_relu_cell scaled_dot_product_attention lstm gru rnn_tanh
+    rnn_relu""".split()  # noqa: SIM905
+_WIDEST_ON_GPU = "addcdiv addcmul atan2 bilinear cross dot vdot grid_sampler index_put tensordot scatter_add".split()  # noqa: SIM905
+_RECURRENT = {f"aten::{name}.input" for name in ("lstm", "gru", "rnn_tanh", "rnn_relu")}
+"""A GPU runs these by cuDNN, whose operator autocast narrows."""
+
+
+@contextmanager
+def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
+    """Returns a context in which every accelerator means the CPU, and autocast for one follows CUDA's rules."""
+    with ExitStack() as stack:
+        autocast = _Autocast(stack)
+        stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
+        stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
+        for name in ("is_autocast_enabled", "get_autocast_dtype"):
+            stack.enter_context(_replacing(torch, name, autocast.ask))
+        stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
+        stack.enter_context(_replacing(torch.Tensor, "pin_memory", lambda _, tensor, *args, **kwargs: tensor))
+        stack.enter_context(mock.patch.object(torch.cuda, "synchronize", lambda device=None: None))
+        stack.enter_context(private.without_starting_cuda())
+        stack.enter_context(mode or OnCpu())
+        yield
+
+
+class OnCpu(TorchFunctionMode):
+    """Replaces every accelerator among a function's arguments by the CPU."""
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs, name = kwargs or {}, getattr(function, "__name__", "")
+        if "device" in kwargs and _is_accelerator(kwargs["device"]):
+            kwargs = kwargs | {"device": "cpu"}
+        if "pin_memory" in kwargs:
+            kwargs = kwargs | {"pin_memory": False}
+        if name in ("to", "_parse_to"):
+            args = tuple("cpu" if _is_accelerator(each) else each for each in args)
+        if name in ("backward", "grad") and function in _RUNS_USER_CODE:
+            with self:  # PyTorch leaves a mode while it handles a call, but hooks and recomputations need it.
+                return redispatch_function(function, types, args, kwargs)
+        return self.call(function, name, args, kwargs)
+
+    def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+        return function(*args, **kwargs)
+
+
+def _is_accelerator(device: Any) -> bool:
+    is_named = isinstance(device, str | torch.device) and str(device).partition(":")[0] in _ACCELERATORS
+    return is_named or type(device) is int
+
+
+def _replacing(owner: Any, name: str, function: Callable[..., Any]) -> Any:
+    """Returns a context in which a function is replaced by one that gets the original as its first argument."""
+    original = getattr(owner, name)
+    return mock.patch.object(owner, name, lambda *args, **kwargs: function(original, *args, **kwargs))
+
+
+class _Autocast:
+    """Turns autocast for a GPU into autocast for the CPU, whose rules are CUDA's from the first such use on."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        self._stack, self._is_gpu = stack, False
+
+    def create(
+        self, original: Any, context: Any, device_type: str, dtype: Any = None, *args: Any, **kwargs: Any
+    ) -> None:
+        context.is_for_gpu = _is_accelerator(device_type)
+        if context.is_for_gpu:
+            is_nested = self._is_gpu and torch.is_autocast_enabled("cpu")
+            device_type, dtype = "cpu", dtype or (torch.get_autocast_dtype("cpu") if is_nested else torch.float16)
+        original(context, device_type, dtype, *args, **kwargs)
+
+    def enter(self, original: Any, context: Any) -> Any:
+        entered = original(context)
+        if getattr(context, "is_for_gpu", False) and torch.is_autocast_enabled("cpu") and not self._is_gpu:
+            self._is_gpu = True
+            _override_autocast(self._stack.enter_context(private.operator_overrides()))
+        return entered
+
+    def ask(self, original: Any, device_type: str = "cuda") -> Any:
+        return original("cpu" if self._is_gpu and _is_accelerator(device_type) else device_type)
+
+
+def _override_autocast(library: torch.library.Library) -> None:
+    on_gpu = private.autocast_operators("CUDA") | _RECURRENT
+    with warnings.catch_warnings(action="ignore"):  # PyTorch warns that a kernel is replaced.
+        for full_name in on_gpu | private.autocast_operators("CPU"):
+            namespace, _, overload_name = full_name.partition("::")
+            if namespace == "aten":
+                name, _, overload = overload_name.partition(".")
+                op = getattr(getattr(torch.ops.aten, name), overload or "default")
+                kernel = partial(_cast_as_on_gpu, op, name) if full_name in on_gpu else torch.library.fallthrough_kernel
+                library.impl(op, kernel, "AutocastCPU", allow_override=True)
+
+
+def _cast_as_on_gpu(op: Any, name: str, *args: Any, **kwargs: Any) -> Any:
+    def is_eligible(leaf: Any) -> bool:
+        return isinstance(leaf, torch.Tensor) and leaf.is_floating_point() and leaf.dtype != torch.float64
+
+    dtype = torch.get_autocast_dtype("cpu") if name in _NARROW_ON_GPU else torch.float32
+    if name in _WIDEST_ON_GPU and all(x.dtype != dtype for x in filter(is_eligible, private.leaves((args, kwargs)))):
+        dtype = torch.get_autocast_dtype("cpu")
+    with private.without_autocast():
+        args, kwargs = private.map_leaves(lambda leaf: leaf.to(dtype) if is_eligible(leaf) else leaf, (args, kwargs))
+        return op(*args, **kwargs)

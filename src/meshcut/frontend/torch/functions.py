@@ -1,0 +1,136 @@
+"""Steps in above autograd, for the few functions that cannot be handled as ATen calls.
+
+These are the functions that hand a tensor's elements to Python, those that are given a `Number`, the `_foreach`
+functions, and attention, which PyTorch would break up before the interpreter saw it.
+"""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import torch
+
+from meshcut.frontend.torch import devices, private
+from meshcut.frontend.torch.dtypes import Array
+from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
+from meshcut.frontend.torch.tensors import TracedTensor
+
+
+class Knowledge(Protocol):
+    def is_known(self, tensor: torch.Tensor) -> bool: ...
+
+    def concrete(self, tensor: torch.Tensor) -> Array: ...
+
+
+_FROM_DATA = ("tensor", "as_tensor", "asarray", "scalar_tensor", "new_tensor")
+_FILLED = ("full", "full_like", "new_full")
+_SCALED = {"add": "alpha", "sub": "alpha", "subtract": "alpha", "addcmul": "value", "addcdiv": "value"}
+"""The functions whose second operand is multiplied by a number, and the name of that argument."""
+_FOREACH = {"maximum": "clamp_min", "minimum": "clamp_max"}
+
+
+class Functions(devices.OnCpu):
+    """Replaces those functions, and passes all others on."""
+
+    def __init__(self, knowledge: Knowledge) -> None:
+        super().__init__()
+        self._knowledge = knowledge
+
+    def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+        if name == "__get__":
+            return function(*args)
+        if name in ("item", "tolist", "numpy", "__array__") and isinstance(args[0], TracedTensor):
+            return self._to_python(name, *args, **kwargs)
+        if function is torch.nn.functional.scaled_dot_product_attention:
+            return scaled_dot_product_attention(*args, **kwargs)
+        if name.startswith("_foreach_"):
+            with self:
+                return _foreach(name.removeprefix("_foreach_").partition(".")[0], args, kwargs)
+        if name in _FROM_DATA and (stacked := _from_data(name, args, kwargs)) is not None:
+            return stacked
+        if _has_number(args) or _has_number(kwargs.values()):
+            return _with_numbers(function, name, list(args), dict(kwargs))
+        return function(*args, **kwargs)
+
+    def _to_python(self, name: str, tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+        if name in ("item", "tolist") and not self._knowledge.is_known(tensor):
+            if name == "item" or not tensor.ndim:
+                return Number(tensor)
+            return [self._to_python(name, row) for row in tensor.detach()]
+        array = self._knowledge.concrete(tensor).copy()
+        if name in ("item", "tolist"):
+            return getattr(array, name)()
+        array.flags.writeable = False  # In eager PyTorch, a write to it would change the tensor.
+        return array.astype(*args) if args and args[0] else array
+
+
+def _has_number(arguments: Any) -> bool:
+    return any(type(each) is Number or (type(each) in (list, tuple) and _has_number(each)) for each in arguments)
+
+
+def _with_numbers(function: Callable[..., Any], name: str, args: list[Any], kwargs: dict[str, Any]) -> Any:
+    """Calls a function with a tensor in place of each `Number`, of a dtype that promotes as the number would."""
+    if name in _FILLED:
+        number = kwargs.pop("fill_value") if "fill_value" in kwargs else args.pop()
+        filled = function(*args, number.kind(0), **kwargs)
+        with torch.no_grad():
+            return filled.copy_(number.tensor)
+    if isinstance(kwargs.get(_SCALED.get(name.removesuffix("_"), "")), Number) and len(args) > 1:
+        scale = kwargs.pop(_SCALED[name.removesuffix("_")])
+        operand = args[1].float() if getattr(args[1], "dtype", None) in (torch.bfloat16, torch.float16) else args[1]
+        product = scale * operand if isinstance(operand, Number) else _with_numbers(torch.mul, "", [operand, scale], {})
+        result = _with_numbers(function, name, [args[0], product, *args[2:]], kwargs)
+        return result if operand is args[1] else result.to(torch.result_type(args[0], args[1]))
+    others = [each for each in private.leaves((args, kwargs)) if isinstance(each, torch.Tensor)]
+    others = [each for each in others if each.dtype != torch.bool] or others
+
+    def as_tensor(leaf: Any) -> Any:
+        if not isinstance(leaf, Number):
+            return leaf
+        dtype = torch.result_type(others[0] if others else leaf.kind(0), leaf.kind(0))
+        if dtype.itemsize < 4 and dtype.is_floating_point and others[0].ndim and name not in ("lerp", "lerp_", "where"):
+            dtype = torch.float32  # The other operand has dimensions, so it still decides the result's dtype.
+        return leaf.tensor if name == "__getitem__" else leaf.tensor.to(dtype)
+
+    args, kwargs = private.map_leaves(as_tensor, (args, kwargs))
+    return function(*args, **kwargs)
+
+
+def _from_data(name: str, args: Any, kwargs: dict[str, Any]) -> torch.Tensor | None:
+    """Does the work of `torch.tensor` and its like for numbers, or lists of tensors, whose values are not known."""
+    dtype = kwargs.get("dtype") or (args[0].dtype if name == "new_tensor" else None)
+    data = args[name == "new_tensor"] if len(args) > (name == "new_tensor") else None
+    if isinstance(data, torch.Tensor) or not any(isinstance(x, Number | TracedTensor) for x in private.leaves(data)):
+        return None
+
+    def stacked(item: Any) -> torch.Tensor:
+        if isinstance(item, list | tuple):
+            return torch.stack([stacked(each) for each in item])
+        if isinstance(item, Number):
+            return item.tensor.to(dtype or torch.result_type(item.kind(0), item.kind(0)))
+        return torch.as_tensor(item, dtype=dtype).detach().reshape(())
+
+    return stacked(data).clone().requires_grad_(kwargs.get("requires_grad", False))
+
+
+def _foreach(name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """Applies an operator to each tensor of some lists in turn. The compiler fuses whatever is worth fusing."""
+    pure, suffix = name.removesuffix("_"), "_" * name.endswith("_")
+    args, kwargs = list(args), dict(kwargs)
+    count = len(next(each for each in args if isinstance(each, list | tuple)))
+    if pure in ("addcmul", "addcdiv") and (len(args) == 4 or "scalars" in kwargs):
+        scale = kwargs.pop("scalars") if "scalars" in kwargs else args.pop()
+        kwargs["value"] = scale.tolist() if isinstance(scale, torch.Tensor) else scale
+    if pure == "norm":
+        function = torch.linalg.vector_norm
+    elif isinstance(args[0], list | tuple):
+        function = getattr(torch.Tensor, _FOREACH.get(pure, pure) + suffix)
+    else:
+        function = getattr(torch, pure)
+
+    def item(argument: Any, index: int) -> Any:
+        return argument[index] if isinstance(argument, list | tuple) else argument
+
+    rows = (([item(x, at) for x in args], {k: item(x, at) for k, x in kwargs.items()}) for at in range(count))
+    results = [function(*positional, **named) for positional, named in rows]
+    return args[0] if suffix else tuple(results)

@@ -1,0 +1,94 @@
+"""Defines what `.item()` returns for a tensor whose value is not known, so that it can flow on into the step."""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+
+_DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
+
+
+class Number:
+    """Acts as a Python number whose value is computed by the step. Its arithmetic is Python's, in 64 bits.
+
+    It can be an operand of PyTorch's functions, and a metric. Asking for its value raises BadInput.
+    """
+
+    __array_ufunc__ = None
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        dtype = tensor.dtype
+        self.kind: type = (
+            complex if dtype.is_complex else float if dtype.is_floating_point else bool if dtype == torch.bool else int
+        )
+        self.tensor = tensor.detach().reshape(()).to(_DTYPES[self.kind])
+
+    @classmethod
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        """Lets a number past PyTorch's parser of arguments, and so on to functions.py."""
+        return NotImplemented
+
+    def __bool__(self) -> bool:
+        return bool(self.tensor)
+
+    def __int__(self) -> int:
+        return int(self.tensor)
+
+    def __float__(self) -> float:
+        return float(self.tensor)
+
+    def __index__(self) -> int:
+        return int(self.tensor)
+
+    def __repr__(self) -> str:
+        return f"<traced {self.kind.__name__}>"
+
+    def __format__(self, format_spec: str) -> str:
+        return repr(self)
+
+    def __hash__(self) -> int:
+        return hash(float(self))
+
+    def __deepcopy__(self, memo: Any) -> "Number":
+        return self
+
+    def __round__(self, digits: int | None = None) -> "Number":
+        if self.kind is not float:
+            return self if not digits or digits > 0 else Number(self.tensor.double().round(decimals=digits).long())
+        return Number(self.tensor.round().long() if digits is None else self.tensor.round(decimals=digits))
+
+    def __floor__(self) -> "Number":
+        return Number(self.tensor.floor().long())
+
+    def __ceil__(self) -> "Number":
+        return Number(self.tensor.ceil().long())
+
+    def __trunc__(self) -> "Number":
+        return Number(self.tensor.long())
+
+
+def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
+    function = getattr(operator, f"__{name}__")
+
+    def method(*operands: Any) -> Any:
+        operands = tuple(each.item() if isinstance(each, np.generic) else each for each in operands)
+        if not all(isinstance(each, (Number, *_DTYPES)) for each in operands):
+            return NotImplemented
+        kinds = [each.kind if isinstance(each, Number) else type(each) for each in operands]
+        least = float if name == "truediv" else bool if name in ("and", "or", "xor") else int
+        if name == "pow" and not is_reflected and isinstance(operands[1], int) and operands[1] < 0:
+            least = float
+        dtype = _DTYPES[max([least, *kinds], key=list(_DTYPES).index)]
+        tensors = [x.tensor.to(dtype) if isinstance(x, Number) else torch.full((), x, dtype=dtype) for x in operands]
+        return Number(function(*(tensors[::-1] if is_reflected else tensors)))
+
+    return method
+
+
+for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor"):
+    setattr(Number, f"__{_name}__", _arithmetic(_name))
+    setattr(Number, f"__r{_name}__", _arithmetic(_name, is_reflected=True))
+for _name in ("neg", "pos", "abs", "eq", "ne", "lt", "le", "gt", "ge"):
+    setattr(Number, f"__{_name}__", _arithmetic(_name))

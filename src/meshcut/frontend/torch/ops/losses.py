@@ -1,0 +1,70 @@
+"""Translates the negative log-likelihood, which ends every cross-entropy, and the distances between rows."""
+
+from typing import Any
+
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.frontend.torch.dtypes import widened, working
+from meshcut.frontend.torch.ops.helpers import Array, iota, positions
+from meshcut.frontend.torch.ops.reductions import vector_norm
+from meshcut.frontend.torch.registry import translation
+
+_NONE, _MEAN = 0, 1
+"""PyTorch's numbers for the ways to reduce a loss. The third is a sum."""
+
+
+def _labels(x: Array, target: Array, weight: Array | None, ignore_index: int) -> tuple[int, Array, Array]:
+    """Returns the dimension of the classes, a one-hot mask of the labels, and their weights."""
+    dim = min(x.ndim - 1, 1)
+    target = target.reshape(x.shape[:dim] + x.shape[dim + 1 :])
+    counts = (target if target.dtype == np.int64 else target.astype(np.int32)) != ignore_index
+    labels = positions(jnp.where(counts, target, 0), x.shape[dim])
+    weights = counts.astype(working(x.dtype)) if weight is None else jnp.where(counts, widened(weight)[labels], 0)
+    return dim, iota(x.shape, dim) == jnp.expand_dims(jnp.where(counts, labels, -1), dim), weights
+
+
+@translation("nll_loss_forward nll_loss2d_forward")
+def nll_loss(x: Array, target: Array, weight: Array | None, reduction: int, ignore_index: int) -> tuple[Any, Any]:
+    """Picks each label's term with a mask, which fuses with the softmax and splits along the classes like any sum."""
+    dim, is_label, weights = _labels(x, target, weight, ignore_index)
+    losses = -jnp.where(is_label, widened(x), 0).sum(dim) * weights
+    if reduction == _NONE:
+        return losses, weights if x.ndim == 1 else 0
+    return losses.sum() / (weights.sum() if reduction == _MEAN else 1), weights.sum()
+
+
+@translation("nll_loss_backward nll_loss2d_backward")
+def nll_loss_backward(
+    gradient: Array, x: Array, target: Array, weight: Array | None, reduction: int, ignore_index: int, total: Array
+) -> Array:
+    dim, is_label, weights = _labels(x, target, weight, ignore_index)
+    gradient = widened(gradient) / widened(total) if reduction == _MEAN else widened(gradient)
+    return jnp.where(is_label, jnp.expand_dims(-gradient * weights, dim), 0)
+
+
+@translation("_cdist_forward")
+def distances(x: Array, y: Array, p: float, compute_mode: Any = None) -> Array:
+    return vector_norm(widened(x)[..., :, None, :] - widened(y)[..., None, :, :], p, -1)
+
+
+@translation("_cdist_backward")
+def distances_backward(gradient: Array, x: Array, y: Array, p: float, distance: Array) -> Any:
+    difference, distance = widened(x)[..., :, None, :] - widened(y)[..., None, :, :], widened(distance)[..., None]
+    size = jnp.abs(difference)
+    slope = size == distance if p == np.inf else jnp.where(size == 0, 0, (size / distance) ** (p - 1))
+    return (gradient[..., None] * jnp.sign(difference) * slope).sum(-2) if p else 0
+
+
+@translation("_pdist_forward")
+def pairwise_distances(x: Array, p: float = 2) -> Array:
+    return distances(x, x, p)[np.triu_indices(len(x), 1)]
+
+
+@translation("_pdist_backward")
+def pairwise_distances_backward(gradient: Array, x: Array, p: float, distance: Array) -> Any:
+    def square(upper: Array) -> Array:
+        half = jnp.zeros((len(x), len(x)), upper.dtype).at[np.triu_indices(len(x), 1)].set(upper)
+        return half + half.T
+
+    return distances_backward(square(gradient), x, x, p, square(distance))

@@ -1,0 +1,32 @@
+"""Translates softmax. PyTorch's decompositions of the other normalisations make good graphs as they are."""
+
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+
+from meshcut.frontend.torch.dtypes import widened
+from meshcut.frontend.torch.ops.helpers import Array, axes
+from meshcut.frontend.torch.registry import translation
+
+
+@translation("_softmax")
+def softmax(x: Array, dim: int, half_to_float: bool) -> Array:
+    return jax.nn.softmax(widened(x), axes(x, dim))
+
+
+@translation("_log_softmax")
+def log_softmax(x: Array, dim: int, half_to_float: bool) -> Array:
+    shifted = widened(x) - widened(x).max(axes(x, dim), keepdims=True, initial=-jnp.inf)
+    return shifted - jnp.log(jnp.exp(shifted).sum(axes(x, dim), keepdims=True))  # type: ignore[no-any-return]
+
+
+@translation("_softmax_backward_data")
+def softmax_backward(gradient: Array, y: Array, dim: int, dtype: Any) -> Any:
+    gradient, y = widened(gradient), widened(y)
+    return y * (gradient - (gradient * y).sum(axes(y, dim), keepdims=True))
+
+
+@translation("_log_softmax_backward_data")
+def log_softmax_backward(gradient: Array, y: Array, dim: int, dtype: Any) -> Any:
+    return widened(gradient) - jnp.exp(widened(y)) * widened(gradient).sum(axes(y, dim), keepdims=True)

@@ -1,0 +1,83 @@
+"""Translates `interpolate`. Each mode resamples one dimension at a time, with weights that are worked out on the host.
+
+A result is then a matmul with a small constant matrix, or for the nearest neighbour a broadcast or a gather. Its
+gradient is the transpose of the same.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import jax.numpy as jnp
+import numpy as np
+import torch
+from jax import lax
+
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.dtypes import is_inexact, to_torch, widened
+from meshcut.frontend.torch.ops.helpers import Array, transposed, unsupported_if
+from meshcut.frontend.torch.registry import SHAPE_RULES, translation
+
+_MOST_WEIGHTS = 1 << 24
+_MODES = {
+    "upsample_nearest{}d": (1, 2, 3),
+    "_upsample_nearest_exact{}d": (1, 2, 3),
+    "upsample_linear{}d": (1,),
+    "upsample_bilinear{}d": (2,),
+    "upsample_trilinear{}d": (3,),
+    "upsample_bicubic{}d": (2,),
+    "_upsample_bilinear{}d_aa": (2,),
+    "_upsample_bicubic{}d_aa": (2,),
+}
+
+
+def resampled(x: Array, dim: int, weights: Any) -> Array:
+    """Returns the weighted sums along one dimension. `weights` has a row for each result."""
+    product = jnp.tensordot(x, np.asarray(weights, x.dtype), [[dim], [1]], precision=lax.Precision.HIGHEST)
+    return jnp.moveaxis(product, -1, dim)
+
+
+def _probe(name: str, rank: int, dim: int, inputs: torch.Tensor, count: int, options: Sequence[Any]) -> Any:
+    """Has PyTorch resample each row of a real matrix as it would dimension `dim`, so that its rounding rules apply."""
+    shape, sizes = [1] * rank, [1] * rank
+    shape[dim], sizes[dim] = inputs.shape[1], count
+    scales = [scale if at == dim else None for at, scale in enumerate(options[-rank:])]
+    result = getattr(torch.ops.aten, name).default(inputs.reshape(-1, 1, *shape), sizes, *options[:-rank], *scales)
+    return result.reshape(len(inputs), count).numpy()
+
+
+def _interpolate(name: str, rank: int, x: Array, shape: Sequence[int], *options: Any) -> Array:
+    """`options` are `align_corners`, except for the nearest neighbour, and then a scale for each dimension."""
+    is_nearest = "nearest" in name
+    options += (None,) * (rank + (not is_nearest) - len(options))
+    unsupported_if(not is_nearest and not is_inexact(x.dtype), "it interpolates integers")
+    x = x if is_nearest else widened(x)
+    dtype = to_torch(x.dtype) if x.dtype == np.float64 else torch.float32
+    for dim, count in enumerate(shape):
+        size, at = x.shape[2 + dim], 2 + dim
+        unsupported_if(not is_nearest and size * max(size, count) > _MOST_WEIGHTS, f"{size} elements are too many")
+        with private.without_modes():
+            inputs = torch.arange(size, dtype=dtype)[None] if is_nearest else torch.eye(size, dtype=dtype)
+            found = _probe(name, rank, dim, inputs, count, options)
+        x = _taken(x, at, found[0].astype(np.int32)) if is_nearest else resampled(x, at, found.T)
+    return x
+
+
+def _taken(x: Array, dim: int, places: Any) -> Array:
+    size = x.shape[dim]
+    if np.array_equal(places, np.repeat(np.arange(size), len(places) // size)):
+        return jnp.repeat(x, len(places) // size, dim) if len(places) > size else x
+    return x.at[(slice(None),) * dim + (places,)].get(mode="promise_in_bounds")
+
+
+def _backward(forward: Callable[..., Array], gradient: Array, shape: Any, original: Any, *options: Any) -> Any:
+    return transposed(lambda x: forward(x, shape, *options), original, widened(gradient)) if math.prod(original) else 0
+
+
+for _pattern, _ranks in _MODES.items():
+    for _rank in _ranks:
+        _name = _pattern.format(_rank)
+        translation(f"{_name}. {_name}.out")(partial(_interpolate, _name, _rank))
+        translation(f"{_name}_backward")(partial(_backward, partial(_interpolate, _name, _rank)))
+        SHAPE_RULES[f"aten::{_name}_backward"] = lambda gradient, shape, original, *_: gradient.new_empty(original)

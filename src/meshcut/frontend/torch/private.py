@@ -1,0 +1,153 @@
+"""Gathers every private name of PyTorch's that the front end uses, so that a new release has one file to break."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from functools import cache
+from typing import Any
+from unittest import mock
+
+import torch
+from torch._decomp import decomposition_table
+from torch._ops import OpOverload
+from torch._subclasses.fake_tensor import (
+    DataDependentOutputException,
+    DynamicOutputShapeException,
+    FakeTensorMode,
+    UnsupportedOperatorException,
+)
+from torch.utils import _pytree
+from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes, _pop_mode, _push_mode
+
+Operator = OpOverload
+DEPENDS_ON_DATA = (DataDependentOutputException, DynamicOutputShapeException)
+NO_SHAPE_RULE = (UnsupportedOperatorException, NotImplementedError)
+
+map_leaves: Callable[..., Any] = _pytree.tree_map
+leaves: Callable[[Any], list[Any]] = _pytree.tree_leaves
+without_modes: Callable[[], AbstractContextManager[Any]] = _disable_current_modes
+without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._DisableTorchDispatch
+without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
+no_torch_function: Any = torch._C._disabled_torch_function_impl
+AUTOCAST_ON_CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.AutocastCPU)
+_CPU = torch.device("cpu")
+_COMPOSITE = torch._C.DispatchKey.CompositeImplicitAutograd
+
+
+class DispatchMode(TorchDispatchMode):
+    """Gets every ATen call, below autograd and autocast."""
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # `torch.compile` is off in a trace, and hiding from it costs time in each call.
+
+
+def shape_rules() -> AbstractContextManager[Any]:
+    """Returns a mode in which operators compute only shapes, strides and dtypes, as they would be on the CPU."""
+    mode = FakeTensorMode(allow_fallback_kernels=False, allow_non_fake_inputs=True)
+    mode.cache_enabled = False
+    return mode
+
+
+def without_data(cls: type[torch.Tensor], shape: Sequence[int], strides: Sequence[int], dtype: torch.dtype) -> Any:
+    """Returns a CPU tensor of a subclass, with a storage of its own that holds no bytes."""
+    return torch.Tensor._make_wrapper_subclass(cls, shape, strides, 0, dtype=dtype, device=_CPU)
+
+
+def as_subclass(cls: type[torch.Tensor], tensor: torch.Tensor) -> Any:
+    """Returns a tensor of a subclass that has the storage and the geometry of `tensor`."""
+    return torch.Tensor._make_subclass(cls, tensor)
+
+
+def schema(op: Operator) -> Any:
+    return op._schema
+
+
+def overload_name(op: Operator) -> str:
+    return op._overloadname
+
+
+def is_composite(op: Operator) -> bool:
+    """Tells whether PyTorch defines an operator by calls to others, in C++."""
+    return op.namespace != "prim" and torch._C._dispatch_has_kernel_for_dispatch_key(op.name(), _COMPOSITE)
+
+
+def call_composite(op: Operator, *args: Any, **kwargs: Any) -> Any:
+    return op._op_dk(_COMPOSITE, *args, **kwargs)
+
+
+@cache
+def decomposition(op: Operator) -> Callable[..., Any] | None:
+    """Returns PyTorch's Python definition of an operator in terms of simpler ones, if it has one."""
+    return decomposition_table.get(op)
+
+
+def autocast_operators(device: str) -> set[str]:
+    """Returns the operators that autocast acts on for "CPU" or "CUDA", with names such as "aten::pow.Scalar"."""
+    return set(torch._C._dispatch_get_registrations_for_dispatch_key(f"Autocast{device}"))
+
+
+def without_autocast() -> AbstractContextManager[Any]:
+    return torch._C._ExcludeDispatchKeyGuard(AUTOCAST_ON_CPU)
+
+
+@contextmanager
+def operator_overrides() -> Iterator[torch.library.Library]:
+    """Yields a library whose kernels replace ATen's own until the block ends."""
+    with torch.library._scoped_library("aten", "IMPL") as library:
+        yield library
+
+
+def backward_node() -> Any:
+    """Returns the autograd node that is running, or None outside a backward pass."""
+    return torch._C._current_autograd_node()
+
+
+def node_number(node: Any) -> int:
+    """Returns an autograd node's position in the order in which this thread made them."""
+    return int(node._sequence_nr())
+
+
+def newest_node_number() -> int:
+    return int(torch.autograd._get_sequence_nr()) - 1
+
+
+def recomputation(node: Any) -> object:
+    """Returns an object that stands for the checkpointed segment that `node` is recomputing, or None if it is not."""
+    hooks = torch._C._autograd._top_saved_tensors_default_hooks(True)
+    if hooks and getattr(hooks[0], "__qualname__", "").startswith("_recomputation_hook"):
+        return hooks[0]
+    return node if type(node).__name__ == "CheckpointFunctionBackward" else None
+
+
+def as_compiling() -> AbstractContextManager[Any]:
+    """Makes `torch.compiler.is_compiling()` true, at which libraries skip their shortcuts that look at data."""
+    return mock.patch.object(torch.compiler, "_is_compiling_flag", True)
+
+
+def replacing_truncated_normal(function: Callable[..., torch.Tensor]) -> AbstractContextManager[Any]:
+    """Replaces the function behind `nn.init.trunc_normal_`, which models import by name."""
+    return mock.patch.object(torch.nn.init, "_no_grad_trunc_normal_", function)
+
+
+def full_name(operator: Any) -> str:
+    """Returns "aten::add.Tensor" for an overload, and "aten::add" for all overloads or for a custom operator."""
+    operator = getattr(operator, "_opoverload", operator)
+    return str(operator.name() if isinstance(operator, Operator) else operator._qualified_op_name)
+
+
+class pushed:
+    """A context in which operators go to a mode, without the work that the mode does when it is entered."""
+
+    def __init__(self, mode: TorchDispatchMode) -> None:
+        self.mode = mode
+
+    def __enter__(self) -> None:
+        _push_mode(self.mode)
+
+    def __exit__(self, *_: object) -> None:
+        _pop_mode()
+
+
+def without_starting_cuda() -> AbstractContextManager[Any]:
+    """Lets a call that names a CUDA device reach a function mode. Some start CUDA first, which a CPU build refuses."""
+    return mock.patch.object(torch.cuda, "_lazy_init", lambda: None)

@@ -1,0 +1,72 @@
+"""Numbers the random draws of a step, by PyTorch's own generators. A draw's key is the step's, folded with its number.
+
+Checkpointing rewinds the generator before it recomputes a segment, so the segment draws the same numbers again, and
+gets the same dropout masks. `fork_rng` and `set_rng_state` work for the same reason.
+"""
+
+import operator
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+
+from meshcut.frontend.torch import private, tensors
+from meshcut.frontend.torch.interpreter import Interpreter
+
+_SEED = 0x6D657368
+"""The seed at the start of each step. Any other shows that the user's code has seeded the generator."""
+_UNIFORM = (torch.ops.aten.rand.default, torch.ops.aten.rand_like.default)
+_COMPARISONS = {getattr(torch.ops.aten, name).Scalar: getattr(operator, name) for name in ("lt", "le", "gt", "ge")}
+
+
+class Draws:
+    """The draws of one step, or of the making of a model."""
+
+    def __init__(self, is_step: bool) -> None:
+        self._is_step = is_step
+        self._owners: dict[int, int] = {}
+
+    def seed(self) -> None:
+        torch.default_generator.manual_seed(_SEED)
+
+    @contextmanager
+    def seeded(self) -> Iterator[None]:
+        """Seeds the default generator, and restores it afterwards."""
+        state = torch.get_rng_state()
+        self.seed()
+        try:
+            yield
+        finally:
+            torch.set_rng_state(state)
+
+    def next(self, arguments: Sequence[Any]) -> tuple[int, bool]:
+        """Returns the number of a draw with these arguments, and whether it must be the same in every step.
+
+        It must if the step has seeded the generator itself, since it would be the same in eager PyTorch.
+        """
+        generator = next((each for each in arguments if isinstance(each, torch.Generator)), torch.default_generator)
+        with private.without_modes():
+            drawn = int(torch.randint(1 << 62, (), generator=generator, device="cpu"))
+        number = drawn % (1 << 32)
+        while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
+            number = (number + 1) % (1 << 32)
+        return number, self._is_step and generator.initial_seed() != _SEED
+
+    def note(self, op: private.Operator, args: Any, result: Any) -> None:
+        """Records the range of a uniform draw."""
+        if op in _UNIFORM and (contents := tensors.contents_of(result)):
+            contents.value.bounds = (0.0, 1.0 - torch.finfo(result.dtype).eps / 2)
+
+    def settled(self, interpreter: Interpreter, op: private.Operator, args: Any) -> torch.Tensor | None:
+        """Returns a known result for a comparison that every draw would give the same answer to.
+
+        Many models skip a layer `if torch.rand([]) < layerdrop`, and most leave that probability at 0.
+        """
+        if op not in _COMPARISONS or not (contents := tensors.contents_of(args[0])) or not contents.value.bounds:
+            return None
+        lowest, highest = (_COMPARISONS[op](bound, args[1]) for bound in contents.value.bounds)
+        if lowest != highest or args[0].dtype != contents.base.dtype:
+            return None
+        result: torch.Tensor = interpreter.dispatch(torch.ops.aten.full.default, (args[0].shape, lowest), {})
+        return result

@@ -1,0 +1,59 @@
+"""Words the errors for code that cannot be traced. Each names the user's line and ends with a remedy."""
+
+import traceback
+from typing import Any
+
+from meshcut.errors import BadInput
+from meshcut.frontend.sources import model_frames
+from meshcut.job.user_code import describe_frames
+
+
+class Untraceable(Exception):
+    """A call cannot be traced. The interpreter adds the user's line, and raises BadInput in its place."""
+
+    def __init__(self, reason: str, remedy: str) -> None:
+        super().__init__(reason)
+        self.reason, self.remedy = reason, remedy
+
+    def at(self, where: Any) -> BadInput:
+        """Returns the error for the call with this JAX traceback."""
+        frames = [traceback.FrameSummary(each.file, each.line, each.function) for each in model_frames(where)]
+        return BadInput("\n".join([self.reason, *describe_frames(frames), self.remedy]).strip())
+
+
+def no_translation(name: str, detail: str = "") -> Untraceable:
+    return Untraceable(
+        f"The operator {name} has no translation to JAX{detail and f' for this call: {detail}'}.",
+        "Compute this with other operators, or register a translation with meshcut.torch.translation.",
+    )
+
+
+def shape_depends_on_data(name: str) -> Untraceable:
+    return Untraceable(
+        f"The shape of the result of {name} depends on a tensor's elements, but every step must have the same shapes.",
+        "Keep all elements and mask them: for x[mask].mean(), write torch.where(mask, x, 0).sum() / mask.sum().\n"
+        "Where a function takes the size, as one_hot and repeat_interleave do, pass it.",
+    )
+
+
+def python_reads_data() -> Untraceable:
+    return Untraceable(
+        "Python needs a tensor's value here, for a branch, a size or a float(), but the step is traced once, with no "
+        "data.",
+        "Choose with torch.where or torch.clamp, and use torch's functions in place of math's. The result of .item() "
+        "may go into arithmetic and metrics.",
+    )
+
+
+def writes_to_real_tensor() -> Untraceable:
+    return Untraceable(
+        "This writes to a tensor that was made outside make() and the step, so the change would not be saved.",
+        "Make the tensor in make(), as a buffer of the model.",
+    )
+
+
+def outlives_its_step() -> Untraceable:
+    return Untraceable(
+        "This reads a tensor that an earlier step or make() computed, and that is not part of the state.",
+        "Register it as a buffer of the model, or compute it anew in each step.",
+    )

@@ -1,0 +1,272 @@
+"""Runs a user's eager PyTorch code inside a JAX trace, on tensors that have no data.
+
+    def double(array):
+        with Replay(jax.random.key(0)) as replay:
+            x = replay.tensor(array).requires_grad_()
+            (x * x).sum().backward()
+            return replay.read(x.grad)
+
+interpreter.py gives each operator its meaning. This file adds what a whole step needs: the user's lines, the marks of a
+backward pass, the barriers of checkpointing, random numbers, and the errors that eager PyTorch would raise as it ran.
+"""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+from contextlib import ExitStack
+from functools import cache, reduce
+from typing import Any, Self
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import torch
+import xxhash
+from jax.extend import source_info_util
+from jax.extend.core import primitives
+
+from meshcut.errors import BadInput
+from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
+from meshcut.frontend.torch import devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch.dtypes import Array, to_torch
+from meshcut.frontend.torch.functions import Functions
+from meshcut.frontend.torch.interpreter import Interpreter
+from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.ops.random import truncated_normal
+from meshcut.frontend.torch.random_draws import Draws
+from meshcut.frontend.torch.tensors import Contents, TracedTensor
+from meshcut.frontend.torch.values import Origin, Routine, Value
+from meshcut.frontend.torch.views import Geometry
+
+_step_numbers = itertools.count()
+
+
+class Replay(Interpreter):
+    """A context in which PyTorch's operators are recorded, so that `read` can compute any tensor in JAX.
+
+    Its tensors may be used again in a later JAX trace or by another `Replay`, once those that are not known are bound.
+    """
+
+    def __init__(self, key: Any) -> None:
+        super().__init__(key)
+        self.log: list[Hashable] = []
+        """Describes each call since `begin_step`. Two steps with equal logs compute the same function."""
+        self._step, self._random = next(_step_numbers), Draws(is_step=False)
+        self._checks: dict[str, list[Value]] = defaultdict(list)
+        self._forward_lines: dict[int, Any] = {}
+        self._refusal: BadInput | None = None
+        self._segment: object = None
+        self._segment_start, self._is_recomputing = 0, False
+        self._gradients: dict[tuple[int, ...], Contents] = {}
+
+    def __enter__(self) -> Self:
+        with ExitStack() as stack:
+            stack.enter_context(self._random.seeded())
+            stack.enter_context(torch.compiler.set_stance("force_eager"))
+            stack.enter_context(private.as_compiling())
+            stack.enter_context(private.replacing_truncated_normal(truncated_normal))
+            stack.enter_context(devices.as_on_gpu(Functions(self)))
+            stack.enter_context(self.resumed())
+            self._exit = stack.pop_all()
+        return self
+
+    def __exit__(self, kind: Any, error: Any, traceback: Any) -> None:
+        self._exit.close()
+        refusal, self._refusal = self._refusal, None
+        # Code that caught the refusal has taken a path that it would not take in eager PyTorch.
+        if refusal and refusal is not error and (error is None or isinstance(error, Exception)):
+            raise refusal from None
+
+    def begin_step(self, key: Any) -> None:
+        """Starts a step that draws from `key`, with an empty log and no checks."""
+        self.key, self.log, self._step = values.given(key), [], next(_step_numbers)
+        self._random = Draws(is_step=True)
+        self._random.seed()
+        self._checks.clear()
+        self._gradients.clear()
+
+    def bind(self, tensor: torch.Tensor, array: Any) -> torch.Tensor:
+        """Gives a traced tensor the elements of a JAX array or a `Value`, cast to its dtype, and returns it."""
+        with private.without_function_modes():
+            self.origin = Origin()
+            self.log.append(("bind", tuple(tensor.shape), tensor.dtype))
+            value = array if isinstance(array, Value) else values.given(_strongly_typed(array))
+            value = self.converted(value, tensor.shape, tensor.dtype)
+            geometry, contents = Geometry.of(tensor), tensors.contents_of(tensor)
+            if contents and self._objection(contents):  # Other views of the storage may be bound next.
+                tensors.attach(tensor, None)
+            self.write(tensor, value, geometry)
+        return tensor
+
+    def tensor(self, array: Any, dtype: torch.dtype | None = None) -> torch.Tensor:
+        """Returns a new tensor with the elements of a JAX array."""
+        return self.bind(tensors.empty(Geometry.contiguous(array.shape, dtype or to_torch(array.dtype))), array)
+
+    def number(self, array: Any) -> Number:
+        """Returns something that acts as a Python number, with the value of a JAX scalar."""
+        return Number(self.tensor(array))
+
+    def value(self, tensor: torch.Tensor) -> Value:
+        """Returns a tensor's present elements. The same object is returned until its storage is written."""
+        with private.without_function_modes():
+            self.origin = Origin(source_info_util.current().traceback)
+            try:
+                return self._unlogged(tensor)
+            except refusals.Untraceable as refusal:
+                raise self.refuse(refusal) from None
+
+    def read(self, source: Any) -> Any:
+        """Returns a tensor, a `Value` or a number as an array of the current JAX trace."""
+        source = source.tensor if isinstance(source, Number) else source
+        if not isinstance(source, torch.Tensor | Value):
+            return jnp.asarray(source)
+        try:
+            return self.array(source if isinstance(source, Value) else self.value(source))
+        except refusals.Untraceable as refusal:
+            raise self.refuse(refusal) from None
+
+    def is_known(self, tensor: torch.Tensor) -> bool:
+        """Tells whether no bound array and no random draw feeds a tensor, so that Python may look at it."""
+        contents = tensors.contents_of(tensor) if isinstance(tensor, TracedTensor) else None
+        return contents is None or contents.value.is_known
+
+    def concrete(self, tensor: torch.Tensor) -> Array:
+        """Returns the elements of a known tensor, and raises BadInput for any other."""
+        if not (value := self.value(tensor)).is_known:
+            raise self.refuse(refusals.python_reads_data())
+        return values.contents(value)
+
+    def forbid(self, tensor: torch.Tensor, message: str) -> None:
+        """Makes it an error to read a tensor's storage before it is overwritten."""
+        (tensors.contents_of(tensor) or self.contents(tensor)).refusal = message
+
+    def checks(self) -> dict[str, Any]:
+        """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
+        return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self._checks.items()}
+
+    def refuse(self, refusal: refusals.Untraceable) -> BadInput:
+        """Returns the error to raise for the current call. It is raised again at the end if it is caught."""
+        error = refusal.at(self.origin.traceback or source_info_util.current().traceback)
+        self._refusal = self._refusal or error
+        return error
+
+    def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with private.without_function_modes():
+            try:
+                return self.dispatch(op, args, kwargs or {})
+            except refusals.Untraceable as refusal:
+                self._locate()
+                raise self.refuse(refusal) from None
+
+    def dispatch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
+        if private.backward_node() is None and (number := private.newest_node_number()) not in self._forward_lines:
+            self._forward_lines[number] = source_info_util.current().traceback
+        return super().dispatch(op, args, kwargs)
+
+    def compute(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
+        self._locate()
+        self.log.append((op, kernels.signature((args, tuple(kwargs.items())), [])))
+        if (settled := self._random.settled(self, op, args)) is not None:
+            return settled
+        result = super().compute(op, args, kwargs)
+        self._random.note(op, args, result)
+        if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
+            self._gradients[tuple(result.shape)] = self.contents(result)
+        return result
+
+    def _locate(self) -> None:
+        """Works out the line and the pass of the current call. A gradient is charged to its forward line."""
+        node = private.backward_node()
+        segment = node and private.recomputation(node)
+        self._is_recomputing = segment is not None
+        if node is None:
+            self.origin = Origin(source_info_util.current().traceback)
+        elif segment is None:
+            line = self._forward_lines.get(private.node_number(node))
+            self.origin = Origin(line or source_info_util.current().traceback, BACKWARD_NAMES)
+        else:
+            self.origin = Origin(source_info_util.current().traceback, RECOMPUTED_NAMES)
+            self._forward_lines.setdefault(private.newest_node_number(), self.origin.traceback)
+            if segment is not self._segment:
+                self._segment, self._segment_start = segment, values.next_serial()
+
+    def operand(self, tensor: torch.Tensor) -> Value:
+        if not isinstance(tensor, TracedTensor):
+            value = super().operand(tensor)
+            self.log.append(xxhash.xxh3_128_digest(np.ascontiguousarray(values.contents(value)).tobytes()))
+            return value
+        contents = self.contents(tensor)
+        label = contents.value.label
+        self.log.append((label[1] if label and label[0] == self._step else label, tensor.storage_offset()))
+        if self._is_recomputing and self._is_activation(tensor, contents.value):
+            self._fence(contents)
+        return super().operand(tensor)
+
+    def _unlogged(self, tensor: torch.Tensor) -> Value:
+        return super().operand(tensor)
+
+    def contents(self, tensor: torch.Tensor) -> Contents:
+        contents = super().contents(tensor)
+        if objection := self._objection(contents):
+            raise objection
+        return contents
+
+    def _objection(self, contents: Contents) -> refusals.Untraceable | None:
+        if contents.refusal:
+            return refusals.Untraceable(contents.refusal, "")
+        trace = contents.value.call.trace
+        return refusals.outlives_its_step() if trace is not None and trace != values.current_trace() else None
+
+    def write(self, tensor: torch.Tensor, value: Value, view: Geometry | None = None) -> None:
+        super().write(tensor, value, view)
+        if contents := tensors.contents_of(tensor):
+            self.log.append("write")
+            contents.value.label = contents.value.label or (self._step, len(self.log))
+
+    def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:
+        """Tells whether the forward pass computed this. A barrier on a weight would have it gathered once more."""
+        is_computed = value.call.routine is not None and not value.is_known and value.call.serial < self._segment_start
+        return is_computed and jnp.issubdtype(value.dtype, jnp.inexact) and not isinstance(tensor, torch.nn.Parameter)
+
+    def _fence(self, saved: Contents) -> None:
+        """Puts a saved activation behind a barrier, as `jax.checkpoint` does, so that the recomputation stays apart.
+
+        The gradient that has just arrived goes behind it too, so that the recomputation cannot start any earlier.
+        """
+        gradient = self._gradients.pop(saved.value.shape, None)
+        fenced = [saved] if gradient in (None, saved) else [saved, gradient]
+        before = [each.value for each in fenced if each]
+        origin, self.origin = self.origin, self.origin._replace(names=BACKWARD_NAMES)
+        after = self.apply(_barrier(tuple((each.shape, each.dtype) for each in before)), before)
+        for each, value in zip(filter(None, fenced), after, strict=True):
+            value.label, each.value, each.views = each.value.label, value, {}
+        self.origin = origin
+
+    def draw(self, arguments: Sequence[Any]) -> Value:
+        number, is_fixed = self._random.next(arguments)
+        self.log.append((number, is_fixed))
+        with jax.core.eval_context():
+            key = values.given(jax.random.key(0)) if is_fixed or not self.key else self.key
+        return self.fold_in(key, number)
+
+    def check(self, message: str, holds: Value) -> None:
+        if private.backward_node() is None:  # A backward pass uses the same indices again.
+            frames = model_frames(self.origin.traceback)
+            self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+
+
+def _strongly_typed(array: Any) -> Any:
+    if not isinstance(array, jax.Array):
+        return np.asarray(array)
+    return jax.lax.convert_element_type(array, array.dtype) if jax.typeof(array).weak_type else array
+
+
+@cache
+def _barrier(types: tuple[tuple[tuple[int, ...], Any], ...]) -> Routine:
+    """Returns the barrier of `jax.checkpoint`. Unlike `lax.optimization_barrier`, it lets a cast be moved through."""
+
+    def fence(*arrays: Any) -> Any:
+        identity = jax.make_jaxpr(lambda *operands: operands)(*arrays).jaxpr
+        return primitives.remat_p.bind(*arrays, jaxpr=identity, prevent_cse=True, differentiated=True, policy=None)
+
+    return Routine(fence, [jax.ShapeDtypeStruct(*each) for each in types])

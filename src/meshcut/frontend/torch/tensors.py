@@ -1,0 +1,58 @@
+"""Defines the tensors that traced code sees. They are on the CPU but hold no data, and each storage has a `Value`."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.values import Value
+from meshcut.frontend.torch.views import Geometry
+
+
+class TracedTensor(torch.Tensor):
+    """A tensor with a shape, strides, a dtype and a storage, but no elements. Only a `Replay` can operate on it."""
+
+    __torch_function__ = private.no_torch_function
+
+    @classmethod
+    def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        raise BadInput(
+            f"{op} was given a tensor that was made while Meshcut traced the job, and so has no data.\n"
+            "Keep no tensor in a global variable or a cache. Register it as a buffer of the model."
+        )
+
+    def __repr__(self, **_: Any) -> str:  # type: ignore[override]
+        return f"tensor(<traced>, size={tuple(self.shape)}, dtype={self.dtype})"
+
+    def __format__(self, format_spec: str) -> str:
+        return repr(self)
+
+
+@dataclass(slots=True, eq=False)
+class Contents:
+    """What a storage holds. A write to any view replaces `value`, which is how in-place operators become pure."""
+
+    base: Geometry
+    """The tensor that `value` has the elements of. It fills the storage, unless that has been enlarged since."""
+    value: Value
+    views: dict[Geometry, Value] = field(default_factory=dict)
+    """The views that have been read since the last write."""
+    refusal: str | None = None
+    """Why the storage may not be read until it is overwritten."""
+
+
+def contents_of(tensor: torch.Tensor) -> Contents | None:
+    """Returns what a traced tensor's storage holds. It is kept on the storage, and so is freed with it."""
+    return getattr(tensor.untyped_storage(), "contents", None)
+
+
+def attach(tensor: torch.Tensor, contents: Contents | None) -> None:
+    setattr(tensor.untyped_storage(), "contents", contents)  # noqa: B010
+
+
+def empty(geometry: Geometry) -> TracedTensor:
+    """Returns a tensor with a new storage that holds nothing yet."""
+    tensor: TracedTensor = private.without_data(TracedTensor, geometry.shape, geometry.strides, geometry.dtype)
+    return tensor

@@ -1,0 +1,137 @@
+"""Records calls of JAX code as a graph, which is handed to JAX only when somebody reads a result.
+
+Waiting has three uses. A call whose results are dropped, such as the initialiser of a parameter that is then bound to
+the state, costs JAX nothing. A value that no input feeds is *known*, and can be computed on the spot if Python wants to
+branch on it. And a known value can be read again in a later JAX trace.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import jax
+import numpy as np
+from jax.extend import core, source_info_util
+
+from meshcut.frontend.torch.dtypes import WIDE, Array
+
+_serial_numbers = itertools.count()
+
+
+class Routine:
+    """JAX code that is traced once for its operands' types, and then inlined wherever it is called."""
+
+    def __init__(self, function: Callable[..., Sequence[Any]], types: Iterable[Any], is_wide: bool = False) -> None:
+        """`types` has each operand's shape and dtype. `is_wide` says that a result has 64 bits."""
+        types = [jax.ShapeDtypeStruct(each.shape, each.dtype) for each in types]
+        with jax.enable_x64(is_wide or any(each.dtype in WIDE for each in types)), source_info_util.reset_name_stack():
+            jaxpr = jax.make_jaxpr(lambda *operands: function(*operands))(*types)
+        self.results = jaxpr.out_avals
+        self.run = jax.jit(core.jaxpr_as_fun(jaxpr), inline=True)
+
+
+class Origin(NamedTuple):
+    """Where a call was made: the Python stack, and the names that mark a backward pass or a recomputation."""
+
+    traceback: Any = None
+    names: Any = source_info_util.new_name_stack()
+
+
+@dataclass(slots=True, eq=False, weakref_slot=True)
+class Call:
+    """One call of a routine. `arrays` are its results in the JAX trace `emitted_in`."""
+
+    routine: Routine | None
+    operands: Sequence["Value"]
+    origin: Origin
+    serial: int
+    is_known: bool
+    trace: Any
+    """The JAX trace that the inputs of this call belong to, or None if it can be emitted in any."""
+    arrays: Sequence[Any] = ()
+    emitted_in: Any = None
+    contents: Sequence[Array] | None = None
+
+
+@dataclass(slots=True, eq=False)
+class Value:
+    """An immutable array: one result of a call. An input or a constant is the result of a call with no routine."""
+
+    call: Call
+    index: int
+    shape: tuple[int, ...]
+    dtype: Any
+    label: tuple[int, int] | None = None
+    """The step in which a tensor first held this value, and the position in that step's log."""
+    bounds: tuple[float, float] | None = None
+    """The least and the greatest that an element can be, where a random draw says so."""
+
+    @property
+    def is_known(self) -> bool:
+        return self.call.is_known
+
+
+def next_serial() -> int:
+    """Returns a number that is above the serial numbers of all calls so far, and below those of all later ones."""
+    return next(_serial_numbers)
+
+
+def current_trace() -> Any:
+    return core.get_opaque_trace_state()
+
+
+def given(array: Any) -> Value:
+    """Returns the value of an input, whose elements Python may not look at."""
+    trace = current_trace() if isinstance(array, jax.core.Tracer) else None
+    return Value(Call(None, (), Origin(), -1, False, trace, [array]), 0, tuple(array.shape), array.dtype)
+
+
+def constant(array: Array) -> Value:
+    return Value(Call(None, (), Origin(), -1, True, None, [array], contents=[array]), 0, array.shape, array.dtype)
+
+
+def apply(routine: Routine, operands: Sequence[Value], origin: Origin) -> list[Value]:
+    """Records a call, and returns its results."""
+    is_known, trace = True, None
+    for operand in operands:
+        is_known, trace = is_known and operand.call.is_known, trace or operand.call.trace
+    call = Call(routine, operands, origin, next(_serial_numbers), is_known, trace)
+    return [Value(call, index, each.shape, each.dtype) for index, each in enumerate(routine.results)]
+
+
+def emit(calls: Iterable[Call]) -> None:
+    """Adds these calls, and those that they need, to the current JAX trace in the order in which they were made."""
+    trace = current_trace()
+    with jax.enable_x64():  # The routines' types are fixed already, so this only stops JAX narrowing a constant.
+        outer = source_info_util.current_name_stack()
+        for call in _needed(calls, lambda call: call.emitted_in is not None and call.emitted_in == trace):
+            assert call.routine
+            with source_info_util.user_context(call.origin.traceback, name_stack=outer + call.origin.names):
+                call.arrays = call.routine.run(*[operand.call.arrays[operand.index] for operand in call.operands])
+            call.emitted_in = trace
+
+
+def contents(value: Value) -> Array:
+    """Computes a known value now, outside any JAX trace."""
+    found: dict[Call, Sequence[Array]] = {}
+
+    def of(value: Value) -> Array:
+        return (value.call.contents or found[value.call])[value.index]
+
+    with jax.core.eval_context(), jax.enable_x64(), jax.default_device("cpu"):
+        for call in _needed([value.call], lambda call: call.contents is not None):
+            assert call.routine
+            found[call] = [np.asarray(each) for each in call.routine.run(*map(of, call.operands))]
+    value.call.contents = value.call.contents or found[value.call]
+    return of(value)
+
+
+def _needed(calls: Iterable[Call], is_done: Callable[[Call], bool]) -> list[Call]:
+    needed, waiting = set[Call](), list(calls)
+    while waiting:
+        call = waiting.pop()
+        if call.routine and call not in needed and not is_done(call):
+            needed.add(call)
+            waiting += [operand.call for operand in call.operands]
+    return sorted(needed, key=lambda call: call.serial)
