@@ -271,9 +271,9 @@ CALLER = """
 import sys
 import tests.support.stranger
 from meshcut.job.load import JobSpec, load_job
-from meshcut.runtime.input.job_code import job_imports
+from meshcut.job.frozen import keeping_source
 
-with job_imports(sys.argv[1]):
+with keeping_source():
     load_job(JobSpec(sys.argv[1]), {"d": 1})
 """
 

@@ -6,10 +6,11 @@ A machine loads only its own rows of a batch, so nobody else could tell that the
 import abc
 import contextlib
 import dataclasses
+import functools
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ import jax
 import numpy as np
 import xxhash
 
+from meshcut import places
 from meshcut.errors import BadInput
 from meshcut.ir.keys import to_stored
 from meshcut.permissions import make_own_directory
@@ -38,12 +40,26 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 class Source(abc.ABC):
     """The base class of Meshcut's own `batch` functions."""
 
-    hashed_files: Sequence[str] = ()
-    """The files of which `hash_corpus` covers every byte."""
+    is_sequential = False
+    """Whether it can reach a batch only by making those before it."""
+    batch_size: int
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):
             sources.append(self)
+
+    def key(self) -> places.Key:
+        """Returns what tells the source from the job's others, and from itself with another batch size."""
+        return self._order, self.batch_size
+
+    @functools.cached_property
+    def _order(self) -> int:
+        return self.hash_order()
+
+    def _first_example(self, step: int) -> int:
+        """Returns the number of the example with which a call begins (see places.py)."""
+        self._note_call()
+        return places.position_of(step, self.batch_size, lambda: self._order)
 
     def _note_call(self) -> None:
         """Records a source that was made earlier, as a notebook's is. Other threads may be serving other jobs."""
@@ -54,6 +70,10 @@ class Source(abc.ABC):
     @abc.abstractmethod
     def hash_corpus(self) -> int:
         """Returns a hash of the data that all of its batches are drawn from."""
+
+    @abc.abstractmethod
+    def hash_order(self) -> int:
+        """Returns a hash that two sources share if they take the same examples in the same order."""
 
 
 @contextlib.contextmanager

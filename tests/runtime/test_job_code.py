@@ -126,106 +126,50 @@ def sweep(folder, script, library=""):
 
 def test_a_library_sees_the_same_copy_of_a_module_as_the_job(tmp_path):
     result = sweep(tmp_path, "size(size='2'), size(size='3'), size()")
-    assert result.stdout.split() == ["2", "3", "1"] and "afresh" not in result.stderr, result.stderr
+    assert result.stdout.split() == ["2", "3", "1"], result.stderr
 
 
-def test_a_caller_is_told_that_the_job_does_not_see_what_it_assigned_to_a_module(tmp_path):
-    result = sweep(tmp_path, "import config\nsize()\nconfig.size = 5\nsize()")
-    assert result.stdout.split() == ["1", "1"] and result.stderr.count("config.size is 1 for the job, and 5 ") == 1
-
-
-ONLY_ONCE = "import copyreg; copyreg.add_extension('m', str(init), 240)"
-BY_PATH = """
-from importlib import util
-spec = util.spec_from_file_location("small", "sizes/small.py")
-spec.loader.exec_module(util.module_from_spec(spec))
+REGISTERS_ONCE = """
+import copyreg, ctypes, gin
+copyreg.add_extension("m", str(init), 240)
+gin.configurable("rate")(lambda value=1: value), gin.finalize()
+config.size += not ctypes.CDLL(None).access(b"wider", 0)
 """
 
 
-@pytest.mark.parametrize(
-    "library",
-    [
-        "",
-        "import functools; width = functools.cache(layers.width); init = lambda: numpy.ones(width())",
-        "import jax; init = jax.jit(init)",
-        "import logging, os; log = logging.getLogger('model'); os.listdir('src')",
-    ],
-    ids=["plain", "cached", "jitted", "logging"],
-)
-def test_a_module_may_register_itself_with_a_library_that_allows_that_only_once(tmp_path, library):
-    result = sweep(tmp_path, "size(), size(size='2'), size(size='3'), size()", library=f"{library}\n{ONLY_ONCE}")
-    assert result.stdout.split() == ["1", "2", "3", "1"], result.stderr
+def test_code_that_can_run_only_once_sees_every_change_between_calls(tmp_path):
+    script = "size(), open('config.py', 'w').write('size = 5'), size(), open('wider', 'w'), size()"
+    result = sweep(tmp_path, script, library=f"import config\n{REGISTERS_ONCE}")
+    assert result.stdout.split() == ["1", "5", "6"], result.stderr
 
 
-@pytest.mark.parametrize(
-    ("change", "library"),
-    [
-        ("open('config.py', 'w').write('size = 5')", ""),
-        ("import os; os.environ['SIZE'] = '5'", ""),
-        ("open('size.txt', 'w').write('55')", "open('size.txt').read()"),
-        ("", "rng = numpy.random.default_rng(0); init = lambda: rng.random(1)"),
-        ("", "class Sizes: seen = []\ninit = lambda: Sizes.seen.append(0) or numpy.ones(1)"),
-        ("open('sizes/small.py', 'w').write('55')", "import runpy; runpy.run_path('sizes/small.py')"),
-        ("open('sizes/small.py', 'w').write('55')", BY_PATH),
-        ("open('sizes/large.py', 'w').write('55')", "import os; os.listdir('sizes')"),
-        ("", "def init(seen=[]): return seen.append(0) or numpy.ones(1)"),
-        ("", "init = (lambda seen: lambda: seen.append(0) or numpy.ones(1))([])"),
-        ("", "import threading; held = threading.Lock(), []\ninit = lambda: held[1].append(0) or numpy.ones(1)"),
-        ("", "table = numpy.zeros(9 << 20)\ninit = lambda: table.__iadd__(1)[:1]"),
-    ],
-    ids=["source", "environ", "file", "rng", "class", "script", "path", "folder", "default", "cell", "lock", "table"],
-)
-def test_such_a_module_is_not_used_again_if_a_fresh_one_might_differ(tmp_path, change, library):
-    (tmp_path / "size.txt").write_text("1")
-    (tmp_path / "sizes").mkdir()
-    (tmp_path / "sizes/small.py").write_text("1")
-    result = sweep(tmp_path, f"size()\n{change}\nsize()", library=f"{library}\n{ONLY_ONCE}")
-    assert result.stdout.split() == ["1"] and "start a new one" in result.stderr, result.stderr
+@pytest.mark.parametrize("call", ["plan(*job)", "check(*job)", "train(*job, steps=1, run_dir='run')"])
+def test_a_value_that_the_caller_has_assigned_is_refused_before_anything_is_written(tmp_path, call):
+    result = sweep(tmp_path, f"import config\nconfig.size = 5\njob = 'job.py', {{'d': 1}}\nmeshcut.{call}")
+    assert "BadInput: config.size has another value" in result.stderr and not (tmp_path / "run").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="Only the library could undo the registration (README, Known issues).")
-def test_such_a_module_may_be_edited_between_calls(tmp_path):
-    result = sweep(tmp_path, "size(), open('config.py', 'w').write('size = 5'), size()", library=ONLY_ONCE)
-    assert result.stdout.split() == ["1", "5"]
+def test_a_script_may_be_its_own_job_and_may_not_assign_to_its_globals(tmp_path):
+    job = "import meshcut, numpy as np\nSIZE = 1\ndef build(mesh):\n"
+    job += "    return meshcut.Job(mesh, lambda key: np.ones(SIZE), np.int32, lambda x, b: (x + b, {}))\n"
+    call = "print(meshcut.plan(__file__, {'d': 1}).mesh)"
+
+    def run(text):
+        (tmp_path / "job.py").write_text(job + text)
+        return subprocess.run([sys.executable, "job.py"], cwd=tmp_path, capture_output=True, text=True)
+
+    result = run(f"if __name__ == '__main__':\n    other = 1; {call}; SIZE = 2; {call}")
+    assert result.stdout == "{'d': 1}\n" and "__main__.SIZE has another value" in result.stderr
+    assert "names itself as a job" in run(call).stderr
 
 
-IN_C = pytest.mark.xfail(strict=True, reason="Python is not told what C code looks for (README, Known issues).")
-
-
-@pytest.mark.parametrize(
-    "lookup",
-    [
-        "os.path.exists('wider.py')",
-        "os.path.getsize('size.txt')",
-        "open('wider')",
-        "import wider",
-        pytest.param("import ctypes; ctypes.CDLL(None).access(b'wider', 0)", marks=IN_C),
-    ],
-    ids=["test", "size", "open", "import", "in C"],
-)
-def test_such_a_module_is_not_used_again_once_a_file_that_it_missed_has_appeared(tmp_path, lookup):
-    library = f"import contextlib, os\nwith contextlib.suppress(OSError, ImportError): {lookup}\n{ONLY_ONCE}"
-    (tmp_path / "size.txt").write_text("1")
-    script = "size(), size(), [open(name, 'w') for name in ('wider', 'wider.py', 'size.txt')], size()"
-    result = sweep(tmp_path, script, library=library)
-    assert result.stdout.split() == ["1", "1"] and "start a new one" in result.stderr, result.stderr
-
-
-def test_such_a_module_may_name_a_folder_that_is_made_later_and_a_log_that_grows(tmp_path):
-    (tmp_path / "log").touch()
-    library = "import os, pathlib; pathlib.Path('runs').resolve(); assert pathlib.Path('log').exists()\n"
-    library += f"assert os.stat in os.supports_fd\n{ONLY_ONCE}"
-    result = sweep(
-        tmp_path, "import os; size(), os.mkdir('runs'), open('log', 'a').write('1'), size()", library=library
-    )
-    assert result.stdout.split() == ["1", "1"], result.stderr
-
-
-def test_code_that_uses_gin_may_be_edited_between_calls_and_imported_by_the_caller(tmp_path):
-    pytest.importorskip("gin")
-    script = "import sys; sys.path += ['src']; import model\nsize(), open('config.py', 'w').write('size = 5'), size()"
-    result = sweep(tmp_path, script, library="import gin\n@gin.configurable\ndef rate(value=1): return value")
-    assert result.stdout.split() == ["1", "5"], result.stderr
+def test_a_module_of_the_callers_that_only_a_later_batch_names_ends_the_run(tmp_path):
+    (tmp_path / "job.py").write_text(IMPORTING_LATE.format(statement="second = importlib.import_module('second')"))
+    (tmp_path / "second.py").write_text("VALUE = 1")
+    (tmp_path / "edited").touch()
+    script = "import meshcut, second; second.VALUE = 5; meshcut.train('job.py', {'d': 1}, steps=4, run_dir='run')"
+    result = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 1 and "Write `import second` in the job" in result.stderr
 
 
 WITH_A_GLOBAL = """

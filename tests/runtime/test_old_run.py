@@ -118,6 +118,12 @@ def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(relea
     assert [total_at(step, run_dir) for step in (2, 8)] == [expected_total(step) for step in (2, 8)]
 
 
+def test_the_earlier_batches_of_a_released_run_are_audited(tmp_path):
+    run_dir = shutil.copytree(OLD_RUNS / "66007733", tmp_path / "run")
+    with resume_tokens(run_dir, prefix=("env", "ALTERED_BATCH=3")) as run:
+        assert "at least one of batch(0) to batch(5)" in run.refusal(exit_code=1)
+
+
 def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / "66007733", tmp_path / "run")
     last = max((run_dir / "log").rglob("*.json"))

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
-from meshcut.runtime.input.job_code import SourceFile
+from meshcut.job.frozen import SourceFile
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from tests.runtime.commands import JOB

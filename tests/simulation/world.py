@@ -103,7 +103,7 @@ class Machine:
         is_wrong = self.wrong_batches.get(step, 0) > 0
         if is_wrong:
             self.wrong_batches[step] -= 1
-        return {(("corpus", "the corpus"), 0): self.corpus, (("batch", 'the leaf "x"'), 0): 2 * step + is_wrong}
+        return BatchHashes({(("corpus", ""), 0): self.corpus, (("batch", "x"), 0): 2 * step + is_wrong})
 
     @property
     def powered(self) -> bool:

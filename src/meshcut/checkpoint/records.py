@@ -12,6 +12,7 @@ import msgspec
 
 from meshcut.checkpoint.shards.schema import Schema
 from meshcut.checkpoint.shards.shard_file import NO_FILE
+from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
 from meshcut.target import Target
 
@@ -31,8 +32,6 @@ class Save(NamedTuple):
 
 NanCounts = tuple[tuple[str, int], ...]
 """The names of leaves, each with a number of NaNs."""
-DataHashes = tuple[tuple[tuple[str, str], int], ...]
-"""The items of a `Totals` (see runtime/protocol/batch_hashes.py)."""
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -59,12 +58,12 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     """A hash of the whole state that does not depend on the mesh (see shards/digest.py)."""
     nans: NanCounts = ()
     """The NaNs that training has added to this state, so that a resume does not report them as new."""
-    data: DataHashes = ()
+    data: DataRecord | None = None
     """Hashes of the corpus, of batch(0), and of the batches up to this step, by which a resume notices other data."""
 
     @staticmethod
     def of(
-        save: Save, checksums: Sequence[int], digest: str = "", nans: NanCounts = (), data: DataHashes = ()
+        save: Save, checksums: Sequence[int], digest: str = "", nans: NanCounts = (), data: DataRecord | None = None
     ) -> "Commit":
         """Returns the commit of a save whose shards have these checksums, in the order of their ranks."""
         return Commit(save.generation, save.step, b"".join(map(_CHECKSUM.pack, checksums)), digest, nans, data)
@@ -79,6 +78,39 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
         """The checksum of each shard by rank, leaving out the ranks that had nothing to save."""
         by_rank = enumerate(_CHECKSUM.iter_unpack(self.checksums))
         return {rank: checksum for rank, (checksum,) in by_rank if checksum != NO_FILE}
+
+
+class SlurmAllocation(NamedTuple):
+    """One of the times that a Slurm job has run."""
+
+    job: str
+    restarts: str
+
+
+class Audit(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The latest pass over a resumed run's earlier batches (see job/audit.py), and how far it has come."""
+
+    generation: int
+    """The generation in which it began."""
+    checked: int = 0
+    chained: int = 0
+    """The last step whose batch has been made again, and the hash of the chain up to there."""
+    held: tuple[tuple[int, Save], ...] = ()
+    """The entry and the save of each commit that is kept until it has passed.
+
+    The last is the one that it checks. An earlier command may have left its own audit open, and then its commit comes
+    first, because the steps since then may have had other data.
+    """
+    allocation: SlurmAllocation | None = None
+
+    @property
+    def is_open(self) -> bool:
+        """Whether it has yet to pass."""
+        return bool(self.held)
+
+    @property
+    def steps_held(self) -> list[int]:
+        return [save.step for _, save in self.held]
 
 
 class Nan(msgspec.Struct, frozen=True, tag="nan"):

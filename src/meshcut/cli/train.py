@@ -19,12 +19,12 @@ from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
+from meshcut.job.frozen import keeping_source
 from meshcut.report.monitor import Monitor
 from meshcut.report.planning_progress import planning_progress
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
-from meshcut.runtime.input.job_code import job_imports
 from meshcut.runtime.launch.request import CHANGES
 from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
@@ -107,7 +107,7 @@ def train(
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
-    with job_imports(given.job):  # With --devices, this builds the job.
+    with keeping_source():  # With --devices, this builds the job.
         mesh = given.mesh_sizes()
     training = runtime.Training(
         job=given.job,

@@ -16,7 +16,6 @@ operations that Meshcut adds are subclasses of `Op`, in control_flow.py.
 import enum
 import math
 import os
-import re
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -26,9 +25,9 @@ import jax
 import numpy as np
 
 from meshcut.ir.settings import Settings
+from meshcut.own_code import installed_path
 from meshcut.sharding import ReduceOp, Sharding
 
-_INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}
 
 
@@ -153,12 +152,6 @@ class Source:
         if not self.file:
             return "(no source line)"
         return f"{installed_path(self.file) or os.path.basename(self.file)}:{self.line}"
-
-
-def installed_path(path: str) -> str:
-    """Returns a file's path below the folder that packages are installed in, or "" if it is not installed."""
-    found = _INSTALLED.match(path)
-    return found[1] if found else ""
 
 
 @dataclass(eq=False, slots=True)

@@ -1,16 +1,19 @@
 """A job is the user's model, data and step. This package defines it and loads it, and needs none of the compiler.
 
 definition.py         defines a job, and the names of its leaves
-load.py               runs a job file, and calls its `build`. opened_files.py records which files its code reads
+load.py               runs a job file, and calls its `build`
+frozen.py             keeps the source that was run, so that editing the files cannot change a run in progress
 guarded_imports.py    keeps a stranger's modules from the job
-reimports.py          lets a process load a job again whose code may run only once
+child.py              gives a job file a fresh process, when it is named from Python
+assignments.py        refuses such a call if the caller has assigned to one of the job's modules
+hashes.py             defines what a commit records of the job's data
+audit.py              divides the earlier batches among machines at a resume, and judges what they find
 target_devices.py     shows the job's code the target's devices in place of this machine's
 user_code.py          finds the user's line behind an exception
+
+The names in __init__.pyi are imported on first use, because coordinators and agents must start without JAX.
 """
 
-from meshcut.job.definition import Job, named_leaves
-from meshcut.job.load import JobSpec, load_job
-from meshcut.job.target_devices import as_target
-from meshcut.job.user_code import user_code
+import lazy_loader
 
-__all__ = ["Job", "JobSpec", "as_target", "load_job", "named_leaves", "user_code"]
+__getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from functools import cache
 
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.ir.graph import installed_path
+from meshcut.own_code import installed_path
 
 FRAMEWORKS = frozenset(
     {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}

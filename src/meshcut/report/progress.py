@@ -60,6 +60,11 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"A spare takes over from {event['host']} after step {event['step']}. No work is lost."
         case "resume":
             return f"Resuming from step {event['step']}."
+        case "data_check":
+            checked, count = (event[name] - event["first"] + 1 for name in ("checked", "last"))
+            if checked == count:
+                return f"All {count:,} earlier batches are as they were."
+            return f"Checking the earlier batches in the background: {checked:,} of {count:,}."
         case "save_failed":
             return f"Step {event['step']} was not saved: {event['reason']}"
     return None

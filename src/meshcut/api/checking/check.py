@@ -10,9 +10,10 @@ from typing import Any, Unpack
 
 import numpy as np
 
-from meshcut.api.arguments import resolve_job, running_job_code
+from meshcut.api.arguments import resolve_job
 from meshcut.api.checking.lockstep import Lockstep, MeshCall
 from meshcut.api.checking.result import CheckResult, ForcedRun
+from meshcut.api.in_child import JobFile, Vetting, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
@@ -22,6 +23,7 @@ from meshcut.compiler.forced import KINDS, Forced, build_side_by_side, plan_forc
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
 from meshcut.job import Job, as_target
+from meshcut.job.target_devices import on_host
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 
@@ -50,13 +52,25 @@ def check(
     Args:
         steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
         seed: The seed of the key that `init` gets.
-        virtual: Whether to run the mesh on JAX's virtual CPU devices in this process, in place of worker processes.
+        virtual: Whether to run the mesh on JAX's virtual CPU devices in one process, in place of worker processes.
         force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
     """
     chosen = compiler_options(options)
-    with running_job_code(job):
-        built = resolve_job(job, mesh, devices, settings, chosen)
-        return check_job(built, steps, seed, chosen, virtual, force_rewrites)
+    run = partial(check_job, steps=steps, seed=seed, options=chosen, virtual=virtual, force_rewrites=force_rewrites)
+    if not is_file(job):
+        with on_host():
+            return run(resolve_job(job, mesh, devices, settings, chosen))
+    file, sizes = JobFile.named(job), None if mesh is None else axis_sizes(mesh)
+    build = partial(resolve_job, file.path, sizes, devices, dict(settings or {}), chosen)
+    needed_devices = virtual * (math.prod(sizes.values()) if sizes else devices or 1)
+    with contextlib.closing(file.start()) as child:
+        return file.call(child, partial(_check_file, build, run, needed_devices))
+
+
+def _check_file(build: Callable[[], Job], run: Callable[[Job], CheckResult], devices: int, _: Vetting) -> CheckResult:
+    if devices:  # JAX fixes its number of virtual devices at first use, and importing the job's file may use it.
+        virtual_devices(devices)
+    return run(build())
 
 
 def check_job(

@@ -25,7 +25,8 @@ from meshcut.errors import BadInput
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
-from meshcut.job import Job, named_leaves, user_code
+from meshcut.job import Job, named_leaves
+from meshcut.job.user_code import user_code
 
 logger = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ from typing import Any, Unpack
 
 import jax
 
-from meshcut.api.arguments import axis_sizes
+from meshcut.api.in_child import axis_sizes
 from meshcut.api.jitting import boundary
 from meshcut.api.jitting.calls import Parameters
 from meshcut.api.jitting.on_devices import JitFunction

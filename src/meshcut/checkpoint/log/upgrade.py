@@ -22,13 +22,39 @@ def _describe_the_command(run: Record) -> None:
     run["plan_flags"] = run.get("plan_flags") or {}
 
 
+def _type_the_data(entry: Record) -> None:
+    """Commits held pairs of a phrase and a hash, such as [["batch", 'the leaf "x"'], 17]. The hashes are the same."""
+    if (commit := entry["body"])["type"] != "commit":
+        return
+    by_kind: dict[str, dict[str, int]] = {}
+    for (kind, phrase), value in commit.pop("data", ()):
+        name = "*" if phrase.startswith("one of the ") else phrase.removeprefix('the leaf "').removesuffix('"')
+        by_kind.setdefault(kind, {})[name] = value
+    for first, chained in by_kind.get("history", {}).items():
+        commit["data"] = {
+            "chain": {"first": int(first), "last": commit["step"], "hash": chained},
+            "last_batch": by_kind.get("batch", {}),
+            "corpus": by_kind.get("corpus", {}).get("the corpus"),
+            "first_batch": by_kind.get("first_batch", {}),
+            "first_row": by_kind.get("first_row", {}),
+        }
+
+
+def _forget_the_hash_of_phrases(run: Record) -> None:
+    """The hash of the first batch covered those phrases. It only tells commands apart, and commits have their own."""
+    run["invocation"]["data_hash"] = ""
+
+
 _ENTRY_STEPS: Steps = {
-    1: [],
+    1: [
+        _type_the_data,
+    ],
 }
 
 _RUN_STEPS: Steps = {
     1: [
         _describe_the_command,
+        _forget_the_hash_of_phrases,
     ],
 }
 

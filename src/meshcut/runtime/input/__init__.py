@@ -1,11 +1,12 @@
 """The input pipeline, which gets batches from the job's code to the workers.
 
-Each machine has one batch loader (`loader`), the only process of the machine's agent that runs the user's code.
+Each machine has one batch loader (`loader`), the process of the machine's agent that runs the user's code.
 It writes the batches of the next few steps into a ring buffer in shared memory (`ring`), where workers read them:
 
     job.batch(n) -> batch loader -> ring buffer -> workers
 
 Both ends copy blocks with `block_files`, as the callers and workers of a `LocalPool` do.
-The loader builds the job from frozen source (`job_code`), and hashes each batch so that it can be compared (`hashing`).
+The loader builds the job from frozen source, and hashes each batch so that it can be compared (`hashing`).
 For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`).
+After a resume, an `auditor` beside it makes the earlier batches again.
 """

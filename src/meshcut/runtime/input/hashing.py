@@ -1,13 +1,12 @@
-"""Hashes batches, so that machines, replays and resumes can compare them (see protocol/batch_hashes.py).
+"""Hashes batches, so that machines, replays and resumes can compare them (see job/hashes.py).
 
 A plain array is hashed whole, so every machine vouches for all of it, including the rows that only others train on.
 Of a leaf that loads its rows on demand, a machine hashes those that it loads. Rows that no other machine loads are
 vouched for by the identity of the data: the whole corpus of each of Meshcut's own sources, and the start of batch(0).
-If they may come from a machine's own copy of other files, a second machine loads them too.
+Unless the leaf says that they are the same everywhere, a second machine loads them too.
 """
 
-import itertools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import jax
@@ -18,10 +17,24 @@ from meshcut.checkpoint import digest
 from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.ir.keys import to_stored
-from meshcut.job import named_leaves, user_code
+from meshcut.job import named_leaves
+from meshcut.job.audit import describe_change
+from meshcut.job.hashes import (
+    CORPUS,
+    OTHER_LEAVES,
+    DataRecord,
+    Kind,
+    Parts,
+    Totals,
+    find_change,
+    hash_of_batch,
+    link,
+    totals_of,
+)
+from meshcut.job.user_code import user_code
+from meshcut.places import Places, placing
 from meshcut.runtime.input.data_sample import DataSample, sample_of
 from meshcut.runtime.input.remote_job import RemoteJob
-from meshcut.runtime.protocol.batch_hashes import BatchHashes, History, Kind, Totals, totals_of
 
 MOST_SEPARATE_ARRAYS = 16
 """Any further plain arrays of a batch share one hash, which keeps the messages to the coordinator small."""
@@ -46,24 +59,24 @@ def hash_rows(name: str, rows: np.ndarray, first: int = 0) -> int:
     return digest.combine([total * (xxhash.xxh3_64_intdigest(f"{name} {rows.shape[1:]}".encode()) | 1)])
 
 
-def hash_loaded_rows(kind: Kind, name: str, rows: np.ndarray, first: int) -> BatchHashes:
+def hash_loaded_rows(kind: Kind, name: str, rows: np.ndarray, first: int) -> Parts:
     """Returns the hash of one range of rows, as a part of its leaf."""
-    return {((kind, f'the leaf "{name}"'), first): hash_rows(name, rows, first)} if len(rows) else {}
+    return {((kind, name), first): hash_rows(name, rows, first)} if len(rows) else {}
 
 
-def hash_plain_arrays(kind: Kind, arrays: Mapping[str, Any]) -> BatchHashes:
+def hash_plain_arrays(kind: Kind, arrays: Mapping[str, Any]) -> Parts:
     """Returns the hashes of those of a batch's leaves that do not load their rows on demand."""
     plain = sorted(name for name, array in arrays.items() if not isinstance(array, Rows))
-    groups = {f'the leaf "{name}"': [name] for name in plain[:MOST_SEPARATE_ARRAYS]}
+    groups = {name: [name] for name in plain[:MOST_SEPARATE_ARRAYS]}
     if rest := plain[MOST_SEPARATE_ARRAYS:]:
-        groups[f'one of the {len(rest)} leaves from "{rest[0]}" to "{rest[-1]}"'] = rest
+        groups.setdefault(OTHER_LEAVES, []).extend(rest)
     return {
-        ((kind, words), 0): digest.combine(hash_rows(name, arrays[name]) for name in names)
-        for words, names in groups.items()
+        ((kind, group), 0): digest.combine(hash_rows(name, arrays[name]) for name in names)
+        for group, names in groups.items()
     }
 
 
-def hash_first_batch(job: Any, sample: DataSample | None = None) -> BatchHashes:
+def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
     """Calls `batch(0)`, hashes it and fills in `sample`. Of a leaf that loads rows on demand, it loads only one."""
     with user_code("running batch(0)", remedy=""):
         arrays = arrays_of(job.batch(0))
@@ -77,29 +90,29 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> BatchHashes:
     return hashes
 
 
-def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> BatchHashes:
+def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> Parts:
     """Returns the identity of a job's data, given the sources that were made while the job was built."""
     with recording_sources() as used:
         first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
         corpora = job.hash_corpora() if isinstance(job, RemoteJob) else hash_corpora([*sources, *used])
-    return ({(("corpus", "the corpus"), 0): digest.combine(corpora)} if corpora else {}) | first
+    return ({(CORPUS, 0): digest.combine(corpora)} if corpora else {}) | first
 
 
-def commit_totals(job: Any, sources: Iterable[Source], step: int) -> Totals:
-    """Makes all of a step's batch, and returns what a commit of that step would record."""
-    return totals_of(identify(job, sources)) | batch_totals(job, step)
+def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str | None:
+    """Describes how the data's identity, or the first or the last batch of a commit's chain, differs, if any does."""
+    chain = record.chain
+    if change := find_change(record.identity, totals_of(identify(job, sources)), chain.last):
+        return change
+    is_marked = chain.first < chain.last and chain.first in chain.marks
+    if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, record.places))) != chain.marks[chain.first]:
+        return describe_change((chain.first, chain.first))
+    return record.find_change_in_last(batch_totals(job, chain.last, record.places))
 
 
-def histories(job: Any, first: int, last: int) -> Iterator[History]:
-    """Makes all of the batches of these steps, and yields the history that a commit of each would record."""
-    batches = (batch_totals(job, step) for step in range(first, last + 1))
-    return itertools.islice(itertools.accumulate(batches, History.then, initial=History(first)), 1, None)
-
-
-def batch_totals(job: Any, step: int) -> Totals:
+def batch_totals(job: Any, step: int, offsets: Places = ()) -> Totals:
     """Makes all of a step's batch, and returns its hashes."""
-    with user_code(f"running batch({step - 1})", remedy=""):
+    with user_code(f"running batch({step - 1})", remedy=""), placing(offsets):
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():

@@ -1,66 +1,65 @@
-"""A short-lived process that builds a job as a batch loader does, and hashes the data that a commit has recorded.
+"""A short-lived process that builds a job as a batch loader does, and compares its data with a commit's record.
 
-Its argument is an in-memory file that holds a `Request`, which it replaces by the totals.
+Its argument is an in-memory file that holds a `Request`, which it replaces by a description of the change, or by None.
 """
 
 import os
 import sys
-from collections import deque
+import time
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from meshcut.corpus import recording_sources
 from meshcut.errors import MeshcutError
-from meshcut.job import JobSpec, as_target, load_job
-from meshcut.job.opened_files import OpenedFiles, recording_files
+from meshcut.job import as_target
+from meshcut.job.audit import ChainAudit, describe_change
+from meshcut.job.frozen import JobCode
+from meshcut.job.hashes import DataRecord, hash_of_batch
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input.data_files import hash_contents, read_scripts
-from meshcut.runtime.input.hashing import commit_totals, hash_first_batch, histories
-from meshcut.runtime.input.job_code import JobCode
-from meshcut.runtime.input.job_syntax import hash_syntax
+from meshcut.runtime.input import hashing
+from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.os import processes
-from meshcut.runtime.protocol.batch_hashes import LATER_FILES, LATER_SYNTAX
+from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S
 
 
 class Request(msgspec.Struct, frozen=True):
-    """The job to build, and the step of the commit."""
+    """The job to build, and what to compare it with."""
 
     source: JobSource
     code: JobCode
-    step: int | None
-    """None asks only for the hashes of the files that it reads and of the code that it runs."""
-    history_from: int | None = None
-    """The first step of the history, if that is wanted too."""
+    record: DataRecord
+    is_audit: bool = False
+    """Whether to compare every batch, and not only the first and the last."""
 
 
-def main(file: Path) -> int:
-    """Answers the request, and returns the exit code."""
+def main(file: Path) -> None:
+    """Answers the request."""
     processes.die_with_parent()
     request = msgspec.msgpack.decode(file.read_bytes(), type=Request)
-    source = request.source
-    request.code.install()
-    spec = JobSpec(source.path, source.settings, request.code.job_file.text, source.accelerator)
+    source, record = request.source, request.record
     try:
         with as_target(source.accelerator):
-            with recording_sources() as sources, recording_files(OpenedFiles()) as opened:
-                job = load_job(spec, source.mesh)
-                if request.step is None:
-                    hash_first_batch(job)
-            if request.step is None:
-                totals = {LATER_FILES: hash_contents(opened, sources)}
-                texts = JobCode.capture(source.path, request.code.job_file.text).reachable_texts()
-                scripts = read_scripts(opened, has_job_file=True)
-                totals[LATER_SYNTAX] = hash_syntax(texts, [*scripts.values()], source.settings)
-            else:
-                totals = commit_totals(job, sources, request.step)
-                if request.history_from is not None:
-                    totals |= deque(histories(job, request.history_from, request.step), maxlen=1)[0].totals
-            file.write_bytes(msgspec.msgpack.encode(totals))
-    except MeshcutError:
-        return 1
-    return 0
+            with recording_sources() as sources:
+                job = build_from_file(source, request.code)
+            change = _audit(job, record) if request.is_audit else hashing.compare_ends(job, sources, record)
+    except MeshcutError as error:
+        change = f"an earlier batch can no longer be made. {error}"
+    file.write_bytes(msgspec.msgpack.encode(change))
+
+
+def _audit(job: Any, record: DataRecord) -> str | None:
+    audit, reported_at = ChainAudit(record.chain, record.chain.first - 1, 0), time.monotonic()
+    while not audit.changed and (steps := audit.hand_out(began_at := time.monotonic())):
+        totals = (hashing.batch_totals(job, step, record.places) for step in range(steps[0], steps[1] + 1))
+        audit.answer(steps[0], list(map(hash_of_batch, totals)), time.monotonic() - began_at)
+        if time.monotonic() - reported_at >= REPORT_EVERY_S:
+            reported_at = time.monotonic()
+            print(f"The batches are checked up to step {audit.checked:,} of {record.chain.last:,}.", file=sys.stderr)
+    return describe_change(audit.changed) if audit.changed else None
 
 
 if __name__ == "__main__":
-    os._exit(main(Path("/proc/self/fd", sys.argv[1])))  # It must not wait for threads that the job has started.
+    main(Path("/proc/self/fd", sys.argv[1]))
+    os._exit(0)  # It must not wait for threads that the job has started.

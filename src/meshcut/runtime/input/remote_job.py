@@ -6,24 +6,23 @@ loopback, and the loader asks it for each batch through `RemoteJob`.
 
 import asyncio
 import contextlib
-import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from meshcut import rpc
+from meshcut import places, rpc
 from meshcut.corpus import hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
-from meshcut.job import Job, named_leaves, user_code
+from meshcut.job import Job, named_leaves
 from meshcut.job.target_devices import on_host
-from meshcut.runtime.input.job_code import text_of_module
+from meshcut.job.user_code import user_code
 
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
@@ -34,6 +33,8 @@ class Request(msgspec.Struct):
 
     function: str
     step: int
+    offsets: places.Places | None = None
+    """Those of the block of `placing` in which the batch is asked for, if there is one."""
 
 
 class Reply(msgspec.Struct):
@@ -42,15 +43,13 @@ class Reply(msgspec.Struct):
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
-    imports: list[tuple[str, bytes]] = []
-    """The name and text of each module of the user's that a batch has imported, once for each connection."""
+    reached: places.Places = ()
 
 
 class RemoteJob:
     """Stands in for the job in a batch loader. Its batches are flat dictionaries, keyed by leaf name."""
 
-    def __init__(self, address: rpc.Address, secret: rpc.Secret, note_import: Callable[[str, bytes], None]) -> None:
-        self._note_import = note_import
+    def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
         self._channel = rpc.connect_blocking(address, secret, Reply, BATCH_TIMEOUT_S)
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
@@ -66,14 +65,16 @@ class RemoteJob:
         return self._ask(Request("corpora", 0)).corpora
 
     def _fetch(self, request: Request) -> dict[str, np.ndarray]:
-        arrays = self._ask(request).arrays
+        block = places.current.get()
+        reply = self._ask(msgspec.structs.replace(request, offsets=block.offsets if block else None))
+        if block:
+            block.reached += reply.reached
+        arrays = reply.arrays
         return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in arrays.items()}
 
     def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
         reply = self._channel.receive()
-        for name, text in reply.imports:
-            self._note_import(name, text)
         if reply.error:
             raise BadInput(reply.error)
         return reply
@@ -84,17 +85,10 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
     started: Future[tuple[rpc.Address, Any]] = Future()
     job = with_checked_batches(job)
-    imports: list[tuple[str, bytes]] = []
 
     async def answer(channel: rpc.Channel) -> None:
-        sent = 0
         async for request in channel:
-            before = sys.modules.copy()
-            reply = _hash_corpora(job) if request.function == "corpora" else _make(job, request)
-            new = sorted(sys.modules.copy().keys() - before.keys()) if len(sys.modules) != len(before) else []
-            imports.extend((name, text) for name in new if (text := text_of_module(name)) is not None)
-            reply.imports, sent = imports[sent:], len(imports)
-            channel.send(reply)
+            channel.send(_hash_corpora(job) if request.function == "corpora" else _make(job, request))
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -125,9 +119,11 @@ def _hash_corpora(job: Job) -> Reply:
 
 def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
+    placing = contextlib.nullcontext() if request.offsets is None else places.placing(request.offsets)
     try:
-        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""):
+        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
         return Reply({}, str(error))
-    return Reply({name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()})
+    leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
+    return Reply(leaves, reached=places.furthest(block.reached) if block else ())

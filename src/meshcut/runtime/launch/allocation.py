@@ -92,9 +92,14 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         return latest.step if latest else None
 
     def is_done(self) -> bool:
-        """Returns whether the log has `--steps`."""
+        """Returns whether the log has `--steps`, and no audit that has yet to pass."""
         step = self.committed_step()
-        return step is not None and step >= self.steps
+        return step is not None and step >= self.steps and self.audited_step() is None
+
+    def audited_step(self) -> int | None:
+        """Returns how far an open audit has come, or None if there is none."""
+        audit = self.open_log().audit
+        return audit.checked if audit and audit.is_open else None
 
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""
@@ -110,6 +115,8 @@ class _Record(msgspec.Struct, frozen=True):
     """How many of the job's allocations before this one have ended at that same commit."""
     is_excused: bool = False
     run_dir: str = ""
+    audited: int = 0
+    """How far the audit had come, if nothing else was left to do."""
 
 
 class Superseded(MeshcutError):
@@ -135,13 +142,14 @@ class Allocation(msgspec.Struct):
     def begin(self) -> None:
         """Appends this allocation's record. It raises MeshcutError if the job must end instead."""
         records, step = self.run.open_records(), self.run.committed_step()
+        audited = (self.run.audited_step() or 0) if step is not None and step >= self.run.steps else 0
         while self.record_at is None:
             index = records.last()
             last, wasted = _read(records, index) if index >= 0 else None, 0
             if last and last.job == self.job and last.restarts == self.restarts and last.step == step:
                 self.record_at = index  # An attempt whose answer was lost has landed.
                 return
-            if last and last.job == self.job and last.step == step:
+            if last and last.job == self.job and last.step == step and audited <= last.audited:
                 wasted = last.wasted + (not last.is_excused)
             if wasted >= MOST_WASTED:
                 raise MeshcutError(
@@ -151,7 +159,7 @@ class Allocation(msgspec.Struct):
                 )
             if (state := _ask(self.job)) is None or state.restarts != self.restarts:
                 raise MeshcutError("Slurm has requeued the job meanwhile, so this allocation leaves.")
-            own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir)
+            own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir, audited=audited)
             if records.create(index + 1, msgspec.json.encode(own)):
                 self.record_at = index + 1
 

@@ -42,7 +42,8 @@ def coordinator_setup(
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
         commit_of_other_data=prepared.commit_of_other_data,
-        origin=tuple(prepared.origin.items()),
+        places=prepared.places,
+        audit=prepared.audit,
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(

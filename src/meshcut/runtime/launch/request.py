@@ -5,7 +5,7 @@ import functools
 import hashlib
 import os
 import socket
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -17,6 +17,7 @@ from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.checkpoint.run_dir import etcd_log
 from meshcut.errors import BadInput
+from meshcut.job.frozen import JobCode
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.messages import Timing
@@ -33,6 +34,10 @@ ON_NAN = ("stop", "continue")
 SPARE_PORTS = 4
 """A machine needs this many more ports than workers: for its standby worker, for the service that copies shards between
 machines, and for paused workers that still hold theirs."""
+
+
+def _as_it_is(code: JobCode) -> JobCode:
+    return code
 
 
 @dataclass(frozen=True)
@@ -68,6 +73,8 @@ class Training:
     """The members of CHANGES that may differ from what the run has recorded."""
     tracing: Tracing | None = None
     """Which steps to record a timeline of, and what to do with it."""
+    vet_code: Callable[[JobCode], JobCode] = _as_it_is
+    """Is given a job file's source before anything is written, and may refuse it."""
     step_deadline_s: float | UnsetType = UNSET
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET

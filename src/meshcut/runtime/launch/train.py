@@ -168,9 +168,10 @@ def _launch(
         if not cluster.needs_other_machines(training):
             if damage:
                 raise checkpoint.Damaged(damage)
-            reporter.note(f"Nothing is left to do: step {latest.step} is committed, and --steps is the total.")
+            reporter.note(f"Nothing is left to train: step {latest.step} is committed, and --steps is the total.")
             reporter.record("resume", step=latest.step, generation=log.generation)
-            return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
+            if not prepared.audit.is_owed(log.audit) and not (log.audit and log.audit.is_open):
+                return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
     assert log.identity
@@ -193,8 +194,14 @@ def _launch(
         _verify_from_own_disk(training, log, outcome.unverified)
     if not cluster.etcd:
         confirm_outcome(training, log, outcome.committed_step)
+    if outcome.unaudited == "no machines":
+        from meshcut.runtime.launch.data_check import audit_alone
+
+        reporter.note("No agent is left to check the earlier batches, so this command does.")
+        audit_alone(prepared.program, log, lambda: signals.received)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
+    is_unfinished = is_unfinished or outcome.unaudited == "stopped"
     stopped_by = signals.received or (signal.SIGTERM.value if is_unfinished else None)
     return reporter.result(bundle, _as_logged(outcome, log, stopped_by) if stopped_by else outcome, stopped_by)
 

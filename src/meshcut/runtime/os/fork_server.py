@@ -30,6 +30,7 @@ _MODULES = {
     "worker": "meshcut.runtime.worker.train_loop",
     "caller": "meshcut.runtime.worker.call_loop",
     "loader": "meshcut.runtime.input.loader",
+    "auditor": "meshcut.runtime.input.auditor",
 }
 """For each role, the module whose `main` a child runs."""
 
@@ -85,7 +86,7 @@ class Server:
             self._become(request.role, fd)
         os.close(fd)
         self._pids[request.child] = pid
-        if request.role == "loader":
+        if request.role in ("loader", "auditor"):
             self._loaders.add(request.child)
         self._tell(Forked(request.child, pid))
 

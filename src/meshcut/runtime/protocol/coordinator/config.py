@@ -3,7 +3,8 @@
 import msgspec
 
 from meshcut.checkpoint import Save
-from meshcut.checkpoint.records import DataHashes
+from meshcut.places import Places
+from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 from meshcut.runtime.protocol.policy import Policy
 
@@ -50,8 +51,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     links: ExpectedLinks | None = None
     commit_of_other_data: Save | None = None
     """The commit that the command starts from, if it has been allowed to go on with other batches."""
-    origin: DataHashes = ()
-    """Hashes of the job's files and code as the command found them, which each commit records."""
+    places: Places = ()
+    """Where the job's sources go on from, after that commit."""
+    audit: AuditRequest | None = None
     verifies_last_commit: bool = False
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None

@@ -1,0 +1,316 @@
+"""Runs a function in a fresh Python process, so that a job file which is named from Python runs as a script would.
+
+A notebook or a sweep has modules that are stale, or that another job has changed, and libraries that take a name only
+once. No process can be made fresh again, so each call gets a new one. It starts from the caller's `Surroundings`.
+
+    caller                           child
+    Child.call  ---- the call ---->  runs the function
+                <--- callbacks ----  `ask_caller`, which waits for the answer
+                <--- warnings and log records
+                <--- the result, or the exception
+
+The two ends exchange pickles, over a socket that nobody else can reach.
+"""
+
+import contextlib
+import enum
+import gc
+import io
+import logging
+import os
+import pickle
+import select
+import signal
+import subprocess
+import sys
+import threading
+import traceback
+import warnings
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from multiprocessing.connection import Connection, Pipe
+from typing import Any, TypeVar
+
+from meshcut.errors import MeshcutError
+
+T = TypeVar("T")
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+POLL_S = 0.1
+EXIT_PATIENCE_S = 3.0
+"""A child gets this long for its exit handlers. A thread of the job's may never end."""
+_OF_THE_DEVICES = ("jax_platforms", "jax_platform_name", "jax_default_device")
+"""These settings are not passed on, because a child must leave the accelerators to the workers."""
+
+
+@dataclass(frozen=True)
+class Surroundings:
+    """What a child takes over from its caller."""
+
+    directory: str
+    environment: dict[str, str]
+    search_path: list[str]
+    arguments: list[str]
+    jax_settings: dict[str, Any]
+    log_level: int
+
+    @staticmethod
+    def here() -> "Surroundings":
+        """Returns this process's, as they are now."""
+        settings = sys.modules["jax"].config.values if "jax" in sys.modules else {}
+        plain = {
+            name: value for name, value in settings.items() if isinstance(value, int | float | str | enum.Enum | None)
+        }
+        return Surroundings(
+            os.getcwd(),
+            dict(os.environ),
+            [str(entry) for entry in sys.path],
+            list(sys.argv),
+            {name: value for name, value in plain.items() if name not in _OF_THE_DEVICES},
+            logging.getLogger("meshcut").getEffectiveLevel(),
+        )
+
+    def enter(self) -> None:
+        """Gives a child those that it was not started with."""
+        sys.path[:], sys.argv[:] = self.search_path, self.arguments
+        logging.getLogger("meshcut").setLevel(self.log_level)
+        if self.jax_settings:
+            import jax
+
+            own = jax.config.values
+            for name, value in self.jax_settings.items():
+                if own.get(name, value) != value:
+                    jax.config.update(name, value)
+
+
+class Signalled(KeyboardInterrupt):
+    """Ctrl-C or SIGTERM has ended a child's call. Its argument is the signal's number."""
+
+
+class Child:
+    """The caller's handle on a child. Only one thread may use it at a time."""
+
+    def __init__(self, surroundings: Surroundings) -> None:
+        self._owner = os.getpid()
+        self._connection, theirs = Pipe()
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # They wait until it can handle them.
+        try:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", f"import {__name__} as child; child.serve({theirs.fileno()})"],
+                pass_fds=[theirs.fileno()],
+                cwd=surroundings.directory,
+                env={"OPENBLAS_NUM_THREADS": "1"} | surroundings.environment | {"JAX_PLATFORMS": "cpu"},
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+            theirs.close()
+        self._send(surroundings)
+
+    @property
+    def is_alive(self) -> bool:
+        """Whether it can take a call. It cannot in a fork of its caller."""
+        return os.getpid() == self._owner and not self._connection.closed and self._process.poll() is None
+
+    def call(self, function: Callable[[], T], callbacks: Mapping[str, Callable[..., Any]] = {}) -> T:
+        """Calls a function there, and returns its result or raises its exception. If that is interrupted, it ends.
+
+        An exception in a callback unwinds the function, and is then raised here.
+        """
+        self._send(function)
+        failures: list[BaseException] = []
+        try:
+            while (message := self._receive())[0] not in ("returned", "raised"):
+                self._handle(message, callbacks, failures)
+        except BaseException:
+            self._process.kill()
+            self.close()
+            raise
+        if failures:
+            raise failures[0]
+        if message[0] == "raised":
+            raise message[1] from _InChild(message[2])
+        result: T = message[1]
+        return result
+
+    @contextlib.contextmanager
+    def taking_signals(self) -> Iterator[None]:
+        """Leaves Ctrl-C and SIGTERM to the child during the block, if this is the main thread."""
+        numbers = STOP_SIGNALS if threading.current_thread() is threading.main_thread() else ()
+        previous = {each: signal.signal(each, lambda number, _: self._process.send_signal(number)) for each in numbers}
+        try:
+            yield
+        finally:
+            for number, handler in previous.items():
+                signal.signal(number, handler)
+
+    def close(self) -> None:
+        """Ends the child, and returns once it is gone."""
+        if os.getpid() == self._owner and not self._connection.closed:
+            self._send(None)
+            self._connection.close()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._process.wait(EXIT_PATIENCE_S)
+            self._process.kill()
+            self._process.wait()
+
+    def _handle(
+        self, message: tuple[Any, ...], callbacks: Mapping[str, Callable[..., Any]], failures: list[BaseException]
+    ) -> None:
+        match message:
+            case "warning", text, category, file, line:
+                warnings.warn_explicit(text, category, file, line)
+            case "log", record:
+                logging.getLogger(record.name).handle(record)
+            case "ask", name, arguments:
+                try:
+                    self._send((True, callbacks[name](*arguments)))
+                except BaseException as failure:
+                    failures.append(failure)
+                    self._send((False, None))
+
+    def _send(self, message: object) -> None:
+        data = _pickled(message)
+        with contextlib.suppress(OSError):  # `_receive` reports a child that has gone.
+            self._connection.send_bytes(data)
+
+    def _receive(self) -> tuple[Any, ...]:
+        """A process that the job has forked may hold the socket open, so the child's end is not left to show there."""
+        while not self._connection.poll(POLL_S) and self._process.poll() is None:
+            pass
+        try:
+            data = self._connection.recv_bytes() if self._connection.poll() else None
+        except (EOFError, OSError):
+            data = None
+        if data is None:
+            code = self._process.wait()
+            how = f"exited with code {code}" if code >= 0 else f"was ended by signal {-code}"
+            raise MeshcutError(f"The process that ran the job's file {how}. See its output above.")
+        message: tuple[Any, ...] = pickle.loads(data)
+        return message
+
+
+class _InChild(Exception):
+    """Holds the traceback that an exception had in the child."""
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, memoryview):
+            return memoryview, (value.tobytes(),)
+        if isinstance(value, MeshcutError):  # Their constructors take other arguments than their messages.
+            return _rebuilt, (type(value), value.args), vars(value)
+        return NotImplemented
+
+
+def _rebuilt(kind: type[MeshcutError], arguments: tuple[Any, ...]) -> MeshcutError:
+    return kind.__new__(kind, *arguments)
+
+
+def _pickled(message: object) -> bytes:
+    _Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(message)
+    return file.getvalue()
+
+
+# The child's side.
+
+
+class _CallerFailed(BaseException):
+    """Unwinds a call whose callback has raised an exception in the caller."""
+
+
+class _Caller(logging.Handler):
+    """The child's handle on its caller, to which it also passes Meshcut's log records and all warnings."""
+
+    def __init__(self, connection: Connection) -> None:
+        super().__init__()
+        self.connection = connection
+        self.is_in_call = False
+        self._pid, self._sending = os.getpid(), threading.RLock()
+        self._show_warning = warnings.showwarning
+
+    def send(self, *message: object) -> None:
+        data = _pickled(message)
+        with self._sending:
+            self.connection.send_bytes(data)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if os.getpid() == self._pid and self.is_in_call:
+            fields = vars(record) | {"msg": record.getMessage(), "args": None, "exc_info": None}
+            self.send("log", logging.makeLogRecord(fields))
+
+    def warn(self, text: Warning | str, category: type[Warning], file: str, line: int, *rest: Any, **more: Any) -> None:
+        """The caller gets the nearest category that it need not import the job's code for."""
+        if os.getpid() != self._pid or not self.is_in_call:
+            return self._show_warning(text, category, file, line, *rest, **more)
+        self.send("warning", str(text), _known_base(category), file, line)
+
+    def on_signal(self, number: int, _: object) -> None:
+        if self.is_in_call and os.getpid() == self._pid:
+            self.is_in_call = False  # The terminal and the caller may both send it.
+            raise Signalled(number)
+
+
+_caller: _Caller | None = None
+
+
+def ask_caller(name: str, *arguments: object) -> Any:
+    """Returns what one of the call's callbacks makes of these arguments."""
+    assert _caller
+    _caller.send("ask", name, arguments)
+    has_returned, result = pickle.loads(_caller.connection.recv_bytes())
+    if not has_returned:
+        raise _CallerFailed
+    return result
+
+
+def serve(descriptor: int) -> None:
+    """Runs a child: it answers calls until it is told to end, or until its caller has gone."""
+    global _caller
+    os.set_inheritable(descriptor, False)
+    threading.Thread(target=_die_with, args=(os.pidfd_open(os.getppid()),), name="mc-caller", daemon=True).start()
+    caller = _caller = _Caller(Connection(descriptor))
+    for number in STOP_SIGNALS:
+        signal.signal(number, caller.on_signal)
+    logger = logging.getLogger("meshcut")
+    logger.handlers, logger.propagate, warnings.showwarning = [caller], False, caller.warn  # type: ignore[assignment]
+    with contextlib.suppress(EOFError, OSError):
+        pickle.loads(caller.connection.recv_bytes()).enter()
+        while function := pickle.loads(caller.connection.recv_bytes()):
+            caller.send(*_outcome_of(function, caller))
+    gc.freeze()  # Otherwise Python spends a quarter of a second collecting JAX's objects as it exits.
+
+
+def _outcome_of(function: Callable[[], object], caller: _Caller) -> tuple[object, ...]:
+    try:
+        try:
+            caller.is_in_call = True
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+            return "returned", function()
+        finally:
+            caller.is_in_call = False
+            for stream in filter(None, (sys.stdout, sys.stderr)):
+                with contextlib.suppress(OSError, ValueError):
+                    stream.flush()
+    except BaseException as error:
+        return "raised", _portable(error), "\n" + "".join(traceback.format_exception(error))
+
+
+def _portable(error: BaseException) -> BaseException:
+    """Returns the exception, or one with its text if the caller could not unpickle it."""
+    with contextlib.suppress(Exception):
+        if _known_base(type(error)) is type(error):
+            pickle.loads(_pickled(error))
+            return error
+    return RuntimeError(f"{type(error).__name__}: {error}")
+
+
+def _known_base(kind: type) -> type:
+    return next(base for base in kind.__mro__ if base.__module__.partition(".")[0] in ("builtins", "meshcut"))
+
+
+def _die_with(handle: int) -> None:
+    """The kernel's own signal for this would come when the thread that started the child ends."""
+    poller = select.poll()
+    poller.register(handle)
+    poller.poll()
+    os.kill(os.getpid(), signal.SIGKILL)

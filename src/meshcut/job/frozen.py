@@ -1,0 +1,217 @@
+"""Freezes a job's Python source when a command starts, so that editing the files cannot change a run in progress.
+
+Batch loaders build the job again whenever they start, which may be days later and on another machine. They import
+the frozen text in place of what is on disk by then. Installed packages are not frozen. What is frozen is the
+very text that was run, because a file may be edited between two readings.
+"""
+
+import ast
+import contextlib
+import functools
+import hashlib
+import importlib.abc
+import importlib.machinery
+import importlib.util
+import os
+import sys
+import time
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from types import CodeType, ModuleType
+
+import msgspec
+
+from meshcut.garbage import without_garbage_collection
+from meshcut.own_code import is_users_code, loaded_namespaces
+
+
+class SourceFile(msgspec.Struct, frozen=True):
+    """One Python file. The text is compressed, because it travels to every machine with the program."""
+
+    path: str
+    compressed: memoryview
+    """Decoding does not copy this, so it takes no memory in a worker, which never reads it."""
+
+    @staticmethod
+    def of(path: str | Path, text: bytes) -> "SourceFile":
+        """Returns the file with this text."""
+        return SourceFile(str(path), memoryview(zlib.compress(text, 1)))
+
+    @staticmethod
+    def read(path: str | Path) -> "SourceFile":
+        """Reads a file from the disk."""
+        return SourceFile.of(path, Path(path).read_bytes())
+
+    @property
+    def text(self) -> bytes:
+        """The file's contents."""
+        return zlib.decompress(self.compressed)
+
+
+class JobCode(msgspec.Struct, frozen=True):
+    """The job's file, and by name every module of the user's own that was imported along with it."""
+
+    job_file: SourceFile
+    modules: dict[str, SourceFile]
+    frozen_at: float = 0.0
+    """The Unix time of the capture."""
+    withheld: tuple[str, ...] = ()
+    """The files of the other modules that a Python caller has imported, and may have assigned to."""
+
+    @staticmethod
+    def capture(job_file: str, text: bytes) -> "JobCode":
+        """Collects the source of a job that was built from `text` under `keeping_source`.
+
+        A module that was imported before that can only be read from the disk now. So can one that a function in the
+        job's folder will import when it is called.
+        """
+        path, modules = Path(job_file).resolve(), {}
+        for name, spec in _loaded_specs().items():
+            if isinstance(spec.loader, _FrozenLoader):
+                modules[name] = spec.loader.file
+            elif file := _users_file(name, spec):
+                modules[name] = SourceFile.read(file)
+        own = SourceFile.of(path, text)
+        unread = [*modules.items(), ("", own)]
+        while unread:
+            importer, source = unread.pop()
+            names = _names_imported_by(importer, source) if Path(source.path).is_relative_to(path.parent) else set()
+            for name in sorted(names - modules.keys() - sys.modules.keys()):
+                if file := _users_file(name, _find_without_importing(name)):
+                    modules[name] = SourceFile.read(file)
+                    unread.append((name, modules[name]))
+        return JobCode(
+            own, {name: file for name, file in modules.items() if Path(file.path).resolve() != path}, time.time()
+        )
+
+    @property
+    def hash(self) -> str:
+        """A hash of the texts."""
+        texts = [self.job_file.text, *(self.modules[name].text for name in sorted(self.modules))]
+        return hashlib.blake2b(msgspec.msgpack.encode(texts), digest_size=8).hexdigest()
+
+    def agrees_with(self, other: "JobCode") -> bool:
+        """Returns whether the two have the same text for every file that both include."""
+        shared = self.modules.keys() & other.modules.keys()
+        pairs = [(self.job_file, other.job_file), *((self.modules[name], other.modules[name]) for name in shared)]
+        return all(ours.text == theirs.text for ours, theirs in pairs)
+
+    def install(self) -> None:
+        """Makes this process's later imports use the frozen modules."""
+        sys.meta_path.insert(0, _FrozenFinder(self))
+
+
+@contextlib.contextmanager
+def keeping_source() -> Iterator[None]:
+    """Runs a block in which each module of the user's that is imported keeps the text that it ran."""
+    sys.meta_path.insert(0, finder := _RecordingFinder())
+    try:
+        yield
+    finally:
+        sys.meta_path.remove(finder)
+
+
+def _loaded_specs() -> dict[str, importlib.machinery.ModuleSpec]:
+    return {name: spec for name, each in loaded_namespaces().items() if (spec := each.get("__spec__"))}
+
+
+def _names_imported_by(importer: str, source: SourceFile) -> set[str]:
+    """Returns every name in a file's import statements that may be a module's, with those of its packages."""
+    package = importer if Path(source.path).stem == "__init__" else importer.rpartition(".")[0]
+    return set(_parse_imports(source.text, package))
+
+
+@functools.lru_cache(maxsize=4096)  # A large checkout takes seconds to parse, and a standby may ask again.
+@without_garbage_collection()
+def _parse_imports(text: bytes, package: str) -> frozenset[str]:
+    names: list[str] = []
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError):  # Importing it will say so, if anyone does.
+        for node in ast.walk(ast.parse(text)):
+            if isinstance(node, ast.Import):
+                names += [alias.name for alias in node.names]
+            elif isinstance(node, ast.ImportFrom) and node.level <= len(package.split(".")) * bool(package):
+                base = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+                names += [f"{base}.{alias.name}" for alias in node.names]
+    return frozenset(name.rsplit(".", cuts)[0] for name in names for cuts in range(name.count(".") + 1))
+
+
+def _find_without_importing(name: str) -> importlib.machinery.ModuleSpec | None:
+    """Finds a module of the user's. `importlib.util.find_spec` would run the packages that contain it."""
+    if "." not in name:
+        return _find(name, None)
+    package = _find_without_importing(name.rpartition(".")[0])
+    if not package or not (folders := list(package.submodule_search_locations or ())):
+        return None
+    try:
+        return _find(name, folders)
+    except KeyError:  # Python can describe a namespace package only once its parent has been imported.
+        spec = importlib.machinery.ModuleSpec(name, None)
+        spec.submodule_search_locations = [os.path.join(each, name.rpartition(".")[2]) for each in folders]
+        return spec
+
+
+def _find(name: str, path: Sequence[str] | None) -> importlib.machinery.ModuleSpec | None:
+    """Finds a module as Python would without the finders below."""
+    own = _RecordingFinder | _FrozenFinder
+    others = (each for each in sys.meta_path if hasattr(each, "find_spec") and not isinstance(each, own))
+    return next(filter(None, (each.find_spec(name, path) for each in others)), None)
+
+
+class _RecordingFinder(importlib.abc.MetaPathFinder):
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> importlib.machinery.ModuleSpec | None:
+        spec = _find(fullname, path)
+        if spec and type(spec.loader) is importlib.machinery.SourceFileLoader and (file := _users_file(fullname, spec)):
+            spec.loader = _FrozenLoader(fullname, SourceFile.read(file))
+        return spec
+
+
+class _FrozenFinder(importlib.abc.MetaPathFinder):
+    """Serves the frozen modules. One whose name the job computes is not among them, and must not have been edited."""
+
+    def __init__(self, code: JobCode) -> None:
+        self._code = code
+
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> importlib.machinery.ModuleSpec | None:
+        code = self._code
+        if file := code.modules.get(fullname):
+            return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
+        spec = _find(fullname, path)
+        if on_disk := _users_file(fullname, spec):
+            is_jobs = fullname.partition(".")[0] in code.modules or on_disk.is_relative_to(
+                Path(code.job_file.path).parent
+            )
+            if is_jobs and on_disk.stat().st_mtime > code.frozen_at:
+                raise RuntimeError(
+                    f"{on_disk} has been edited since the command began, and its earlier text is not known. "
+                    f"Run the command again. To be able to edit it meanwhile, write `import {fullname}` in the job."
+                )
+            if os.path.realpath(on_disk) in code.withheld:
+                raise RuntimeError(
+                    f"The caller of meshcut.train has imported {on_disk} too, and the job would not see what it has "
+                    f"assigned there. Write `import {fullname}` in the job, so that this can be checked at the start."
+                )
+        return spec
+
+
+class _FrozenLoader(importlib.machinery.SourceFileLoader):
+    """Keeps the module's real path, so that `__file__` still leads to the data beside it."""
+
+    def __init__(self, name: str, file: SourceFile) -> None:
+        super().__init__(name, file.path)
+        self.file = file
+
+    def get_code(self, fullname: str) -> CodeType:
+        return compile(self.file.text, self.file.path, "exec", dont_inherit=True)
+
+
+def _users_file(name: str, spec: importlib.machinery.ModuleSpec | None) -> Path | None:
+    """Returns the source file of a module that is the user's own, and None for any other."""
+    if spec is None or spec.name != name or not isinstance(spec.loader, importlib.machinery.SourceFileLoader):
+        return None
+    path = spec.loader.path
+    return Path(path) if is_users_code(name, path) and os.path.isfile(path) else None

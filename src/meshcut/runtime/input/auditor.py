@@ -1,0 +1,71 @@
+"""The auditor: the process that makes a resumed run's earlier batches again on one machine, and hashes them.
+
+It has its own build of the job, so it moves no iterator of the batch loader's, and a lower priority than the workers.
+"""
+
+import contextlib
+import os
+import socket
+import time
+from typing import Any
+
+from msgspec.structs import replace
+
+from meshcut.corpus import recording_sources
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.job import as_target
+from meshcut.job.hashes import find_change, hash_of_batch, totals_of
+from meshcut.rpc import BlockingChannel, ChannelClosed
+from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.input import hashing
+from meshcut.runtime.input.loader import build_job, outlive_stop_signals, read_program
+from meshcut.runtime.os import orphans
+from meshcut.runtime.os.request_queue import RequestQueue
+from meshcut.runtime.protocol.messages import MadeAgain, MakeAgain
+
+NICENESS = 5
+
+
+class Auditor:
+    """Answers the orders of one audit."""
+
+    def __init__(self, setup: ChildSetup) -> None:
+        self._setup = setup
+        self._program: Program = read_program(setup)
+        self._job: Any = None
+
+    def answer(self, order: MakeAgain) -> MadeAgain:
+        """Returns the hashes of a range's batches, or why they cannot be made."""
+        try:
+            with as_target(self._program.job.accelerator):
+                job = self._job = self._job or self._build(order)
+                began_at, steps = time.monotonic(), range(order.first, order.last + 1)
+                batches = tuple(hash_of_batch(hashing.batch_totals(job, step, order.record.places)) for step in steps)
+        except MeshcutError as error:
+            return order.answer(self._setup.agent, error=f"On {self._setup.machine}: {error}")
+        return order.answer(self._setup.agent, batches, time.monotonic() - began_at)
+
+    def _build(self, order: MakeAgain) -> Any:
+        """Builds the job, and refuses a machine that has another corpus, such as a spare that no step would run on."""
+        source, code, secret = self._program.job, self._program.code, self._setup.secret
+        with orphans.ended_with_this_process(), recording_sources() as sources:
+            try:
+                job = build_job(replace(source, mesh=order.mesh), code, secret)
+            except BadInput:  # As in the command, a job that no longer takes the commit's mesh is compared as it is.
+                if source.mesh == order.mesh:
+                    raise
+                job = build_job(source, code, secret)
+        if change := find_change(order.record.identity, totals_of(hashing.identify(job, sources)), order.first):
+            raise BadInput(change)
+        return job
+
+
+def main(sock: socket.socket, setup: ChildSetup) -> None:
+    """Runs an auditor in a process that the fork server has just made."""
+    outlive_stop_signals()
+    os.nice(NICENESS)
+    channel = BlockingChannel(sock, MakeAgain)
+    orders, auditor = RequestQueue[MakeAgain](channel), Auditor(setup)
+    with contextlib.suppress(ChannelClosed):
+        while True:
+            channel.send(auditor.answer(orders.next()))

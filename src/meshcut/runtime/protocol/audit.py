@@ -1,0 +1,68 @@
+"""Decides whether a coordinator that takes the lead begins an audit (see job/audit.py), or goes on with the log's.
+
+Every command that resumes a run owes one whole audit of the data as it is now. One that began after the command did
+serves it too, so a standby or a restarted coordinator goes on with that. So does a Slurm job that was requeued before
+its audit was over, because an audit may take longer than any allocation.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from meshcut.checkpoint import CommitLog
+from meshcut.checkpoint.records import Audit, SlurmAllocation
+from meshcut.job.hashes import DataRecord
+
+
+class AuditRequest(msgspec.Struct, frozen=True):
+    """What a command asks of the audit."""
+
+    generation: int
+    """The log's generation when the command read it."""
+    step: int | None = None
+    """The step of the commit that the command resumes, if that records its data."""
+    is_waived: bool = False
+    """Whether the user has allowed the data to change."""
+    waits_for_training: bool = False
+    """Whether it must come after the last step, because it would rewind the one `Stream` that training reads."""
+    allocation: SlurmAllocation | None = None
+
+    def is_served_by(self, audit: Audit | None) -> bool:
+        """Returns whether an audit began late enough to have seen this command's data."""
+        return audit is not None and audit.generation > self.generation
+
+    def is_owed(self, audit: Audit | None) -> bool:
+        """Returns whether an audit has yet to pass before the command may end well, given the log's latest."""
+        is_open = audit is not None and audit.is_open
+        return is_open if self.is_served_by(audit) else not self.is_waived and (is_open or self.step is not None)
+
+
+class AuditTask(msgspec.Struct, frozen=True):
+    """An audit that is under way, and what it compares the batches with."""
+
+    audit: Audit
+    record: DataRecord
+    mesh: dict[str, int]
+    """The mesh of the audited commit, since a job may batch differently on another."""
+
+
+def take_up_audit(log: CommitLog, request: AuditRequest) -> AuditTask | None:
+    """Returns the audit that a new leader is to run, and records it if it is new. Call it before any commit."""
+    found, latest = log.audit, log.latest
+    if not request.is_served_by(found):
+        if request.is_owed(found) and latest and latest.data:
+            begun = Audit(log.generation, latest.data.chain.first - 1, allocation=request.allocation)
+            if found and _was_requeued(found, request) and found.checked >= begun.checked:
+                begun = replace(begun, checked=found.checked, chained=found.chained)
+            log.record_audit(begun, holds_latest=True)
+        elif found and found.is_open:
+            log.record_audit(Audit(log.generation))
+    if (audit := log.audit) is None or not audit.is_open:
+        return None
+    audited = log.checkpoint(audit.steps_held[-1])
+    assert audited and audited.commit.data
+    return AuditTask(audit, audited.commit.data, audited.schema.mesh.sizes)
+
+
+def _was_requeued(audit: Audit, request: AuditRequest) -> bool:
+    before, now = audit.allocation, request.allocation
+    return bool(audit.is_open and before and now and before.job == now.job and before.restarts != now.restarts)

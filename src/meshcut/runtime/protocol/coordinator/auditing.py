@@ -1,0 +1,130 @@
+"""The leader's part in the audit of a resumed run's earlier batches (see job/audit.py).
+
+It gives each machine one range of steps at a time, and repeats that order in every assignment until it has the answer.
+The log holds the resumed commit from before the leader's first commit until the audit has passed. It also has the
+audit's progress, from which a successor goes on. The run does not end well before then.
+"""
+
+from msgspec.structs import replace
+
+from meshcut.job.audit import ChainAudit, Steps, describe_change
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.audit import AuditRequest, AuditTask
+from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+
+REPORT_EVERY_S = 10.0
+"""How often the progress is shown, and recorded in the log."""
+PAUSES_AFTER_ERRORS_S = (1.0, 4.0)
+"""A machine that cannot make a batch tries again after these pauses. Then it leaves the audit to the others."""
+MACHINES_PATIENCE_S = 20.0
+"""Once the last step is committed, the audit waits this long for a machine. Then it is left to the command."""
+
+
+class Auditing:
+    """Runs the audit for one term as the leader. Without a request there is none."""
+
+    def __init__(self, request: AuditRequest | None, log_queue: LogWriteQueue, effects: list[s.Effect]) -> None:
+        self.is_over = request is None
+        """Whether the log has recorded that no audit is owed."""
+        self.failure: str | None = None
+        """The error with which the run must end."""
+        self.lacks_machines = False
+        self._request, self._log_queue, self._effects = request, log_queue, effects
+        self._has_asked = False
+        self._task: AuditTask | None = None
+        self._audit: ChainAudit | None = None
+        self._orders: dict[str, Steps] = {}
+        self._errors: dict[str, list[str]] = {}
+        """For each machine, the errors that it has had in a row."""
+        self._paused_until: dict[str, float] = {}
+        self._reported_at = self._had_machines_at = 0.0
+
+    @property
+    def is_running(self) -> bool:
+        """Whether some batches have yet to be made again."""
+        return self._audit is not None and not self._audit.has_passed
+
+    def begin(self, log: s.LogState) -> None:
+        """Asks the log which audit to run, once any rollback is done. Call it before asking for a commit."""
+        if self._request and not self._has_asked and not log.has_proposal:
+            self._has_asked = True
+            self._log_queue.ask(s.BeginAudit(self._request))
+
+    def recorded(self, now: float, answer: s.AuditRecorded) -> None:
+        """Takes the log's answer."""
+        self.is_over = not answer.is_open
+        if task := answer.task:
+            self._task, self._had_machines_at = task, now
+            self._audit = ChainAudit(task.record.chain, task.audit.checked, task.audit.chained)
+            self._report(now)
+
+    def order_for(self, now: float, agent: str, may_begin: bool) -> m.MakeAgain | None:
+        """Returns what a machine should be making. It gets a new range only if it `may_begin` one."""
+        if not self._task or not self._audit or self._audit.has_passed:
+            return None
+        is_free = agent not in self._orders and now >= self._paused_until.get(agent, now)
+        if may_begin and is_free and (steps := self._audit.hand_out(now)):
+            self._orders[agent] = steps
+        if agent not in self._orders:
+            return None
+        return m.MakeAgain(self._task.audit.generation, *self._orders[agent], self._task.record, self._task.mesh)
+
+    def hear(self, now: float, answer: m.MadeAgain) -> bool:
+        """Takes a machine's answer, and returns whether that was for its current order."""
+        agent, steps, task, audit = answer.agent, (answer.first, answer.last), self._task, self._audit
+        if not task or not audit or answer.audit != task.audit.generation or self._orders.get(agent) != steps:
+            return False
+        del self._orders[agent]
+        if answer.error:
+            audit.take_back(steps)
+            self._errors.setdefault(agent, []).append(answer.error)
+            pauses_s = (*PAUSES_AFTER_ERRORS_S, float("inf"))
+            self._paused_until[agent] = now + pauses_s[len(self._errors[agent]) - 1]
+            return True
+        self._errors.pop(agent, None)
+        had_passed = audit.has_passed
+        audit.answer(answer.first, answer.batches, answer.seconds)
+        if audit.changed:
+            self.failure = explain_change(describe_change(audit.changed), task.audit.steps_held[0])
+        elif audit.has_passed and not had_passed:
+            self._report(now)
+        return True
+
+    def tick(self, now: float, agents: list[str], is_trained: bool, able: list[str]) -> None:
+        """Takes back the ranges of machines that have gone, gives up if none can make its batches, and reports.
+
+        `able` are those of the connected `agents` that may begin a range.
+        """
+        if not self._task or not self._audit or self._audit.has_passed:
+            return
+        for agent in self._orders.keys() - agents:
+            self._audit.take_back(self._orders.pop(agent))
+        if able and all(len(self._errors.get(agent, ())) > len(PAUSES_AFTER_ERRORS_S) for agent in able):
+            problem = f"an earlier batch can no longer be made. {self._errors[able[0]][-1]}"
+            self.failure = explain_change(problem, self._task.audit.steps_held[0])
+        if able or not is_trained:
+            self._had_machines_at = now
+        self.lacks_machines = now - self._had_machines_at >= MACHINES_PATIENCE_S
+        if now - self._reported_at >= REPORT_EVERY_S:
+            self._report(now)
+
+    def _report(self, now: float) -> None:
+        """Shows the progress, and has the log record it. Recording that the audit has passed releases the commits."""
+        assert self._task and self._audit
+        audit, recorded, self._reported_at = self._audit, self._task.audit, now
+        fields: dict[str, object] = {"first": audit.chain.first, "checked": audit.checked, "last": audit.chain.last}
+        self._effects.append(s.Record("data_check", fields))
+        if audit.has_passed or (audit.checked > recorded.checked and not self._log_queue.has(s.RecordAudit)):
+            progress = replace(recorded, checked=audit.checked, chained=audit.chained)
+            self._task = replace(self._task, audit=progress)
+            self._log_queue.ask(s.RecordAudit(replace(progress, held=()) if audit.has_passed else progress))
+
+
+def explain_change(problem: str, step: int) -> str:
+    """Returns the error of a run whose earlier batches are not as they were. `step` is the one that was resumed."""
+    return (
+        f"The data is not what the run was trained on: {problem.rstrip('.')}.\n"
+        f"The commit of step {step} is kept, and the steps after it may have trained on the changed data. Put the data "
+        f"back, and go back to that commit with --from-step {step}. To accept the change, add --allow-change data."
+    )

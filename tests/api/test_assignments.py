@@ -1,0 +1,132 @@
+"""A job file runs in a fresh process, so a value that its caller has assigned to one of its modules is refused."""
+
+import importlib
+import sys
+import warnings
+
+import pytest
+
+from meshcut.errors import BadInput
+from meshcut.job import assignments
+from meshcut.job.child import Surroundings
+
+CONFIG = """
+import argparse, collections, dataclasses, enum, functools, logging, pathlib, re, threading, typing
+import jax, jax.numpy as jnp, numpy as np, optax
+from jax.numpy import tanh
+from jax.sharding import PartitionSpec
+
+RATE, SCALE, _HIDDEN, NOTHING = 0.01, np.float32(1), 1, None
+TABLE, ON_DEVICE, KEY = np.zeros(1 << 16), jnp.ones(3), jax.random.key(0)
+NAMES, SIZES, FOLDER, DTYPE = {"a", "b", "c", "d"}, {"width": [1, 2]}, pathlib.Path("data"), jnp.float32
+ARGUMENTS, COUNTS, RULE = argparse.Namespace(rate=1), collections.Counter(a=1), PartitionSpec("data")
+OPTIMIZER, RANDOM, ACTIVATION = optax.adam(0.1), np.random.default_rng(0), lambda x: x + 1
+log, lock, pattern, CYCLE = logging.getLogger(__name__), threading.Lock(), re.compile("a+"), []
+CYCLE.append(CYCLE)
+
+class Kind(enum.Enum):
+    A, B = 1, 2
+
+@dataclasses.dataclass(slots=True)
+class Model:
+    width: int = 1
+
+class Defaults:
+    depth = 1
+    def layer(self, x: typing.Any): return x
+
+@jax.jit
+def loss(x): return x
+
+@functools.cache
+def schedule(step, peak=1): return peak
+
+def warm_up(steps=10): return steps
+
+MODEL, KIND = Model(), Kind.A
+"""
+ASSIGNMENTS = [
+    "RATE = 0.05",
+    "SCALE = np.float32(5)",
+    "SCALE = np.float64(1)",
+    "_HIDDEN = 2",
+    "NOTHING = 0",
+    "NEW = 1",
+    "TABLE[40_000] = 1",
+    "ON_DEVICE = jnp.zeros(3)",
+    "KEY = jax.random.key(1)",
+    "NAMES.add('e')",
+    "SIZES['width'][1] = 3",
+    "FOLDER = pathlib.Path('other')",
+    "DTYPE = jnp.bfloat16",
+    "ARGUMENTS.rate = 2",
+    "COUNTS['a'] += 1",
+    "RULE = PartitionSpec('model')",
+    "OPTIMIZER = optax.adam(0.2)",
+    "RANDOM = np.random.default_rng(1)",
+    "ACTIVATION = lambda x: x + 2",
+    "tanh = jnp.sin",
+    "MODEL.width = 2",
+    "KIND = Kind.B",
+    "Defaults.depth = 2",
+    "Defaults.layer = warm_up",
+    "loss = jax.jit(warm_up)",
+    "warm_up.__defaults__ = (20,)",
+]
+
+
+@pytest.fixture
+def imported(tmp_path, monkeypatch):
+    """Imports a text as the module `sweep_config`."""
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+
+    def imported(text):
+        (tmp_path / "sweep_config.py").write_text(text)
+        return importlib.import_module("sweep_config")
+
+    yield imported
+    del sys.modules["sweep_config"]
+
+
+def refuse(module):
+    assignments.refuse_assignments([module.__file__], Surroundings.here())
+
+
+@pytest.mark.parametrize("assignment", ASSIGNMENTS)
+def test_any_assignment_changes_the_hash_of_its_global(imported, assignment):
+    before = assignments._hash_globals(config := imported(CONFIG))
+    exec(assignment, vars(config))
+    name = assignment.replace(".", " ").replace("[", " ").split()[0]
+    assert assignments._hash_globals(config)[name] != before.get(name)
+
+
+@pytest.mark.processes
+def test_a_module_that_has_only_been_used_is_accepted_and_one_that_is_assigned_to_is_not(imported):
+    config = imported(CONFIG)
+    config.loss(1.0), config.schedule(1), config.Model(2), config.Kind(2), config.log.info("a"), str(config.FOLDER)
+    with warnings.catch_warnings(action="error"):
+        refuse(config)
+    config.SCALE = config.np.float32(5)
+    with pytest.raises(BadInput, match=r"sweep_config.SCALE has another value(.|\n)*settings"):
+        refuse(config)
+
+
+@pytest.mark.processes
+def test_an_edit_to_the_file_between_calls_is_no_assignment(imported):
+    refuse(config := imported("RATE = 1"))
+    imported("RATE = 2")
+    refuse(config)
+    config.RATE = 3
+    with pytest.raises(BadInput):
+        refuse(config)
+
+
+@pytest.mark.processes
+def test_a_value_that_no_two_imports_share_is_warned_of_and_refused_once_it_changes(imported):
+    config = imported("import os\nLABEL = os.getpid()")
+    with pytest.warns(UserWarning, match="sweep_config.LABEL"):
+        refuse(config)
+    config.LABEL = 0
+    with pytest.raises(BadInput):
+        refuse(config)
