@@ -158,7 +158,8 @@ class Numbers(torch.utils.data.Dataset):
 def build(mesh, size, context):
     options = {"num_workers": 1, "multiprocessing_context": context, "persistent_workers": True}
     batch = meshcut.data.Stream(torch.utils.data.DataLoader(Numbers(), int(size), collate_fn=np.stack, **options))
-    return meshcut.Job(mesh, lambda key: np.int32(0), batch, lambda total, x: (total + x.sum(), {"sum": total + x.sum()}))
+    step = lambda total, x: (total + x.sum(), {"sum": total + x.sum()})
+    return meshcut.Job(mesh, lambda key: np.int32(0), batch, step)
 """
 SWEEP = """
 import meshcut, sys

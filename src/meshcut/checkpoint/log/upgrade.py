@@ -45,9 +45,17 @@ def _forget_the_hash_of_phrases(run: Record) -> None:
     run["invocation"]["data_hash"] = ""
 
 
+def _name_the_failure_domains(entry: Record) -> None:
+    """A placement named the machines that it took to share a disk. That says where the copies of its time were put."""
+    if entry["body"]["type"] == "placement":
+        for machine in entry["body"]["machines"]:
+            machine["domain"] = machine.pop("shares_disk_with", machine["name"])
+
+
 _ENTRY_STEPS: Steps = {
     1: [
         _type_the_data,
+        _name_the_failure_domains,
     ],
 }
 
