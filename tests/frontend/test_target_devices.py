@@ -8,7 +8,6 @@ import pytest
 from jax import default_backend
 
 import meshcut
-from meshcut.backends.accelerator import compiler
 from meshcut.hardware import TARGETS
 from meshcut.job import as_target
 
@@ -61,11 +60,16 @@ def test_a_trace_for_one_platform_is_not_reused_for_another():
     assert seen == [*"cgtc"]
 
 
+WITHOUT_A_COMPILER = """
+from meshcut.backends.accelerator import compiler
+compiler.compiler_version = lambda target: "none 0"
+compiler.compile_module = lambda *_, **__: compiler.Report(device_bytes=1 << 20)
+"""
+
+
 @pytest.mark.parametrize(("target", "platform"), [("h100", "gpu"), ("tpu-v4", "tpu")])
-def test_a_job_is_imported_built_traced_and_checked_as_the_target(tmp_path, monkeypatch, target, platform):
-    monkeypatch.setattr(compiler, "compiler_version", lambda target: "none 0")
-    monkeypatch.setattr(compiler, "compile_module", lambda *_, **__: compiler.Report(device_bytes=1 << 20))
-    (job := tmp_path / "job.py").write_text(JOB.format(platform=platform))
+def test_a_job_is_imported_built_traced_and_checked_as_the_target(tmp_path, target, platform):
+    (job := tmp_path / "job.py").write_text(JOB.format(platform=platform) + WITHOUT_A_COMPILER)
     with pytest.raises(meshcut.BadInput, match="AssertionError"):
         meshcut.plan(job, {"x": 2})
     assert meshcut.check(job, {"x": 2}, target=target, virtual=True)

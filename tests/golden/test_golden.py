@@ -15,6 +15,7 @@ import pytest
 
 import meshcut
 from meshcut.ir.printer import print_region
+from meshcut.job import JobSpec, load_job
 from tests.support.examples import EXAMPLES, SIZED
 from tests.support.jax_versions import IS_OLDEST
 
@@ -26,10 +27,11 @@ RECORDED_IN_FULL = ("quickstart", "decoder")
 
 
 def plan_of(example: str) -> meshcut.Plan:
+    """Builds the job in this process, so that its graphs can be read."""
+    path = str(EXAMPLES / f"{example}.py")
     if example == "quickstart":
-        return meshcut.plan(EXAMPLES / "quickstart.py", {"data": 3, "model": 2})
-    mesh = importlib.import_module(example).MESHES["tiny"][-1]
-    return meshcut.plan(EXAMPLES / f"{example}.py", mesh, settings={"size": "tiny"})
+        return meshcut.plan(load_job(JobSpec(path), {"data": 3, "model": 2}))
+    return meshcut.plan(load_job(JobSpec(path, {"size": "tiny"}), importlib.import_module(example).MESHES["tiny"][-1]))
 
 
 def summary(plan: meshcut.Plan) -> str:

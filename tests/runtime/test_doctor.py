@@ -24,7 +24,7 @@ def failed(report):
 
 
 def test_its_job_makes_a_collective_of_each_kind():
-    plan = meshcut.plan(job.__file__, {job.BETWEEN: 2, job.INSIDE: 3})
+    plan = meshcut.plan(job.build({job.BETWEEN: 2, job.INSIDE: 3}))
     transfers = [pair for each in plan.compiled.program.main.walk() for pair in getattr(each, "transfers", ())]
     kinds = Counter(transfer.kind for transfer, _ in transfers if transfer.shape[-1:] == (4,))
     assert {Kind.ALL_GATHER, Kind.REDUCE_SCATTER, Kind.ALL_REDUCE, Kind.ALL_TO_ALL} <= kinds.keys(), kinds

@@ -160,7 +160,7 @@ def _launch(
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
 
-    latest, damage = log.as_proposed().latest, None
+    latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)
     if latest and is_done and not cluster.etcd:
         damage = _confirm_last_commit(training, cluster, log)
@@ -168,9 +168,10 @@ def _launch(
         if not cluster.needs_other_machines(training):
             if damage:
                 raise checkpoint.Damaged(damage)
-            reporter.note(f"Nothing is left to train: step {latest.step} is committed, and --steps is the total.")
+            idle = f"Nothing is left to do: step {latest.step} is committed, and --steps is the total."
             reporter.record("resume", step=latest.step, generation=log.generation)
             if not prepared.audit.is_owed(log.audit) and not (log.audit and log.audit.is_open):
+                reporter.note(idle)
                 return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
@@ -203,6 +204,8 @@ def _launch(
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     is_unfinished = is_unfinished or outcome.unaudited == "stopped"
     stopped_by = signals.received or (signal.SIGTERM.value if is_unfinished else None)
+    if idle and not stopped_by:
+        reporter.note(idle)
     return reporter.result(bundle, _as_logged(outcome, log, stopped_by) if stopped_by else outcome, stopped_by)
 
 
