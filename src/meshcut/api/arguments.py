@@ -10,9 +10,11 @@ from dataclasses import replace
 from typing import Any
 
 from meshcut.api.in_child import axis_sizes, is_file
-from meshcut.compiler import Options, accelerator_of, choose_mesh
+from meshcut.compiler import Compiled, Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.job import Job, JobSpec, load_job
+from meshcut.runtime.launch.initial_weights import choose_start, compile_from
+from meshcut.weights import Weights
 
 
 def resolve_job(
@@ -48,6 +50,11 @@ def resolve_mesh(
     if devices is not None or settings:
         raise BadInput("`devices` and `settings` are for build(), and this job is built already. Give its file's path.")
     return axis_sizes(mesh or getattr(job, "mesh", None))
+
+
+def plan_job(job: Job, options: Options, weights: tuple[Weights, ...]) -> Compiled:
+    """Compiles a job that is built already, with whatever it needs to start from these weights and its own."""
+    return compile_from(job, choose_start(job, weights, options), options)
 
 
 def job_spec(path: Any, settings: Mapping[str, str] | None, options: Options, text: bytes | None) -> JobSpec:

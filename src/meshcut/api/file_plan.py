@@ -13,16 +13,17 @@ from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Any, NoReturn
 
-from meshcut.api.arguments import job_spec, resolve_job
+from meshcut.api.arguments import job_spec, plan_job, resolve_job
 from meshcut.api.in_child import JobFile, Vetting
 from meshcut.backends.executable import Bundle
-from meshcut.compiler import Compiled, Options, compile_job
+from meshcut.compiler import Compiled, Options
 from meshcut.errors import BadInput
 from meshcut.job import load_job
 from meshcut.job.child import Child
 from meshcut.job.frozen import JobCode
 from meshcut.job.load import read_job_file
 from meshcut.report.plan import Plan
+from meshcut.weights import Weights
 
 MOST_PROCESSES = 2
 
@@ -42,6 +43,7 @@ class Request:
     devices: int | None
     settings: Mapping[str, str] | None
     options: Options
+    weights: tuple[Weights, ...]
 
 
 def _member(name: str) -> Any:
@@ -116,7 +118,7 @@ def _plan(request: Request, vet: Vetting) -> tuple[Bundle, bytes, int | None, Jo
     global _own_plan
     text = read_job_file(request.path)
     job = resolve_job(request.path, request.mesh, request.devices, request.settings, request.options, text)
-    compiled = compile_job(job, request.options)
+    compiled = plan_job(job, request.options, request.weights)
     _own_plan = Plan(compiled, request.title)
     return compiled.bundle, compiled.plan_file, compiled.cap_bytes, vet(JobCode.capture(request.path, text))
 
@@ -126,7 +128,8 @@ def _replay(request: Request, code: JobCode) -> None:
     code.install()
     spec = job_spec(request.path, request.settings, request.options, code.job_file.text)
     with warnings.catch_warnings(action="ignore"):  # The caller has had them.
-        _own_plan = Plan(compile_job(load_job(spec, request.mesh or {}), request.options), request.title)
+        job = load_job(spec, request.mesh or {})
+        _own_plan = Plan(plan_job(job, request.options, request.weights), request.title)
 
 
 def _answer(name: str, arguments: tuple[Any, ...] | None, keywords: Mapping[str, Any]) -> Any:

@@ -45,6 +45,15 @@ def _forget_the_hash_of_phrases(run: Record) -> None:
     run["invocation"]["data_hash"] = ""
 
 
+def _list_the_sources_of_weights(run: Record) -> None:
+    """A run had one source of weights, as the text "PATH" or "PREFIX=PATH" with an absolute path, in two places."""
+    invocation = run["invocation"]
+    if text := invocation["policy"].pop("init_from", None):
+        prefix, _, path = ("", "", text) if text.startswith("/") else text.partition("=")
+        weights = invocation.get("weights") or {"arrays": {}, "stamps": {}}
+        invocation["weights"] = weights | {"sources": [{"path": path, "prefix": prefix}]}
+
+
 def _name_the_failure_domains(entry: Record) -> None:
     """A placement named the machines that it took to share a disk. That says where the copies of its time were put."""
     if entry["body"]["type"] == "placement":
@@ -63,6 +72,7 @@ _RUN_STEPS: Steps = {
     1: [
         _describe_the_command,
         _forget_the_hash_of_phrases,
+        _list_the_sources_of_weights,
     ],
 }
 
