@@ -2,21 +2,20 @@
 
 import contextlib
 import shutil
-import socket
 import time
 from pathlib import Path
 
 import pytest
 
 from meshcut import checkpoint, rpc
+from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import STEPS, Command, eventually, files_of, train
 
 pytestmark = pytest.mark.processes
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+    return f"127.0.0.1:{free_ports(1)}"
 
 
 class Machines(contextlib.ExitStack):
