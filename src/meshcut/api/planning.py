@@ -4,13 +4,13 @@ import os
 from collections.abc import Mapping
 from typing import Any, Unpack
 
-from meshcut.api.arguments import is_file, resolve_job, running_job_code
+from meshcut.api.arguments import plan_job, resolve_job
+from meshcut.api.file_plan import FilePlan, Request
+from meshcut.api.in_child import JobFile, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
-from meshcut.compiler import Compiled, Options
-from meshcut.job import Job
+from meshcut.job.target_devices import on_host
 from meshcut.report.plan import Plan
-from meshcut.runtime.launch.initial_weights import choose_start, compile_from
-from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
+from meshcut.weights import Patterns, Renamings, Sources, parse_sources
 
 
 def plan(
@@ -27,7 +27,8 @@ def plan(
     """Compiles a job from shapes alone, and returns a plan that says what it holds and sends, and why.
 
     Args:
-        job: A `meshcut.Job`, or the path of a file that defines `build(mesh, **settings)`.
+        job: A `meshcut.Job`, or the path of a file that defines `build(mesh, **settings)`. A file runs in a
+            fresh process.
         mesh: The axis sizes, such as `{"data": 64, "model": 8}`. A `Job` has its own, which is the default.
         devices: A number of devices, in place of `mesh`, for a job file. Meshcut then chooses the mesh.
         settings: The further arguments of a job file's `build`, as strings.
@@ -41,11 +42,9 @@ def plan(
         DoesNotFit: No plan stays under the memory cap. The message lists the largest arrays, and what would fit.
     """
     chosen, weights = compiler_options(options), parse_sources(init_from, rename, ignore_weights)
-    with running_job_code(job):
-        compiled = plan_job(resolve_job(job, mesh, devices, settings, chosen), chosen, weights)
-    return Plan(compiled, os.path.basename(job) if is_file(job) else "job")
-
-
-def plan_job(job: Job, options: Options, weights: tuple[Weights, ...]) -> Compiled:
-    """Compiles a job that is built already, with whatever it needs to start from these weights and its own."""
-    return compile_from(job, choose_start(job, weights, options), options)
+    if is_file(job):
+        sizes = None if mesh is None else axis_sizes(mesh)
+        request = Request(os.fspath(job), os.path.basename(job), sizes, devices, dict(settings or {}), chosen, weights)
+        return FilePlan(request, JobFile.named(job))
+    with on_host():
+        return Plan(plan_job(resolve_job(job, mesh, devices, settings, chosen), chosen, weights), "job")

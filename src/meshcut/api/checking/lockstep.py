@@ -31,7 +31,8 @@ from meshcut.ir import Region
 from meshcut.ir.evaluate import evaluate
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import from_stored, to_stored
-from meshcut.job import Job, named_leaves, user_code
+from meshcut.job import Job, named_leaves
+from meshcut.job.user_code import user_code
 from meshcut.runtime.launch.initial_weights import Start
 
 logger = logging.getLogger(__name__)
