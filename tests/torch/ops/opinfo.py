@@ -34,6 +34,8 @@ UP_TO_SIGN = {
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),
 }
 """The vectors of these factorizations have no defined sign, so something that does not depend on it is compared."""
+ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median")
+"""PyTorch does not say which of several equal elements these return, so their samples are made free of ties."""
 
 
 @cache
@@ -74,6 +76,15 @@ def as_function(info, sample, dtype):
         return results, torch.autograd.grad(outputs, variables, weights, materialize_grads=True)
 
     inputs = [each.detach().resolve_conj().clone(memory_format=torch.contiguous_format) for each in tensors]
+    if info.name in ANY_TIE and inputs[0].numel():
+        if inputs[0].numel() > (2 if dtype == torch.bool else 127 if dtype.itemsize < 4 else 1 << 20):
+            return None
+        inputs[0] = (
+            torch.randperm(inputs[0].numel())
+            .reshape(inputs[0].shape)
+            .to(dtype)
+            .where(inputs[0] == inputs[0], inputs[0])
+        )
     for count in range(len(wanted), -1, -1):  # Some arguments, such as a loss's weights, may not have a gradient.
         wanted[count:] = [False] * (len(wanted) - count)
         try:
@@ -120,9 +131,27 @@ def judge(info, sample, dtype):
         return "wrong", f"{failed}, {len(results)} results"
     compares_values = not is_random and not UNDEFINED.fullmatch(info.name)
     for position, pair in enumerate(zip(results, expected, strict=True)):
-        if found := difference(*pair, compares_values):
+        if (found := difference(*pair, compares_values)) and not _is_as_accurate(function, inputs, position, *pair):
             return "wrong", f"result {position}: {found}"
     return "right", ""
+
+
+def _is_as_accurate(function, inputs, position, result, expected):
+    """Tells whether a result is at most four times as far as eager PyTorch's from what it computes in 64 bits."""
+    if result is None or (result.shape, result.dtype) != (expected.shape, expected.dtype) or result.itemsize == 1:
+        return False
+    wide = [x.cdouble() if x.is_complex() else x.double() if x.is_floating_point() else x for x in inputs]
+    try:
+        exact = eager(function, *wide)[position].detach()
+    except RuntimeError:
+        return False
+    if not difference(result, exact.to(result.dtype), True):
+        return True
+    ours, theirs = ((each.detach().to(exact.dtype) - exact).abs() for each in (result, expected))
+    return bool(
+        torch.equal(result.isfinite(), expected.isfinite())
+        and ours.nan_to_num(0, 0).max() <= 4 * theirs.nan_to_num(0, 0).max()
+    )
 
 
 def _draws(function, inputs):
@@ -163,8 +192,14 @@ def _run_and_forget(job):
 def core_operators():
     """Returns the operators of Core ATen whose results' shapes do not depend on data."""
     names = (each.removeprefix("aten::") for each in torch._C._dispatch_get_all_op_names() if each.startswith("aten::"))
-    ops = [getattr(getattr(torch.ops.aten, name.partition(".")[0]), name.partition(".")[2] or "default") for name in names]
-    return [op for op in ops if torch.Tag.core in op.tags and op.name() not in ("aten::nonzero", "aten::_local_scalar_dense")]
+    ops = [
+        getattr(getattr(torch.ops.aten, name.partition(".")[0]), name.partition(".")[2] or "default") for name in names
+    ]
+    return [
+        op
+        for op in ops
+        if torch.Tag.core in op.tags and op.name() not in ("aten::nonzero", "aten::_local_scalar_dense")
+    ]
 
 
 def main():

@@ -70,3 +70,19 @@ def primitives(function, *tensors):
             needed.update(map(id, equation.invars))
             names.append(equation.primitive.name)
     return names[::-1]
+
+
+def draw(*shape):
+    return torch.randn(shape, generator=torch.Generator().manual_seed(sum(shape)))
+
+
+def with_gradients(function):
+    """Returns a function that also gives the gradients of a weighted sum of the results, for each float argument."""
+
+    def both(*tensors):
+        variables = [each.requires_grad_() for each in tensors if each.is_floating_point()]
+        results = private.leaves(function(*tensors))
+        sum((x.flatten() * torch.arange(1, x.numel() + 1).sin()).sum() for x in results if x.requires_grad).backward()
+        return results, [each.grad for each in variables]
+
+    return both

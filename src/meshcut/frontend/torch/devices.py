@@ -17,7 +17,8 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 from meshcut.frontend.torch import private
 
 _ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
-_RUNS_USER_CODE = (torch.Tensor.backward, torch.autograd.backward, torch.autograd.grad)
+_TRANSPARENT = ("backward", "grad", "multi_head_attention_forward", "gaussian_nll_loss")
+"""PyTorch leaves a mode while it handles a call. These run hooks, recomputations or functions that need the mode."""
 
 # These are the lists in PyTorch's autocast_mode.h. CUDA's other operators run in float32.
 _NARROW_ON_GPU = """_convolution conv1d conv2d conv3d conv_tbc conv_transpose1d conv_transpose2d conv_transpose3d
@@ -57,8 +58,8 @@ class OnCpu(TorchFunctionMode):
             kwargs = kwargs | {"pin_memory": False}
         if name in ("to", "_parse_to"):
             args = tuple("cpu" if _is_accelerator(each) else each for each in args)
-        if name in ("backward", "grad") and function in _RUNS_USER_CODE:
-            with self:  # PyTorch leaves a mode while it handles a call, but hooks and recomputations need it.
+        if name in _TRANSPARENT:
+            with self:
                 return redispatch_function(function, types, args, kwargs)
         return self.call(function, name, args, kwargs)
 

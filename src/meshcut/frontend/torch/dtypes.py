@@ -96,4 +96,6 @@ def cast(x: Any, dtype: Any) -> Any:
         x = jnp.real(x)
     if category(x.dtype) == 2 and category(dtype) == 1 and np.dtype(dtype).itemsize < 4:
         x = x.astype(jnp.int32)  # XLA would saturate.
+    if x.dtype == np.bool_ and is_inexact(dtype):
+        x = x.astype(np.uint8)  # XLA turns a product with a converted boolean into a selection, which drops NaNs.
     return jnp.asarray(x, dtype)

@@ -10,7 +10,8 @@ from typing import Any, Protocol
 import torch
 
 from meshcut.frontend.torch import devices, private
-from meshcut.frontend.torch.dtypes import Array
+from meshcut.frontend.torch.assertions import outcome_without_error
+from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -20,6 +21,8 @@ class Knowledge(Protocol):
     def is_known(self, tensor: torch.Tensor) -> bool: ...
 
     def concrete(self, tensor: torch.Tensor) -> Array: ...
+
+    def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None: ...
 
 
 _FROM_DATA = ("tensor", "as_tensor", "asarray", "scalar_tensor", "new_tensor")
@@ -41,7 +44,13 @@ class Functions(devices.OnCpu):
             return function(*args)
         if name in ("item", "tolist", "numpy", "__array__") and isinstance(args[0], TracedTensor):
             return self._to_python(name, *args, **kwargs)
-        if function is torch.nn.functional.scaled_dot_product_attention:
+        if name == "__bool__" and args[0].numel() == 1 and not self._knowledge.is_known(args[0]):
+            if (outcome := outcome_without_error()) is not None:
+                self._knowledge.assume(args[0], outcome, "this assertion fails, or this test raises an error")
+                return outcome
+        elif name == "__setitem__" and _is_masked_broadcast(*args):
+            return _set_under_mask(*args)
+        elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
         if name.startswith("_foreach_"):
             with self:
@@ -50,7 +59,21 @@ class Functions(devices.OnCpu):
             return stacked
         if _has_number(args) or _has_number(kwargs.values()):
             return _with_numbers(function, name, list(args), dict(kwargs))
+        try:
+            return function(*args, **kwargs)
+        except RuntimeError as error:
+            if not private.lacks_data(error):
+                raise
+        args, kwargs = private.map_leaves(self._as_real_sizes, (args, kwargs))
         return function(*args, **kwargs)
+
+    def _as_real_sizes(self, leaf: Any) -> Any:
+        """Makes a tensor of integers real, for the C++ functions that read sizes from one, as `tensor_split` does."""
+        if not isinstance(leaf, TracedTensor) or leaf.dtype != torch.int64:
+            return leaf
+        array = self._knowledge.concrete(leaf)
+        with private.without_modes():
+            return tensor_of(array)
 
     def _to_python(self, name: str, tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
         if name in ("item", "tolist") and not self._knowledge.is_known(tensor):
@@ -62,6 +85,18 @@ class Functions(devices.OnCpu):
             return getattr(array, name)()
         array.flags.writeable = False  # In eager PyTorch, a write to it would change the tensor.
         return array.astype(*args) if args and args[0] else array
+
+
+def _is_masked_broadcast(x: torch.Tensor, index: Any, value: Any) -> bool:
+    is_mask = isinstance(index, torch.Tensor) and index.dtype == torch.bool and index.shape == x.shape[: index.ndim]
+    return is_mask and isinstance(value, torch.Tensor) and value.shape[: index.ndim - x.ndim or None].numel() == 1
+
+
+def _set_under_mask(x: torch.Tensor, mask: torch.Tensor, value: torch.Tensor) -> None:
+    """Does `x[mask] = value` by selection. Autograd's own gradient of `value` has a shape that depends on the mask."""
+    after = x.ndim - mask.ndim
+    value = value.reshape(value.shape[max(value.ndim - after, 0) :])
+    x.copy_(torch.where(mask.reshape(*mask.shape, *[1] * after), value.to(x.dtype), x))
 
 
 def _has_number(arguments: Any) -> bool:

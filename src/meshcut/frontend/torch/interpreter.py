@@ -26,6 +26,7 @@ from meshcut.frontend.torch.values import Call, Origin, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 
 _KERNELS: dict[Hashable, Kernel] = {}
+_BUILDING: set[Hashable] = set()
 
 
 class _Kind(Enum):
@@ -99,7 +100,7 @@ class Interpreter(private.DispatchMode):
         inputs = [self.operand(each) for each in operands] + ([key] if key else [])
         if not (kernel := _KERNELS.get((signature, key and key.dtype))):
             try:
-                kernel = _KERNELS[signature, key and key.dtype] = _build(op, args, kwargs, key)
+                kernel = _KERNELS[signature, key and key.dtype] = _build(signature, op, args, kwargs, key)
             except refusals.Untraceable:
                 if not all(each.is_known for each in inputs):
                     raise
@@ -224,11 +225,16 @@ class Interpreter(private.DispatchMode):
         return self.apply(_converting(value.shape, value.dtype, tuple(shape), dtype), [value])[0]
 
 
-def _build(op: private.Operator, args: Any, kwargs: Any, key: Value | None) -> Kernel:
+def _build(signature: Hashable, op: private.Operator, args: Any, kwargs: Any, key: Value | None) -> Kernel:
+    if signature in _BUILDING:  # Its decomposition has come round to itself.
+        raise refusals.no_translation(op.name())
+    _BUILDING.add(signature)
     try:
         return kernels.build(op, args, kwargs, key, _decompose)
     except NotImplementedError as error:
         raise refusals.no_translation(op.name(), str(error)) from None
+    finally:
+        _BUILDING.remove(signature)
 
 
 def _decompose(function: Callable[..., Any], arguments: Any, key: Any) -> tuple[list[Any], dict[int, Any]]:

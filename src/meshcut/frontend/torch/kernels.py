@@ -97,11 +97,12 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
         each and (after[each.operand] if isinstance(each, Same) else _type(each[0], each[3])) for each in targets
     ]
     outs = {each.name for each in private.schema(op).arguments if each.is_out}
+    contiguous = [each.is_contiguous() for each in operands]
     changed: dict[int, Any] = {}
     messages: list[str] = []
 
     def compute(*arrays: Any) -> list[Any]:
-        context = registry.Translating(expected, arrays[-1] if key else None)
+        context = registry.Translating(expected, contiguous, arrays[-1] if key else None, decomposer)
         token = registry.translating.set(context)
         try:
             positional, named = substitute((args, kwargs), iter(arrays))
@@ -139,7 +140,9 @@ def _infer(op: private.Operator, args: Any, kwargs: Any, operands: Sequence[torc
         args, kwargs = substitute((args, kwargs), iter(stand_ins))
         try:
             returned = registry.SHAPE_RULES.get(private.schema(op).name, op)(*args, **kwargs)
-        except private.DEPENDS_ON_DATA:
+        except private.VALUE_DEPENDS_ON_DATA:
+            raise refusals.python_reads_data() from None
+        except private.SHAPE_DEPENDS_ON_DATA:
             raise refusals.shape_depends_on_data(op.name()) from None
         except private.NO_SHAPE_RULE:
             raise refusals.no_translation(op.name(), "PyTorch has no rule for its shapes (register_fake)") from None
@@ -183,6 +186,8 @@ def _decomposition(op: private.Operator, outs: set[str]) -> Callable[..., Any]:
             return form
         if function := registry.DECOMPOSITIONS.get(private.schema(form).name) or private.decomposition(form):
             return function
+    if function := private.definition(op):
+        return function
     raise refusals.no_translation(op.name())
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
-from functools import cache
+from functools import cache, partial
 from typing import Any
 from unittest import mock
 
@@ -19,7 +19,8 @@ from torch.utils import _pytree
 from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes, _pop_mode, _push_mode
 
 Operator = OpOverload
-DEPENDS_ON_DATA = (DataDependentOutputException, DynamicOutputShapeException)
+VALUE_DEPENDS_ON_DATA = DataDependentOutputException
+SHAPE_DEPENDS_ON_DATA = DynamicOutputShapeException
 NO_SHAPE_RULE = (UnsupportedOperatorException, NotImplementedError)
 
 map_leaves: Callable[..., Any] = _pytree.tree_map
@@ -67,18 +68,25 @@ def overload_name(op: Operator) -> str:
 
 
 def is_composite(op: Operator) -> bool:
-    """Tells whether PyTorch defines an operator by calls to others, in C++."""
-    return op.namespace != "prim" and torch._C._dispatch_has_kernel_for_dispatch_key(op.name(), _COMPOSITE)
+    """Tells whether PyTorch defines an operator by calls to others. Decompositions use `prims`, which call ATen."""
+    return op.namespace == "prims" or torch._C._dispatch_has_kernel_for_dispatch_key(op.name(), _COMPOSITE)
 
 
 def call_composite(op: Operator, *args: Any, **kwargs: Any) -> Any:
-    return op._op_dk(_COMPOSITE, *args, **kwargs)
+    return op.impl_aten(*args, **kwargs) if op.namespace == "prims" else op._op_dk(_COMPOSITE, *args, **kwargs)
 
 
 @cache
 def decomposition(op: Operator) -> Callable[..., Any] | None:
     """Returns PyTorch's Python definition of an operator in terms of simpler ones, if it has one."""
     return decomposition_table.get(op)
+
+
+def definition(op: Operator) -> Callable[..., Any] | None:
+    """Returns the C++ kernel that serves an ATen operator on every device, which works by calling other operators."""
+    key = torch._C.DispatchKey.CompositeExplicitAutograd
+    has_one = op.namespace == "aten" and torch._C._dispatch_has_kernel_for_dispatch_key(op.name(), key)
+    return partial(op._op_dk, key) if has_one else None
 
 
 def autocast_operators(device: str) -> set[str]:
@@ -151,3 +159,13 @@ class pushed:
 def without_starting_cuda() -> AbstractContextManager[Any]:
     """Lets a call that names a CUDA device reach a function mode. Some start CUDA first, which a CPU build refuses."""
     return mock.patch.object(torch.cuda, "_lazy_init", lambda: None)
+
+
+def without_mkldnn() -> AbstractContextManager[Any]:
+    """Makes `nn.LSTM` call ordinary operators, and not one of oneDNN's that has no decomposition."""
+    return torch.backends.mkldnn.flags(enabled=False, allow_tf32=None)
+
+
+def lacks_data(error: RuntimeError) -> bool:
+    """Tells whether C++ code has raised this because it looked at a traced tensor's bytes."""
+    return "its data is not allocated yet" in str(error)

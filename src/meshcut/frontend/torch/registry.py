@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 import jax
@@ -69,7 +69,10 @@ class Translating:
     """What is known of the call that is being translated, and what its translation has required so far."""
 
     results: list[jax.ShapeDtypeStruct | None]
+    is_contiguous: list[bool]
     key: Any
+    interpret: Callable[..., tuple[list[Any], dict[int, Any]]]
+    """Interprets a PyTorch function of some arguments with a key. Returns its results and the operands that it wrote."""
     checks: list[tuple[str, Any]] = field(default_factory=list)
 
 
@@ -81,9 +84,24 @@ def expected(index: int = 0) -> Any:
     return translating.get().results[index]
 
 
+def is_contiguous(index: int = 0) -> bool:
+    """Tells whether one of the tensors among the arguments is contiguous, for the few results that depend on it."""
+    return translating.get().is_contiguous[index]
+
+
 def random_key() -> Any:
     """Returns the key for the call that is being translated. Its operator must be tagged `nondeterministic_seeded`."""
     return translating.get().key
+
+
+def decomposed(op: private.Operator, *args: Any) -> list[Any]:
+    """Returns an operator's results by PyTorch's decomposition, so that JAX can differentiate it. It checks nothing."""
+    context = translating.get()
+    token = translating.set(replace(context, checks=[]))
+    try:
+        return context.interpret(private.decomposition(op), (args, {}), None)[0]
+    finally:
+        translating.reset(token)
 
 
 def require(holds: Any, otherwise: str) -> None:

@@ -64,6 +64,7 @@ class Replay(Interpreter):
             stack.enter_context(self._random.seeded())
             stack.enter_context(torch.compiler.set_stance("force_eager"))
             stack.enter_context(private.as_compiling())
+            stack.enter_context(private.without_mkldnn())
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(Functions(self)))
             stack.enter_context(self.resumed())
@@ -143,6 +144,11 @@ class Replay(Interpreter):
     def checks(self) -> dict[str, Any]:
         """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
         return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self._checks.items()}
+
+    def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None:
+        """Makes the step fail unless a tensor of one element has this truth value."""
+        holds = self.value((condition != 0).reshape(()) if outcome else (condition == 0).reshape(()))
+        self._record_check(message, holds)
 
     def refuse(self, refusal: refusals.Untraceable) -> BadInput:
         """Returns the error to raise for the current call. It is raised again at the end if it is caught."""
@@ -251,8 +257,11 @@ class Replay(Interpreter):
 
     def check(self, message: str, holds: Value) -> None:
         if private.backward_node() is None:  # A backward pass uses the same indices again.
-            frames = model_frames(self.origin.traceback)
-            self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+            self._record_check(message, holds)
+
+    def _record_check(self, message: str, holds: Value) -> None:
+        frames = model_frames(self.origin.traceback)
+        self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
 
 
 def _strongly_typed(array: Any) -> Any:

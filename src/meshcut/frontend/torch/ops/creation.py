@@ -38,7 +38,7 @@ def arange(*bounds: Any, **named: Any) -> Any:
     return _progression(bounds[0] if len(bounds) > 1 else 0, bounds[2] if len(bounds) > 2 else named.get("step", 1))
 
 
-@translation("linspace. linspace.out")
+@translation("linspace.default linspace.out")
 def linspace(start: Any, end: Any, steps: int, **_: Any) -> Any:
     if steps > _MOST_EXACT or category(expected().dtype) != 2:
         return NotImplemented

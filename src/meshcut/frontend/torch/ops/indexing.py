@@ -15,6 +15,7 @@ from jax import lax
 from meshcut.frontend.torch import refusals
 from meshcut.frontend.torch.dtypes import cast, is_inexact, widened
 from meshcut.frontend.torch.ops.helpers import Array, axis, iota, positions, unsupported_if
+from meshcut.frontend.torch.ops.reductions import vector_norm
 from meshcut.frontend.torch.registry import SHAPE_RULES, entry, expected, require, translation
 
 _CLIP: dict[str, Any] = {"mode": "clip", "wrap_negative_indices": False}
@@ -122,6 +123,13 @@ def embedding(table: Array, ids: Array, padding_idx: int = -1, by_frequency: boo
     return table.at[positions(ids, table.shape[0])].get(**_CLIP) if table.size else 0
 
 
+@translation("embedding_renorm_")
+def limit_norms(table: Array, ids: Array, limit: float, order: float) -> Array:
+    is_used = jnp.zeros(len(table), bool).at[positions(ids, len(table), may_be_negative=True)].set(True)
+    norms = vector_norm(table, order, 1)
+    return widened(table) * jnp.where(is_used & (norms > limit), limit / (norms + 1e-7), 1)[:, None]
+
+
 @translation("embedding_dense_backward")
 def embedding_backward(gradient: Array, ids: Array, rows: int, padding_idx: int, by_frequency: bool) -> Array:
     ids, gradient = positions(ids, rows), widened(gradient)
@@ -200,6 +208,11 @@ def _limits(dtype: Any) -> tuple[Any, Any]:
 @translation("put")
 def put(x: Array, index: Array, source: Array, accumulate: bool = False) -> Any:
     return index_put(x.ravel(), [index.ravel()], source.ravel(), accumulate).reshape(x.shape)
+
+
+@translation("nonzero_static")
+def nonzero_static(x: Array, size: int, fill_value: int = -1) -> Any:
+    return jnp.stack(jnp.nonzero(x, size=size, fill_value=fill_value), -1) if x.ndim and x.size else fill_value
 
 
 @translation("repeat_interleave.Tensor")

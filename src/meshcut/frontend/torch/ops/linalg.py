@@ -4,16 +4,22 @@ from collections.abc import Sequence
 from typing import Any
 
 import jax.numpy as jnp
+import jax.scipy.linalg
 import numpy as np
 from jax import lax
 
+from meshcut.frontend.torch.dtypes import widened
 from meshcut.frontend.torch.ops.helpers import Array, unsupported_if
-from meshcut.frontend.torch.registry import expected, require, translation
+from meshcut.frontend.torch.registry import expected, is_contiguous, require, translation
 
 
 @translation("linalg_qr")
 def qr(x: Array, mode: str = "reduced") -> Any:
     return lax.linalg.qr(x, full_matrices=mode == "complete")
+
+
+translation("linalg_householder_product")(lax.linalg.householder_product)
+translation("linalg_matrix_exp")(lambda x: jax.scipy.linalg.expm(widened(x), max_squarings=32) if x.size else x)
 
 
 @translation("_linalg_svd")
@@ -62,12 +68,26 @@ def cholesky_solve(b: Array, factor: Array, upper: bool = False) -> Array:
     return solve_triangular(lower.mT.conj(), solve_triangular(lower, b, upper=False), upper=True)
 
 
+translation("cholesky_inverse")(lambda x, upper=False: cholesky_solve(jnp.eye(x.shape[-1], dtype=x.dtype), x, upper))
+
+
 @translation("linalg_lu_factor_ex")
 def lu_factor(x: Array, pivot: bool = True, check_errors: bool = False) -> tuple[Array, Array, Array]:
     """Returns both triangles in one matrix, and the rows that were exchanged, counted from 1 as in LAPACK."""
     unsupported_if(not pivot, "it does not pivot")
     factors, pivots, _ = lax.linalg.lu(x)
     return factors, pivots + 1, _failure(_diagonal(factors) == 0)
+
+
+@translation("lu_unpack")
+def lu_unpack(factors: Array, pivots: Array, *_: Any, **__: Any) -> tuple[Array, Array, Array]:
+    rows, rank = factors.shape[-2], min(factors.shape[-2:])
+    order = lax.linalg.lu_pivots_to_permutation(pivots - 1, rows)
+    lower = jnp.tril(factors[..., :rank], -1) + jnp.eye(rows, rank, dtype=factors.dtype)
+    return order[..., None, :] == lax.iota(np.int32, rows)[:, None], lower, jnp.triu(factors[..., :rank, :])
+
+
+translation("linalg_lu")(lambda x, pivot=True: lu_unpack(*lu_factor(x, pivot)[:2]))
 
 
 @translation("linalg_lu_solve")
@@ -100,7 +120,8 @@ def inverse(x: Array, check_errors: bool = False) -> tuple[Array, Array]:
 
 @translation("_linalg_slogdet")
 def log_determinant(x: Array) -> tuple[Array, ...]:
-    factors, pivots, _ = lu_factor(x)
+    """The gradient uses the factors, and expects those of the transpose if the matrix is real and contiguous."""
+    factors, pivots, _ = lu_factor(x.mT if is_contiguous() and not jnp.iscomplexobj(x) else x)
     flips = jnp.where(pivots - 1 != lax.iota(np.int32, x.shape[-1]), -1, 1).astype(x.dtype)
     return (
         (jnp.sign(_diagonal(factors)) * flips).prod(-1),
@@ -124,7 +145,7 @@ def _scaled(x: Array, sizes: Sequence[int], normalization: int, is_inverse: bool
 
 def _transform(kind: lax.FftType, x: Array, dims: Sequence[int], sizes: Sequence[int]) -> Array:
     last = range(-len(dims), 0)
-    return jnp.moveaxis(lax.fft(jnp.moveaxis(x, dims, last), kind, sizes), last, dims)
+    return jnp.moveaxis(lax.fft(jnp.moveaxis(x, dims, last), kind, tuple(sizes)), last, dims)
 
 
 @translation("_fft_c2c")

@@ -1,14 +1,17 @@
 """Translates the negative log-likelihood, which ends every cross-entropy, and the distances between rows."""
 
+from functools import partial
 from typing import Any
 
+import jax
 import jax.numpy as jnp
 import numpy as np
+import torch
 
 from meshcut.frontend.torch.dtypes import widened, working
 from meshcut.frontend.torch.ops.helpers import Array, iota, positions
 from meshcut.frontend.torch.ops.reductions import vector_norm
-from meshcut.frontend.torch.registry import translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, decomposed, entry, translation
 
 _NONE, _MEAN = 0, 1
 """PyTorch's numbers for the ways to reduce a loss. The third is a sum."""
@@ -53,7 +56,7 @@ def distances_backward(gradient: Array, x: Array, y: Array, p: float, distance: 
     difference, distance = widened(x)[..., :, None, :] - widened(y)[..., None, :, :], widened(distance)[..., None]
     size = jnp.abs(difference)
     slope = size == distance if p == np.inf else jnp.where(size == 0, 0, (size / distance) ** (p - 1))
-    return (gradient[..., None] * jnp.sign(difference) * slope).sum(-2) if p else 0
+    return (gradient[..., None] * jnp.sign(difference) * slope).sum(-2) if p and difference.size else 0
 
 
 @translation("_pdist_forward")
@@ -68,3 +71,15 @@ def pairwise_distances_backward(gradient: Array, x: Array, p: float, distance: A
         return half + half.T
 
     return distances_backward(square(gradient), x, x, p, square(distance))
+
+
+def _margin_loss_backward(op: Any, kept: slice, gradient: Array, x: Array, *rest: Any) -> Array:
+    return jax.vjp(lambda x: decomposed(op, x, *rest[kept])[0], x)[1](gradient)[0]  # type: ignore[no-any-return]
+
+
+for _name, _op, _kept in (
+    ("multi_margin_loss_backward", torch.ops.aten.multi_margin_loss.default, slice(None)),
+    ("multilabel_margin_loss_backward", torch.ops.aten.multilabel_margin_loss_forward.default, slice(2)),
+):
+    translation(_name)(partial(_margin_loss_backward, _op, _kept))
+    entry(SHAPE_RULES, _name)(lambda gradient, x, *_: x.new_empty(x.shape))

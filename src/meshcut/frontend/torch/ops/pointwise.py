@@ -52,8 +52,10 @@ _OF_FLOATS = {
     "special_i0e": special.i0e,
     "special_i1": special.i1,
     "special_i1e": special.i1e,
+    "special_log_ndtr": lambda x: special.log_ndtr(x, series_order=8),
     "special_ndtri": special.ndtri,
     "angle": lambda x: jnp.angle(x) if category(x.dtype) == 3 else jnp.where(jnp.isnan(x), x, (x < 0) * np.pi),
+    "frexp": jnp.frexp,
     "silu": lambda x: x * lax.logistic(x),
 }
 _UNARY = {
@@ -72,7 +74,7 @@ _BINARY = {
     "minimum clamp_max": jnp.minimum,
     "bitwise_left_shift __lshift__ __ilshift__": jnp.left_shift,
     "bitwise_right_shift __rshift__ __irshift__": jnp.right_shift,
-    "complex": lax.complex,
+    "complex": lambda real, imaginary: lax.complex(*jnp.broadcast_arrays(real, imaginary)),
     "polar": lambda size, angle: lax.complex(size * jnp.cos(angle), size * jnp.sin(angle)),
     "tanh_backward": lambda gradient, y: gradient * jnp.conj(1 - y * y),
     "sigmoid_backward": lambda gradient, y: gradient * jnp.conj((1 - y) * y),
@@ -122,7 +124,7 @@ def add_quotient(x: Array, y: Array, z: Array, value: Any = 1) -> Array:
 
 
 def _divisor(y: Array) -> Array:
-    if not is_inexact(y.dtype):
+    if not is_inexact(y.dtype) and expected().size:
         require(y != 0, "an integer is divided by zero")
     return y
 
@@ -211,6 +213,11 @@ def threshold_backward(gradient: Array, x: Array, threshold: float) -> Array:
     return jnp.where(x <= threshold, 0, gradient)
 
 
+@pointwise("softshrink_backward hardshrink_backward", 2)
+def shrink_backward(gradient: Array, x: Array, threshold: float) -> Array:
+    return jnp.where(jnp.abs(x) <= threshold, 0, gradient)
+
+
 @pointwise("silu_backward", 2)
 def silu_backward(gradient: Array, x: Array) -> Array:
     sigmoid = lax.logistic(x)
@@ -224,7 +231,7 @@ def gelu(x: Array, approximate: str = "none") -> Array:
     return 0.5 * x * (1 + lax.erf(x * math.sqrt(0.5)))
 
 
-@translation("polygamma.out polygamma.")
+@translation("polygamma.out polygamma.default")
 def polygamma(order: int, x: Array) -> Array:
     """Uses the reflection formula for the first derivative, which is the one that gradients of `digamma` need."""
     unsupported_if(order > 1, "only the orders 0 and 1 are supported")

@@ -54,7 +54,7 @@ def _coin(p: Any) -> Array:
     return jax.random.uniform(random_key(), expected().shape, np.float32) < cast(p, np.float32)  # type: ignore[no-any-return]
 
 
-translation("bernoulli. bernoulli.out")(lambda p, **_: _coin(p))
+translation("bernoulli.default bernoulli.out")(lambda p, **_: _coin(p))
 translation("bernoulli_ bernoulli")(lambda _, p=0.5, **__: _coin(p))
 
 
@@ -64,6 +64,14 @@ def dropout(x: Array, p: float, train: bool | None) -> tuple[Any, Any]:
         return x, True
     kept = _coin(1 - p)
     return widened(x) * kept * (1 / (1 - p) if p < 1 else 0), kept
+
+
+@translation("rrelu_with_noise")
+def random_relu(
+    x: Array, noise: Array, low: float = 1 / 8, high: float = 1 / 3, training: bool = False, *_: Any
+) -> Any:
+    slopes = jnp.where(x > 0, 1, uniform_between(x, low, high) if training else (low + high) / 2)
+    return widened(x) * slopes, slopes
 
 
 def _integers(low: int, high: int) -> Array:

@@ -34,8 +34,8 @@ def _test(function: Callable[..., Array], x: Array, dim: Dims = None, keepdim: b
 
 for _name in ("sum", "nansum", "mean", "prod"):
     translation(_name)(partial(_reduce, getattr(jnp, _name)))
-translation("amax max. max.unary_out")(partial(_select, jnp.max))
-translation("amin min. min.unary_out")(partial(_select, jnp.min))
+translation("amax max.default max.unary_out")(partial(_select, jnp.max))
+translation("amin min.default min.unary_out")(partial(_select, jnp.min))
 translation("all _is_all_true")(partial(_test, jnp.all))
 translation("any _is_any_true")(partial(_test, jnp.any))
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 import torch
@@ -17,7 +18,7 @@ from jax import lax
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.dtypes import is_inexact, to_torch, widened
 from meshcut.frontend.torch.ops.helpers import Array, transposed, unsupported_if
-from meshcut.frontend.torch.registry import SHAPE_RULES, translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, decomposed, translation
 
 _MOST_WEIGHTS = 1 << 24
 _MODES = {
@@ -40,11 +41,12 @@ def resampled(x: Array, dim: int, weights: Any) -> Array:
 
 def _probe(name: str, rank: int, dim: int, inputs: torch.Tensor, count: int, options: Sequence[Any]) -> Any:
     """Has PyTorch resample each row of a real matrix as it would dimension `dim`, so that its rounding rules apply."""
-    shape, sizes = [1] * rank, [1] * rank
-    shape[dim], sizes[dim] = inputs.shape[1], count
+    others = [2] * (rank - 1)  # With antialiasing, PyTorch's kernel is wrong for an image that is one element wide.
+    images = inputs.reshape(len(inputs), 1, *[1] * (rank - 1), -1).expand(-1, 1, *others, -1).movedim(-1, 2 + dim)
+    sizes = [*others[:dim], count, *others[dim:]]
     scales = [scale if at == dim else None for at, scale in enumerate(options[-rank:])]
-    result = getattr(torch.ops.aten, name).default(inputs.reshape(-1, 1, *shape), sizes, *options[:-rank], *scales)
-    return result.reshape(len(inputs), count).numpy()
+    result = getattr(torch.ops.aten, name).default(images.contiguous(), sizes, *options[:-rank], *scales)
+    return result.movedim(2 + dim, -1).reshape(len(inputs), -1, count)[:, 0].numpy()
 
 
 def _interpolate(name: str, rank: int, x: Array, shape: Sequence[int], *options: Any) -> Array:
@@ -78,6 +80,14 @@ def _backward(forward: Callable[..., Array], gradient: Array, shape: Any, origin
 for _pattern, _ranks in _MODES.items():
     for _rank in _ranks:
         _name = _pattern.format(_rank)
-        translation(f"{_name}. {_name}.out")(partial(_interpolate, _name, _rank))
+        translation(f"{_name}.default {_name}.out")(partial(_interpolate, _name, _rank))
         translation(f"{_name}_backward")(partial(_backward, partial(_interpolate, _name, _rank)))
         SHAPE_RULES[f"aten::{_name}_backward"] = lambda gradient, shape, original, *_: gradient.new_empty(original)
+
+
+@translation("grid_sampler_2d_backward")
+def grid_sample_backward(gradient: Array, x: Array, grid: Array, *how: Any) -> Any:
+    def sample(x: Array, grid: Array) -> Any:
+        return decomposed(torch.ops.aten.grid_sampler_2d.default, x, grid, *how[:3])[0]
+
+    return jax.vjp(sample, x, grid)[1](gradient)
