@@ -20,13 +20,23 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from tests.simulation.schedules import STALL_MENU, draw, draw_lasting, play_lasting_seed, play_seed, play_stall_seed
+from tests.simulation.schedules import (
+    STALL_MENU,
+    draw,
+    draw_drains,
+    draw_lasting,
+    play_drain_seed,
+    play_lasting_seed,
+    play_seed,
+    play_stall_seed,
+)
 
 BATCH = 50
 KINDS = {
     "usual": (draw, play_seed),
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
     "lasting": (draw_lasting, play_lasting_seed),
+    "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
 

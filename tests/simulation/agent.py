@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from meshcut.rpc import Address
 from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
@@ -41,7 +43,9 @@ class AgentProcess(Process):
         number = next(self.world.pids)
         self.name = f"{machine.name}/{number}"
         extent = machine.open_shards().log_extent()
-        self.core = Agent(self.name, machine.name, machine.slots, self.world.timing, extent, machine.failure_domain)
+        timing = replace(self.world.timing, drain_s=self.world.setup.drain_s)
+        has_copies = bool(self.world.setup.copies and machine.open_shards().saves())
+        self.core = Agent(self.name, machine.name, machine.slots, timing, extent, machine.failure_domain, has_copies)
         self.children: dict[int, ChildProcess] = {}
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
         self._connections: dict[int, Connection] = {}
@@ -116,7 +120,7 @@ class AgentProcess(Process):
                     child.kill()
                 self.kill()
                 self.world.agent_quit(self, effect)
-            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() if self.copies:
+            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() | s.HandOver() if self.copies:
                 self.start_thread(self.copies.tend, effect)
 
     def _fork(self, number: int, role: s.Role) -> None:

@@ -11,6 +11,7 @@ from meshcut import rpc
 from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
 from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, UnreadableCopy
 from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
 from meshcut.checkpoint.replication.recount import Answer
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Cause, Fault
@@ -45,6 +46,15 @@ class SimulatedPeers(peers.Peers):
 
     def ask_all(self, placement: Placement, request: peers.ShowCopies) -> Iterator[Answer]:
         return ((machine, self.show(machine, request)) for machine in placement.machines)
+
+    def pull(self, machine: Machine, request: peers.Pull) -> str:
+        try:
+            with self.talk(machine):
+                other = reach(self._machine, machine)
+        except rpc.ChannelClosed as fault:
+            return str(fault)
+        has_pulled = self._machine.agent.copies.have_pulled(other, request)
+        return "" if has_pulled and not other.is_leaving else f"{machine.name} has not taken it"
 
     @contextlib.contextmanager
     def talk(self, machine: Machine):
@@ -90,10 +100,10 @@ class Copies(CopyService):
     def __init__(self, agent: "AgentProcess", location: rpc.Address) -> None:
         self.agent, self.location = agent, location
         self.name = agent.machine.name
-        self.stored, self._checksums = {}, {}
+        self.stored, self._checksums, self.is_leaving = {}, {}, False
         self.shards = self._shards = agent.machine.open_shards()
 
-    def tend(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+    def tend(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard | s.HandOver) -> None:
         match effect:
             case s.Replicate(placement, save, checksums):
                 placed = all(self._place(placement, save, *shard) for shard in checksums.items())
@@ -101,10 +111,23 @@ class Copies(CopyService):
                 self.agent.later(0, self.agent.feed, s.Replicated(save, error))
             case s.Heal(latest, generation):
                 self.agent.later(0, self.agent.feed, self._heal_all(latest, generation))
+            case s.HandOver(attempt, heirs):
+                self.agent.later(0, self.agent.feed, s.HandedOver(attempt, self._hand_over(heirs)))
             case s.Collect(retained):
                 self.shards.collect(retained)
             case s.Discard(save):
                 self.shards.discard(save)
+
+    def _hand_over(self, heirs: Placement | None) -> str:
+        self.is_leaving, kept = True, self._kept_commits()
+        try:
+            if heirs is None:
+                return "no coordinator leads the run" * bool(self.shards.saves())
+            here, others = Machine(self.name, self.location, ()), SimulatedPeers(self.agent.machine)
+            pulls = list(held_shards(self.shards, [commit for commit, _ in kept], here, ""))
+        except (OSError, BadCopy) as error:
+            return str(error)
+        return max((hand_over(others, pull, heirs, kept[0][1]) for pull in pulls * 2), default="")
 
     def _heal_all(self, latest: Checkpoint, generation: int) -> s.Healed:
         others, lost = SimulatedPeers(self.agent.machine), None
@@ -123,7 +146,7 @@ class Copies(CopyService):
 
     def _kept_commits(self) -> list[tuple[Commit, Placement | None]]:
         """Reads them as the coordinator would, but from the entries themselves, which no fault hides."""
-        return CommitLog(_Entries(self.agent.world.etcd.entries)).as_proposed().intact_commits()
+        return CommitLog(_Entries(self.agent.world.etcd.entries)).commits_to_keep()
 
     def _place(self, placement: Placement, save: Save, rank: int, checksum: int) -> bool:
         here, *others = placement.ring(rank)
@@ -131,17 +154,16 @@ class Copies(CopyService):
         for machine in others:
             if len(domains) < placement.copies and machine.domain not in {"", *domains}:
                 with contextlib.suppress(rpc.ChannelClosed):
-                    if self._have_pulled(reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)):
+                    if self.have_pulled(reach(self.agent.machine, machine), peers.Pull(save, rank, checksum, here)):
                         domains.add(machine.domain)
         return len(domains) == placement.copies
 
-    def _have_pulled(self, other: "Copies", pull: peers.Pull) -> bool:
+    def have_pulled(self, other: "Copies", pull: peers.Pull) -> bool:
         """Has another machine make a copy, and returns whether it did. Its process may die or be paused halfway."""
         asking, problems = greenlet.getcurrent(), []
 
         def copy() -> None:
-            source = peers.RemoteCopy(SimulatedPeers(other.agent.machine), pull.source, pull.save, pull.rank)
-            problems.append(other._fetch(pull.save, pull.rank, pull.checksum, [source]))
+            problems.append(other._take(pull, SimulatedPeers(other.agent.machine)))
             asking.unpark()
 
         other.agent.start_thread(copy)

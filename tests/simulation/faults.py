@@ -127,6 +127,33 @@ def stop(strike: Strike) -> None:
     strike.victim.later(0, strike.victim.feed, s.Stop())
 
 
+def drain(strike: Strike) -> None:
+    """Sends SIGTERM to an agent. Its disk is deleted if it leaves with no warning, and a new machine takes its name."""
+    strike.machine.is_being_replaced = True
+    stop(strike)
+
+
+def drain_all(strike: Strike) -> None:
+    """Drains every machine that has running workers at once, as in a pre-emption."""
+    for machine in dict.fromkeys(worker.machine for worker in strike.world.running_workers()):
+        drain(replace(strike, victim=machine.agent))
+
+
+def rolling_replacement(strike: Strike) -> None:
+    """Drains one machine after another, each as soon as the one before it has left, as in a node pool's upgrade."""
+    world = strike.world
+    waiting = [machine for machine in world.machines.values() if machine.slots]
+
+    def go_on(last: AgentProcess | None = None) -> None:
+        if not (last and last.alive) and waiting and (agent := waiting[0].agent) and agent.alive:
+            waiting.pop(0)
+            drain(replace(strike, victim=(last := agent)))
+        if waiting:
+            world.operator.later(0.05, go_on, last)
+
+    go_on()
+
+
 def standby_with_other_flags(strike: Strike) -> None:
     """Starts a coordinator's command again with other flags, which the run then remembers. The others run on."""
     world, command = strike.world, Process(strike.machine.clock)
@@ -210,6 +237,17 @@ def _replace_disk(strike: Strike, content: Callable[[], Node]) -> None:
 def empty_disk(strike: Strike) -> None:
     """Brings a machine back with an empty disk."""
     _replace_disk(strike, lambda: Node({}))
+
+
+def lose_rack(strike: Strike) -> None:
+    """Brings every machine of a failure domain back with an empty disk, unless the promise allows no further loss."""
+    world = strike.world
+    rack = [one for one in world.machines.values() if one.failure_domain == strike.machine.failure_domain]
+    _cut_power(strike, rack, [machine.disk for machine in rack])
+    if world.oracle.disks_lost < (world.setup.copies or 1) - 1:
+        world.oracle.disks_lost += 1
+        for machine in rack:
+            machine.disk.root = Node({})
 
 
 def old_disk(strike: Strike) -> None:

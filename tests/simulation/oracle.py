@@ -13,7 +13,7 @@ from tests.simulation import arithmetic
 
 if TYPE_CHECKING:
     from tests.simulation.children import WorkerProcess
-    from tests.simulation.world import World
+    from tests.simulation.world import Machine, World
 
 ABORT_WITHIN_S = 10.0
 WAKING_S = 0.1
@@ -109,10 +109,21 @@ class Oracle:
         if latest is None or latest.step < self.reported_step:
             raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
         shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
+        holders = world.machines.values()
         for rank in range(world.setup.ranks):
             path = shards.path(latest, rank)
-            if sum(disk.is_durable(path) for disk in world.disks) < needed:
-                raise Violation("durability", f"{path} is synced on fewer than {needed} disks")
+            if len({each.failure_domain for each in holders if each.disk.is_durable(path)}) < needed:
+                raise Violation("durability", f"{path} is synced in fewer than {needed} domains")
+
+    def left(self, machine: "Machine") -> None:
+        """An agent has said that its disk is no longer needed, so every kept shard there has its copies elsewhere."""
+        world, shards = self.world, Shards(self.world.run_dir)
+        others = [other for other in world.machines.values() if other is not machine]
+        for commit in world.open_log().commits:
+            for path in filter(machine.disk.is_durable, (shards.path(commit.save, rank) for rank in commit.shards)):
+                domains = {other.failure_domain for other in others if other.disk.is_durable(path)}
+                if len(domains) < world.setup.copies - self.disks_lost:
+                    raise Violation("durability", f"{machine.name} has left, and {path} is in {len(domains)} domains")
 
     def finished(self, outcome: m.Outcome) -> None:
         """Checks the last commit by reading it as an export would."""

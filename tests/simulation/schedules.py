@@ -63,6 +63,15 @@ LOST_DISK_MENU = [
     (8, faults.lose_holder, (AgentProcess,)),
 ]
 """Likewise, these are drawn only by `play_disk_seed`."""
+DRAIN_MENU = [
+    (6, faults.drain, (AgentProcess,)),
+    (4, faults.drain_all, (AgentProcess,)),
+    (4, faults.rolling_replacement, (AgentProcess,)),
+    (6, faults.lose_rack, (AgentProcess,)),
+]
+"""And these only by `play_drain_seed`."""
+DRAIN_S = 3.0
+"""Short enough that a drain which finds no heirs is over well within `RECOVER_WITHIN_S`."""
 DELAY_MENU = [
     (8, faults.pause, (WorkerProcess,)),
     (4, faults.pause, AGENT_OR_COORDINATOR),
@@ -309,6 +318,24 @@ def play_disk_seed(seed: int, history: list[dict] | None = None) -> Report:
     setup = replace(setup, copies=setup.copies or 2, hosts=max(setup.hosts, 2), stall_limit_s=STALL_LIMIT_S)
     with mock.patch.object(retries, "time", kernel), mock.patch.object(reader, "time", kernel):  # Reads wait and retry.
         return play(setup, schedule, seed, history)
+
+
+def draw_drains(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, on local disks in uneven racks. It begins with a drain, a replacement or a lost rack."""
+    (setup, schedule), random = draw(seed, DRAIN_MENU), Random(f"drain {seed}")
+    copies, hosts = setup.copies or 2, max(setup.hosts, 2) + random.randint(0, 3)
+    racks = [*"abc"[:copies], *random.choices("abcd", k=hosts - copies)]
+    random.shuffle(racks)
+    keep = random.choice((1, 2, 4))
+    setup = replace(setup, copies=copies, hosts=hosts, racks="".join(racks), drain_s=DRAIN_S, keep=keep)
+    _, kind, victims = random.choice(DRAIN_MENU)
+    first = Fault(kind, victims, random.uniform(0.1, 8), random.uniform(0.3, 0.8) * setup.last_step * setup.step_s + 1)
+    return setup, [first, *schedule[1:]]
+
+
+def play_drain_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_drains` draws."""
+    return play(*draw_drains(seed), seed, history)
 
 
 def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -12,11 +12,13 @@ from tests.simulation.faults import Strike
 from tests.simulation.network import Condition
 from tests.simulation.oracle import ABORT_WITHIN_S
 from tests.simulation.schedules import (
+    DRAIN_MENU,
     LOCAL_DISK_MENU,
     LOST_DISK_MENU,
     MENU,
     play_at_every_write,
     play_disk_seed,
+    play_drain_seed,
     play_flags_seed,
     play_seed,
 )
@@ -40,6 +42,11 @@ def test_no_schedule_breaks_a_promise(share):
 def test_read_only_dead_and_lost_disks_among_other_faults_break_no_promise():
     struck = {name for seed in range(150) for name in play_disk_seed(seed).struck}
     assert struck >= {kind.__name__ for _, kind, _ in LOST_DISK_MENU}
+
+
+def test_drains_and_lost_racks_among_other_faults_break_no_promise():
+    struck = {name for seed in range(150) for name in play_drain_seed(seed).struck}
+    assert struck >= {kind.__name__ for _, kind, _ in DRAIN_MENU}
 
 
 def test_no_schedule_with_a_standby_that_has_other_flags_breaks_a_promise():

@@ -17,7 +17,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
-from tests.checkpoint.support import run_of
+from tests.checkpoint.support import Node, run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import WorkerProcess
@@ -58,6 +58,10 @@ class Setup:
     """The greatest relative error in the rate of a machine's clock."""
     stall_limit_s: float = m.STALL_LIMIT_S
     step_deadline_s: float = m.STEP_DEADLINE_S
+    racks: str = ""
+    """A letter for each host's failure domain. By default each host is one."""
+    drain_s: float = 0.0
+    """The agents' --drain-wait. Unless a machine is to be replaced, a user who stops its agent starts it again."""
     links: ExpectedLinks | None = None
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
@@ -66,10 +70,12 @@ class Setup:
 class Machine:
     """A simulated machine, with a clock, a disk, and an agent or a coordinator or both."""
 
-    def __init__(self, world: "World", name: str, slots: int, index: int | None) -> None:
+    def __init__(self, world: "World", name: str, slots: int, index: int | None, rack: str = "") -> None:
         self.world, self.name, self.slots, self.coordinator_index = world, name, slots, index
         self.disk = world.shared_disk or SimulatedDisk(world)
-        self.failure_domain = name
+        self.failure_domain = rack or name
+        self.is_being_replaced = False
+        """Whether its disk is deleted once its agent has left, unless that says that the disk must be kept."""
         self.directory = name
         """The identifier that its agent reports for the run directory."""
         self.agent: AgentProcess | None = None
@@ -204,7 +210,11 @@ class World:
     def _machines(self) -> list[Machine]:
         setup = self.setup
         sharing = min(setup.num_coordinators, setup.hosts) if setup.coordinators_have_workers else 0
-        hosts = [Machine(self, f"host{n}", setup.slots, n if n < sharing else None) for n in range(setup.hosts)]
+        racks = dict(enumerate(setup.racks))
+        hosts = [
+            Machine(self, f"host{n}", setup.slots, n if n < sharing else None, racks.get(n, ""))
+            for n in range(setup.hosts)
+        ]
         return hosts + [
             Machine(self, f"coordinator{index}", 0, index) for index in range(sharing, setup.num_coordinators)
         ]
@@ -265,6 +275,8 @@ class World:
             self.oracle.committed(fields["step"], fields["digest"])
         elif event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])
+        elif event == "left" and not fields["keep_disk"]:
+            self.oracle.left(self.machines[fields["host"]])
         if self.on_event:
             self.on_event(event)
 
@@ -286,6 +298,12 @@ class World:
     def agent_quit(self, agent: AgentProcess, quit: s.Quit) -> None:
         if quit.error and not agent.machine.cannot_load:
             raise Violation("progress", f"an agent gave up: {quit.error}")
+        machine = agent.machine
+        if machine.is_being_replaced:
+            said = [event for event in self.events("left") if event["host"] == machine.name]
+            if not (said and said[-1]["keep_disk"]):
+                machine.disk.root = Node({})
+            machine.is_being_replaced = False
         self.record("agent_quit", {"host": agent.machine.name, "exit_code": quit.exit_code})
         if self.setup.attended:
             agent.machine.start_soon(RERUN_AFTER_S)

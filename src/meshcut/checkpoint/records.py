@@ -112,6 +112,8 @@ class Placement(msgspec.Struct, frozen=True, dict=True, tag="placement"):
 
     machines: tuple[Machine, ...]
     copies: int = 2
+    heirs: tuple[Machine, ...] = ()
+    """Other machines, to which one that was leaving may have handed its copies."""
 
     def ring(self, rank: int) -> list[Machine]:
         """Returns all machines, starting with the rank's own and its partners."""
@@ -152,7 +154,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     run: str = ""
     """The run's identifier, if it has drawn one."""
     former: tuple[Machine, ...] = ()
-    """The machines that have had ranks since the commit. Healing may have left its only copies with them."""
+    """The machines that have had ranks or been heirs since the commit. They may have its only copies."""
 
 
 class LogExtent(msgspec.Struct, frozen=True):

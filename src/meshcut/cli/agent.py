@@ -10,6 +10,7 @@ from meshcut import runtime
 from meshcut.rpc import Address
 from meshcut.runtime.launch.agent import AGENT_PATIENCE_S
 from meshcut.runtime.os.addresses import parse_ports
+from meshcut.runtime.protocol import Timing
 
 PANEL = "Several machines"
 
@@ -45,6 +46,14 @@ FailureDomain = Annotated[
         rich_help_panel=PANEL,
     ),
 ]
+DrainWait = Annotated[
+    float,
+    typer.Option(
+        metavar="SECONDS",
+        help="With --etcd: how long to wait after SIGTERM for a machine that can take this one's copies.",
+        rich_help_panel=PANEL,
+    ),
+]
 EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help="As for the run. GPUs need jax.")]
 
 
@@ -62,6 +71,7 @@ def agent(
     host: Host = None,
     ports: Ports = None,
     failure_domain: FailureDomain = None,
+    drain_wait: DrainWait = Timing().drain_s,
     engine: EngineName = "native",
     patience: Annotated[
         float, typer.Option(metavar="SECONDS", help="Give up when no coordinator has answered for this long.")
@@ -76,6 +86,7 @@ def agent(
         host=host,
         ports=parse_ports(ports),
         failure_domain=failure_domain,
+        drain_wait_s=drain_wait,
     )
     if stopped_by := runtime.run_agent(run_dir, cluster, engine, patience):
         raise typer.Exit(128 + stopped_by)

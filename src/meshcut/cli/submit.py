@@ -31,6 +31,7 @@ CPUS_PER_GPU = 4
 _SET_BY_SLURM = "Slurm decides where the job runs. Leave it out."
 _REFUSED = {
     **dict.fromkeys(("--listen", "--coordinators", "--workers", "--machine", "--host"), _SET_BY_SLURM),
+    "--drain-wait": "No node joins an allocation, so there is none to wait for. Leave it out.",
     "--from-step": "A requeued job would go back again. Go back first: meshcut train ... --from-step N --steps N",
 }
 
@@ -46,6 +47,9 @@ def submit(
         list[str] | None, typer.Option(metavar="OPTION", help="One more line, such as --sbatch=--partition=cpu.")
     ] = None,
     secret_file: Annotated[Path | None, typer.Option(help="Made if it is missing. By default DIR/secret.")] = None,
+    failure_domain: Annotated[
+        str | None, typer.Option(metavar="WORD", help="With --etcd. Each node's shell expands it: '$(cat /etc/rack)'.")
+    ] = None,
     engine: flags.EngineOption = None,
     target: Annotated[str, typer.Option(metavar="NAME|FILE", help="The hardware, as for `meshcut train`.")] = "cpu",
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Print the batch script, and submit nothing.")] = False,
@@ -92,6 +96,7 @@ def submit(
         warning_s=warning,
         has_shared_directory="--etcd" not in given,
         copies=run.copies(),
+        failure_domain=failure_domain,
         sbatch_options=sbatch or (),
     )
     _check_size(request)
@@ -124,6 +129,11 @@ def _refuse_if_queued(run_dir: Path) -> None:
 
 def _check_size(request: slurm.Request) -> None:
     """Refuses a job that would hold its nodes and never run a step."""
+    if request.copies > 1 and request.failure_domain is not None and not set("$`") & set(request.failure_domain):
+        raise BadInput(
+            f"--failure-domain {request.failure_domain} would put every node in one domain, and the copies need "
+            f"{request.copies}. Give a word that each node's shell expands, in single quotes: '$(cat /etc/rack)'."
+        )
     if request.copies > request.workers:
         raise BadInput(
             f"Only machines with workers keep shards, and the mesh has {request.workers}, too few for "

@@ -8,6 +8,7 @@ import socket
 from pathlib import Path
 
 from meshcut.checkpoint.disk import Disk, publish
+from meshcut.checkpoint.etcd_settings import remembered_etcd
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.errors import MeshcutError
 from meshcut.storage import Medium, medium_of
@@ -23,6 +24,13 @@ def default_failure_domain(run_dir: str | Path, machine: str, is_rehearsal: bool
     if is_rehearsal:
         return f"{machine}:{os.path.abspath(run_dir)}"
     return socket.gethostname() if medium_of(Path(run_dir, "shards")) is Medium.LOCAL_DISK else ""
+
+
+def has_local_copies(run_dir: str | Path) -> bool:
+    """Returns whether a directory is known to hold shards of a run on local disks."""
+    with contextlib.suppress(OSError, MeshcutError):
+        return bool(remembered_etcd(run_dir) and Shards(run_dir).saves())
+    return False
 
 
 def identify_directory(shards: Shards) -> str:

@@ -144,6 +144,8 @@ class Cluster:
     """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
     failure_domain: str | None = None
     """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
+    drain_wait_s: float = Timing().drain_s
+    """With etcd, how long this machine waits after SIGTERM for another that can take its copies."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
@@ -171,6 +173,8 @@ class Cluster:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
+        if not self.drain_wait_s >= 0:
+            raise BadInput(f"--drain-wait is {self.drain_wait_s:g}. Give it in seconds, 0 or more.")
         if self.workers is not None and self.workers < 0:
             raise BadInput(f"--workers is {self.workers}. It cannot be negative.")
         if self.ports and self.workers and self.ports[1] - self.ports[0] + 1 < self.workers + SPARE_PORTS:

@@ -120,7 +120,7 @@ class _Node:
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []
             self._process = subprocess.Popen(
-                [*MESHCUT, *arguments, *self._flags],
+                [*MESHCUT, *arguments, *_with_own_domain(self._flags)],
                 stdin=subprocess.DEVNULL,
                 stdout=self._output,
                 pass_fds=fds,
@@ -196,6 +196,16 @@ class _Node:
                 self._orders.put(orders)
             else:
                 self._leave(signal.SIGKILL)
+
+
+def _with_own_domain(flags: Sequence[str]) -> list[str]:
+    """Returns the flags with the value of --failure-domain, such as `$(cat /etc/rack)`, expanded on this node."""
+    expanded = list(flags)
+    if "--failure-domain" in flags:
+        at = flags.index("--failure-domain") + 1
+        shell = ["sh", "-c", f'printf %s "{flags[at]}"']
+        expanded[at] = subprocess.run(shell, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True).stdout
+    return expanded
 
 
 def _tell_script(news: Report | str) -> None:

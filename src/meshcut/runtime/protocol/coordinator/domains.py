@@ -91,10 +91,22 @@ def choose_partners(machines: Sequence[Machine], copies: int, previous: Placemen
     for _ in range(copies):
         for index in (each for each in range(len(machines)) if count(covered[each]) < copies):
             ring = chain(range(index + 1, len(machines)), range(index))
-            if others := [other for other in ring if machines[other].domain not in covered[index]]:
-                add(index, min(others, key=load.__getitem__))
+            others = (other for other in ring if machines[other].domain not in covered[index])
+            if (best := _least_loaded(others, load)) is not None:
+                add(index, best)
     paired = (replace(machine, partners=tuple(chosen)) for machine, chosen in zip(machines, partners, strict=True))
     return Placement(tuple(paired), copies)
+
+
+def _least_loaded(candidates: Iterable[int], load: Sequence[int]) -> int | None:
+    """Returns the first candidate with the lowest load. It looks no further than one that no machine undercuts."""
+    best, floor = None, min(load)
+    for candidate in candidates:
+        if best is None or load[candidate] < load[best]:
+            best = candidate
+        if load[best] == floor:
+            break
+    return best
 
 
 def _tally(names: Iterable[str]) -> Iterable[tuple[str, int]]:

@@ -1,0 +1,54 @@
+"""Hands a machine's copies over to the machines that stay, its heirs, so that its disk may be lost when it has left.
+
+For each shard of a kept commit that it holds, the leaving machine asks one heir in each of `copies` failure domains to
+make sure of an intact copy. An heir that has one only checks it. An heir that has begun to leave itself refuses, even
+if the copy is made. So whatever an heir has confirmed is on its disk by the time that it lists its own shards, and
+machines that leave together never count on each other.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from meshcut.checkpoint.records import Commit, Machine, Placement
+from meshcut.checkpoint.replication.peers import Peers, Pull
+from meshcut.checkpoint.shards.shard_file import NO_FILE
+from meshcut.checkpoint.shards.shards import Shards
+
+
+def held_shards(shards: Shards, commits: Sequence[Commit], here: Machine, run: str) -> Iterator[Pull]:
+    """Yields the request that hands over each shard of these commits that is on this disk. It may raise BadCopy."""
+    saves = set(shards.saves())
+    for commit in (commit for commit in commits if commit.save in saves):
+        by_rank = commit.shards
+        checksums = [by_rank.get(rank, NO_FILE) for rank in range(max(by_rank, default=-1) + 1)]
+        for rank in sorted(shards.held(commit.save, checksums)):
+            yield Pull(commit.save, rank, by_rank[rank], here, run, is_hand_over=True)
+
+
+def hand_over(others: Peers, pull: Pull, heirs: Placement, before: Placement | None) -> str:
+    """Gets a shard all its copies among the heirs, and returns "" or why that has failed.
+
+    Its holders under the placement `before` are asked first, since they need not fetch it.
+    """
+    likely = {machine.name for machine in before.holders(pull.rank)} if before else set()
+    candidates = sorted((one for one in heirs.ring(pull.rank) if one.domain), key=lambda one: one.name not in likely)
+    confirmed: dict[str, Machine] = {}
+    problems: list[str] = []
+
+    def ask_in_turn(request: Pull) -> None:
+        for machine in candidates:
+            if len(confirmed) < heirs.copies and machine.domain not in confirmed:
+                if problem := others.pull(machine, request):
+                    problems.append(problem)
+                else:
+                    confirmed[machine.domain] = machine
+
+    ask_in_turn(pull)
+    if confirmed and problems:  # It may be this machine's copy that is bad.
+        ask_in_turn(replace(pull, source=next(iter(confirmed.values()))))
+    if len(confirmed) == heirs.copies:
+        return ""
+    why = "; ".join(list(dict.fromkeys(problems))[:3]) or "no machine that stays can take another copy"
+    found = f"{len(confirmed)} of {heirs.copies} failure domains"
+    return f"without it, shard {pull.rank} of step {pull.save.step} is in {found} ({why})"

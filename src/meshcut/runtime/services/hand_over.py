@@ -1,0 +1,54 @@
+"""Carries out one attempt to hand this machine's copies over. `checkpoint.replication.hand_over` has the method."""
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from meshcut import rpc
+from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
+from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.replication.copies import HEAL_THREADS
+from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
+from meshcut.checkpoint.replication.peers import PeersPool, Pull
+from meshcut.runtime.config import KeptCommit
+
+
+async def hand_over_all(
+    copies: CopyService,
+    shards: Shards,
+    here: Machine,
+    heirs: Placement | None,
+    fetch_commits: Callable[[], Awaitable[list[KeptCommit]]],
+    is_garbage: Callable[[Save], bool],
+) -> str:
+    """Returns "" once the heirs have enough copies of every kept shard on this disk, or else why they have not."""
+    copies.is_leaving = True
+    try:
+        if not await asyncio.to_thread(shards.saves):
+            return ""
+        if heirs is None:
+            return "no coordinator leads the run"
+        kept = await fetch_commits()
+        commits, run = [part.commit for part in kept if part.commit], shards.owner.run if shards.owner else ""
+        pulls = await asyncio.to_thread(lambda: list(held_shards(shards, commits, here, run)))
+    except (rpc.ChannelClosed, TimeoutError):
+        return "the coordinator cannot say which commits are kept"
+    except (OSError, BadCopy) as error:
+        return f"its shards cannot be listed: {error}"
+
+    def send(pool: PeersPool, pull: Pull) -> str:
+        with pool.lend() as others:
+            return hand_over(others, pull, heirs, kept[0].written)
+
+    threads, loop = ThreadPoolExecutor(HEAL_THREADS, "hand-over"), asyncio.get_running_loop()
+    try:
+        for _ in range(2):  # The second pass is quick, and finds an heir that has failed since its first answers.
+            with copies.connect() as pool:
+                sending = (loop.run_in_executor(threads, functools.partial(send, pool, pull)) for pull in pulls)
+                problems = zip(pulls, await asyncio.gather(*sending), strict=True)
+            if problem := next((text for pull, text in problems if text and not is_garbage(pull.save)), ""):
+                return problem
+    finally:
+        threads.shutdown(wait=False, cancel_futures=True)
+    return ""
