@@ -116,7 +116,8 @@ if __name__ == "__main__":
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.set_defaults(kind="usual")
-    for name, added in ("stalls", "stuck disks and hung saving threads"), ("lasting", "faults that are never undone"):
+    additions = {"stalls": "stuck disks and hung saving threads", "lasting": "faults that are never undone"}
+    for name, added in (additions | {"drains": "drains, rolling replacements and lost racks"}).items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()
     chosen = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
