@@ -20,7 +20,7 @@ MOST_SEEDS = 2000
 
 BUGS = {
     "a shard's directory is not synced": (
-        (Shards, "put", "self._disk.sync_directory(self._root)", "pass"),
+        (Shards, "_sync_root", "self._disk.sync_directory(self._root)", "pass"),
         "durability",
     ),
     "a save is reported before it is copied": (

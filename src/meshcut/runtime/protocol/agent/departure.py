@@ -18,12 +18,12 @@ RETRY_S = 1.0
 class Departure:
     """One agent's hand-over. It appends its requests and its news to the agent's `effects`."""
 
-    def __init__(self, machine: str, timing: m.Timing, effects: list[s.Effect]) -> None:
+    def __init__(self, machine: str, effects: list[s.Effect]) -> None:
         self.heirs: m.Heirs | None = None
         """The machines that the present leader has named."""
         self.is_over = False
         """Whether the copies have been handed over, or the agent has given up."""
-        self._machine, self._timing, self._effects = machine, timing, effects
+        self._machine, self._effects = machine, effects
         self._began_at: float | None = None
         self._attempt = 0
         self._attempted: tuple[int | None, m.Heirs | None] | None = None
@@ -40,7 +40,7 @@ class Departure:
         if self._began_at is None:
             self._began_at = now
         awaits_heirs = leader is not None and self.heirs is None
-        is_late = now - self._began_at >= max(wait_s, self._timing.silence_s * awaits_heirs)
+        is_late = now - self._began_at >= max(wait_s, RETRY_S * awaits_heirs)
         is_new = self._attempted != (leader, self.heirs)
         is_due = self._retry_at is not None and now >= self._retry_at and not is_late
         if (is_new or is_due) and not awaits_heirs:
