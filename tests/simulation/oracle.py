@@ -77,7 +77,7 @@ class Oracle:
         """A commit retires only what the --keep in the log lets go, whatever its leader was started with."""
         if head.run_at not in self._policies:
             self._policies[head.run_at] = Policy.of(self.world.open_log()._run(head.run_at))
-        keep, before = self._policies[head.run_at].keep, self._kept
+        keep, before = self._policies[head.run_at].kept_commits[0], self._kept
         self._kept = [each for each in (*before, save) if each >= head.oldest]
         retires = head.went_back_at is None and any(each < head.oldest and each.step < save.step for each in before)
         if retires and len({each.step for each in self._kept}) < (keep or math.inf):

@@ -326,8 +326,8 @@ def draw_drains(seed: int) -> tuple[Setup, list[Fault]]:
     copies, hosts = setup.copies or 2, max(setup.hosts, 2) + random.randint(0, 3)
     racks = [*"abc"[:copies], *random.choices("abcd", k=hosts - copies)]
     random.shuffle(racks)
-    keep = random.choice((1, 2, 4))
-    setup = replace(setup, copies=copies, hosts=hosts, racks="".join(racks), drain_s=DRAIN_S, keep=keep)
+    setup = replace(setup, keep=random.choice((1, 2, "auto")), keep_every=random.choice((None, 2, 3)))
+    setup = replace(setup, copies=copies, hosts=hosts, racks="".join(racks), drain_s=DRAIN_S)
     _, kind, victims = random.choice(DRAIN_MENU)
     first = Fault(kind, victims, random.uniform(0.1, 8), random.uniform(0.3, 0.8) * setup.last_step * setup.step_s + 1)
     return setup, [first, *schedule[1:]]

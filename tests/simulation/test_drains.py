@@ -64,6 +64,21 @@ def test_a_rolling_replacement_loses_no_kept_commit_and_no_step(sites):
         assert steps == sorted(set(steps))
 
 
+def test_older_commits_and_those_kept_for_good_are_handed_over_and_healed():
+    with Drained("a b c d e", ranks=2, keep="auto", keep_every=7, commit_every=3) as world:
+        world.drain(0, 1)
+        assert world.time_to_leave(0, 1) < 3 and not world.kept_disks
+        world.run(3)
+        world.hosts[2].power_off()
+        world.hosts[2].disk.root = Node({})
+        world.run(12)
+        steps = [commit.step for commit in world.open_log().commits]
+        assert world.working == [3, 4] and {*range(7, steps[-1], 7)} < {*steps} and steps[-1] > 200
+        assert 2 < sum(step % 7 > 0 for step in steps) <= 6
+        world.assert_is_spread()
+        world.assert_can_export()
+
+
 @pytest.mark.parametrize("heirs_come_after_s", [0, 50])
 @pytest.mark.parametrize("apart_s", [0, 0.02, 0.3])
 def test_machines_that_all_leave_at_once_do_not_count_on_each_other(heirs_come_after_s, apart_s):

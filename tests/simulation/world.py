@@ -43,7 +43,8 @@ class Setup:
     """How many machines keep each shard on local disks, with the log in etcd. None means a shared file system."""
     last_step: int = 1000
     commit_every: int | None = 10
-    keep: int | None = 2
+    keep: int | str | None = 2
+    keep_every: int | None = None
     stops_on_nan: bool = True
     survives_abort: bool = True
     step_s: float = 0.05
@@ -242,6 +243,7 @@ class World:
         policy = Policy(
             commit_every=config.commit_every,
             keep=self.setup.keep,
+            keep_every=self.setup.keep_every,
             on_nan="stop" if config.stops_on_nan else "continue",
             stall_limit_s=config.stall_limit_s,
             longest_operation_s=config.longest_operation_s,

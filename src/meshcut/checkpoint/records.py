@@ -177,6 +177,18 @@ class LogExtent(msgspec.Struct, frozen=True):
         return LogExtent(max(self.length, other.length), max(self.committed, other.committed))
 
 
+class Milestones(NamedTuple):
+    """The commits from `first` to `last` whose steps are multiples of `every`, which --keep-every keeps for good."""
+
+    first: Save
+    last: Save
+    every: int
+
+    def includes(self, save: Save) -> bool:
+        """Returns whether a save is one of them, if it was committed."""
+        return self.first <= save <= self.last and save.step % self.every == 0
+
+
 class Retained(msgspec.Struct, frozen=True):
     """A summary of the log from which a garbage collector can tell which saves are no longer needed.
 
@@ -189,13 +201,14 @@ class Retained(msgspec.Struct, frozen=True):
     extent: LogExtent = LogExtent()
     """How far the log has come. Collectors note it on disk, so that a truncated log is noticed."""
     protected: tuple[Save, ...] = ()
-    """Commits that are kept however old they are, because each was the last before a NaN."""
+    """Commits that are kept although they are older than `oldest`, such as the last before a NaN."""
     identity: Identity | None = None
     """The log that this summary is of, as of its last entry."""
+    milestones: tuple[Milestones, ...] = ()
 
     def is_garbage(self, save: Save) -> bool:
         """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""
-        if save in self.protected:
+        if save in self.protected or any(series.includes(save) for series in self.milestones):
             return False
         if self.oldest is not None and save < self.oldest:
             return True

@@ -7,7 +7,7 @@ import sys
 import time
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import typer
 from msgspec import UNSET, UnsetType
@@ -77,7 +77,10 @@ def train(
     commit_every: Annotated[
         str | None, _remembered("Steps between commits. `auto` follows the cost of saving.", "K|auto", "auto")
     ] = None,
-    keep: Annotated[int | None, _remembered("How many commits to keep. 0 keeps all.", "N", "2")] = None,
+    keep: Annotated[
+        str | None, _remembered("How many commits to keep. 0 keeps all, and `auto` 2 and 4 older.", "N|auto", "auto")
+    ] = None,
+    keep_every: Annotated[str | None, _remembered("Keep every Kth step for good.", "K|never", "never")] = None,
     from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
@@ -119,7 +122,8 @@ def train(
         stand_in=stand_in,
         compiler_options=given.option_fields(),
         commit_every=_interval("--commit-every", commit_every, "auto"),
-        keep=UNSET if keep is None else keep or None,
+        keep=_keep(keep),
+        keep_every=_interval("--keep-every", keep_every, "never"),
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
         init_from=given.weights() or (None if given.init_from else UNSET),
@@ -173,6 +177,15 @@ def _interval(flag: str, text: str | None, word_for_none: str) -> int | UnsetTyp
         return None if text == word_for_none else int(text)
     except ValueError:
         raise BadInput(f"{flag} is {text!r}. Give a number of steps, or `{word_for_none}`.") from None
+
+
+def _keep(text: str | None) -> int | Literal["auto"] | UnsetType | None:
+    if text is None:
+        return UNSET
+    try:
+        return "auto" if text == "auto" else int(text) or None
+    except ValueError:
+        raise BadInput(f"--keep is {text!r}. Give a number of commits, 0 for all, or `auto`.") from None
 
 
 def _step_range(text: str | None) -> tuple[int, int] | None:

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import UNSET, UnsetType
 
@@ -55,8 +55,8 @@ class Training:
     """Keyword arguments for `compiler.Options`, such as the memory cap, the target, or a plan to replay."""
     commit_every: int | UnsetType | None = UNSET
     """The steps between commits. None, the default, chooses the interval from the measured cost of saving."""
-    keep: int | UnsetType | None = UNSET
-    """How many commits to keep, by default 2. None keeps all."""
+    keep: int | Literal["auto"] | UnsetType | None = UNSET
+    """How many commits to keep, or None for all. "auto", the default, keeps 2, and up to 4 older ones."""
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     on_nan: str | UnsetType = UNSET
@@ -79,6 +79,8 @@ class Training:
     """A machine that is stuck on its disk or on a batch for longer hands its ranks to a spare."""
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
+    keep_every: int | UnsetType | None = UNSET
+    """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
 
     @property
     def job_file(self) -> str | None:
@@ -110,9 +112,13 @@ class Training:
 
     def __post_init__(self) -> None:
         storage.refuse_url(self.run_dir)
-        least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
+        least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
-            if (value := getattr(self, name)) not in (None, UNSET) and value < minimum:
+            if (
+                (value := getattr(self, name)) not in (None, UNSET)
+                and (name, value) != ("keep", "auto")
+                and value < minimum
+            ):
                 raise BadInput(f"--{name.replace('_', '-')} is {value}. It must be at least {minimum}.")
         if not -(2**63) <= self.seed < 2**63:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")

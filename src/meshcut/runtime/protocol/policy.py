@@ -1,8 +1,11 @@
 """The choices that a run remembers in its commit log, where every command and every leader finds them."""
 
+from typing import Literal
+
 import msgspec
 
 from meshcut.checkpoint import Run
+from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 
 
@@ -10,7 +13,8 @@ class Policy(msgspec.Struct, frozen=True):
     """The remembered choices, with their defaults. `Training` and `Cluster` describe each field."""
 
     commit_every: int | None = None
-    keep: int | None = 2
+    keep: int | Literal["auto"] | None = "auto"
+    keep_every: int | None = None
     eval_every: int | None = None
     on_nan: str = "stop"
     step_deadline_s: float = STEP_DEADLINE_S
@@ -23,8 +27,13 @@ class Policy(msgspec.Struct, frozen=True):
         """Returns the policy in a run's record, or the defaults if there is no run yet."""
         return msgspec.convert(run.invocation.policy, Policy) if run else Policy()
 
+    @property
+    def kept_commits(self) -> tuple[int | None, int]:
+        """How many recent commits the run keeps, with None for all, and how many older ones."""
+        return (RECENT_COMMITS, OLDER_COMMITS) if self.keep == "auto" else (self.keep, 0)
+
     def describe(self, field: str) -> str:
         """Returns a field as the flag that would set it, such as "--keep 0"."""
         value = getattr(self, field)
-        shown = {"commit_every": "auto", "keep": 0, "eval_every": "never"}.get(field) if value is None else value
+        shown = {"commit_every": "auto", "keep": 0}.get(field, "never") if value is None else value
         return f"--{field.removesuffix('_s').replace('_', '-')} {shown}"

@@ -29,6 +29,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     last_step: int
     commit_every: int | None = None
     """The number of steps between commits, or None to choose it from the cost of saving."""
+    keep_every: int | None = None
+    """Steps that are multiples of this are always committed."""
     copies: int | None = None
     """How many failure domains keep each shard, or None on a shared file system."""
     index: int = 0
@@ -62,6 +64,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(
             self,
             commit_every=policy.commit_every,
+            keep_every=policy.keep_every,
             copies=policy.copies if self.copies else None,
             stall_limit_s=policy.stall_limit_s,
             longest_operation_s=policy.longest_operation_s,

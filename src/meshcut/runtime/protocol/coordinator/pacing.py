@@ -98,10 +98,18 @@ class CheckpointInterval:
 class StepWindow:
     """The steps and saves that have been granted in one generation.
 
-    `every` is the user's commit interval in steps. If it is None, `interval` chooses the saves.
+    `every` is the user's commit interval in steps. If it is None, `interval` chooses the saves. The multiples of
+    `keep_every` are saved in any case.
     """
 
-    def __init__(self, committed: int | None, last_step: int, every: int | None, interval: CheckpointInterval) -> None:
+    def __init__(
+        self,
+        committed: int | None,
+        last_step: int,
+        every: int | None,
+        interval: CheckpointInterval,
+        keep_every: int | None = None,
+    ) -> None:
         self.finished = self.run_until = committed or 0
         self.settled = -1 if committed is None else committed
         """The last step whose save has been committed or abandoned, or -1 if there is none."""
@@ -120,7 +128,7 @@ class StepWindow:
         self._failed_tries = (0, 0)
         """The last step whose save failed, and how often it has."""
         self._settled_before = self.settled
-        self._every = every
+        self._every, self._keep_every = every, keep_every
         self._interval = interval
         self._wanted: set[int] = set()
         self._last_save = self.finished
@@ -228,11 +236,16 @@ class StepWindow:
         return self.run_until > before
 
     def _must_save(self, step: int) -> bool:
-        return step == self.last_step or step in self._wanted or (self._every is not None and step % self._every == 0)
+        return self._is_irreplaceable(step) or (self._every is not None and step % self._every == 0)
+
+    def _is_irreplaceable(self, step: int) -> bool:
+        """Returns whether a save of a later step would not do in place of this one's."""
+        is_milestone = self._keep_every is not None and step % self._keep_every == 0
+        return step == self.last_step or step in self._wanted or is_milestone
 
     def _may_skip(self, now: float, step: int) -> bool:
         has_waited = self._healing_since is not None and now - self._healing_since >= HEALING_PATIENCE_S
-        return has_waited and step != self.last_step and step not in self._wanted
+        return has_waited and not self._is_irreplaceable(step)
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
         """Returns whether this step ends nearer to when the next save is due than the step after it would."""

@@ -1,0 +1,86 @@
+"""Which commits a run keeps: the recent ones, a few older ones at growing ages, and every Kth step."""
+
+import itertools
+
+import pytest
+
+from meshcut.checkpoint import Save, open_log, read_saved
+from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS, thin
+from meshcut.errors import BadInput
+from tests.checkpoint.support import assert_holds_step, small_schema, write_step
+from tests.checkpoint.test_log import entry_path, run_with_steps
+
+SCHEMA = small_schema()
+
+
+def kept_after(commits: int, apart: int = 1) -> list[int]:
+    older = ()
+    for number in range(RECENT_COMMITS + 1, commits + 1):
+        retired, recent, latest = (Save(1, (number - age) * apart) for age in (2, 1, 0))
+        older = thin([*older, (number, retired)], OLDER_COMMITS, recent, latest)
+    return [save.step for _, save in older]
+
+
+@pytest.mark.parametrize("commits", [30, 100, 777, 10_000, 54_321])
+@pytest.mark.parametrize("apart", [1, 250])
+def test_the_older_commits_cover_all_ages_however_long_the_run_is(commits, apart):
+    ages = [commits - step // apart for step in reversed(kept_after(commits, apart))]
+    assert len(ages) == OLDER_COMMITS
+    assert max(after / before for before, after in itertools.pairwise([1, *ages, commits])) < commits**0.45
+
+
+class Saving:
+    def __init__(self, run_dir) -> None:
+        self.run_dir = run_dir
+        self.log, self.shards = run_with_steps(run_dir, 0, keep=2)
+
+    def commit(self, steps, keep=2, **policy) -> list[int]:
+        """Returns the kept steps, each of which is on disk and can be read, while no other is on disk."""
+        for step in steps:
+            checksums = write_step(self.shards, SCHEMA, Save(self.log.generation, step))
+            self.log.commit(step, checksums, keep, **policy)
+            self.shards.collect(self.log.retained)
+        commits = open_log(self.run_dir).commits
+        assert self.shards.saves() == [commit.save for commit in commits]
+        for commit in commits:
+            with read_saved(self.run_dir, commit.step) as reader:
+                assert_holds_step(reader)
+        return [commit.step for commit in commits]
+
+    def go_back(self, step: int) -> None:
+        self.log.begin_generation("leader", back_to_step=step)
+        self.shards.collect(self.log.retained)
+
+
+def test_older_commits_are_kept_until_a_number_is_given_and_can_be_gone_back_to(tmp_path):
+    run = Saving(tmp_path)
+    kept = run.commit(range(1, 41), older=4)
+    assert kept == [*kept_after(40), 39, 40]
+    assert run.commit([41], keep=None) == [*kept, 41]
+    run.go_back(kept[1])
+    assert run.commit([kept[1] + 1, kept[1] + 2], older=4) == [*kept[:2], kept[1] + 1, kept[1] + 2]
+    assert run.commit([50], keep=2) == [kept[1] + 2, 50]
+
+
+def test_every_kth_step_is_kept_whatever_later_commands_ask_for(tmp_path):
+    run = Saving(tmp_path)
+    assert run.commit(range(1, 13), keep=1, keep_every=5) == [5, 10, 12]
+    run.log.begin_generation("another")
+    assert run.commit(range(13, 22), keep=1, keep_every=7) == [5, 10, 14, 21]
+    assert run.commit(range(22, 30), keep=1) == [5, 10, 14, 21, 29]
+    with pytest.raises(BadInput, match="29, 21, 14, 10, 5"):
+        run.go_back(15)
+    run.go_back(10)
+    assert run.commit([14, 15, 16], keep=1, keep_every=5) == [5, 10, 15, 16]
+    run.go_back(0)
+    assert run.commit([5, 6], keep=1) == [6]
+
+
+def test_an_entry_does_not_grow_with_the_steps_that_are_kept_for_good(tmp_path):
+    log, _ = run_with_steps(tmp_path, 0, keep=2)
+    for step in range(1, 301):
+        log.commit(step, [1] * SCHEMA.mesh.size, older=4, keep_every=2)
+        if step % 10 == 0:
+            log.begin_generation("leader")
+    assert {*range(2, 301, 2)} < {commit.step for commit in log.commits}
+    assert entry_path(tmp_path, log.extent.length - 1).stat().st_size < 1000
