@@ -33,6 +33,8 @@ class Kind:
     """A `slow` event must name one of its `hosts`."""
     moves: bool = False
     """A spare must take over from one of its `hosts`, and no step may be lost to that."""
+    hands_over: bool = False
+    """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
 
 
 KILLED = (-9, 137)
@@ -45,6 +47,7 @@ _CUT = Kind(Abort.MUST)
 HARMLESS = Kind(Abort.NEVER)
 _DISK_TROUBLE = Kind(Abort.NEVER, hides_state=True)
 _DAMAGE = Kind(Abort.MUST, Victims.DEAD, (*KILLED, 1), hides_state=True, refusal=1)
+_DRAIN = Kind(Abort.MAY, exits=(143,), hands_over=True)
 _ETCD_TROUBLE = Kind(Abort.MAY, exits=KILLED)
 
 KINDS = {
@@ -108,6 +111,9 @@ KINDS = {
     "corrupt-disk": _MACHINE_DIES,
     "old-disk": _MACHINE_DIES,
     "empty-disk": _MACHINE_DIES,
+    "lost-rack": _MACHINE_DIES,
+    "drain": _DRAIN,
+    "rolling-replacement": _DRAIN,
     "lost-holder": _POWER_LOSS,
     "read-only-disk": _POWER_LOSS,
     "dead-leader-disk": Kind(Abort.MAY, exits=KILLED, hides_state=True),

@@ -42,6 +42,7 @@ LAYOUTS = {
     "rewritten-local": Layout(machines=3, spares=1, local_disks=True, disk_bytes=2**30, job="rewritten"),
     "staged-spare": Layout(machines=3, spares=1, job="staged"),
     "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
+    "racks": Layout(machines=3, spares=2, local_disks=True, racks="abbcc"),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -71,6 +72,8 @@ OTHER_FLAGS = ["standby-with-other-flags"]
 MEMORY_FAULTS = ["diverge-in-memory"]
 """And this."""
 PASSING_FAULTS = ["lost-address", "lost-large-packets", "rejecting-firewall", "long-etcd-outage"]
+"""And these."""
+RACK_FAULTS = ["drain", "rolling-replacement", "lost-rack"]
 """And these."""
 NOT_ON_ENGINE = {
     "native": {"flip-bit-in-gloo-header"},
@@ -107,7 +110,8 @@ def draw_scenarios(
     ordinary, layered = ([n for n in layouts or LAYOUTS if LAYOUTS[n].job == job] for job in ("light", "layered"))
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     lone = [name for name in ordinary if LAYOUTS[name].coordinators == 1]
-    ordinary = [name for name in ordinary if name not in stalling + lone]
+    racked = [name for name in ordinary if LAYOUTS[name].racks]
+    ordinary = [name for name in ordinary if name not in stalling + lone + racked]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
     kinds = [kind for kind in kinds if kind not in OTHER_FLAGS + PASSING_FAULTS]
@@ -153,6 +157,8 @@ def draw_scenarios(
     passing = random.Random(f"{seed}-passing")
     outages = _draw_singles(PASSING_FAULTS, rounds, only, ordinary + lone, passing)
     scenarios += _in_runs(f"{seed}-passing", outages, passing)
+    racks = random.Random(f"{seed}-racks")
+    scenarios += _in_runs(str(seed), _draw_singles(RACK_FAULTS, rounds, only, racked, racks), racks)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _for_engine(scenarios, engine)

@@ -1,6 +1,6 @@
 """How each kind of fault is produced, always from outside Meshcut."""
 
-from checker.faults import directories, disks, etcd, network, processes, stalls, steps
+from checker.faults import directories, disks, etcd, network, processes, racks, stalls, steps
 from checker.faults.injection import INJECTORS
 
-__all__ = ["INJECTORS", "directories", "disks", "etcd", "network", "processes", "stalls", "steps"]
+__all__ = ["INJECTORS", "directories", "disks", "etcd", "network", "processes", "racks", "stalls", "steps"]

@@ -23,6 +23,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     commits.check_lost_holders(record, verdict)
     commits.check_power_losses(record, verdict)
     commits.check_stops(record, verdict)
+    commits.check_hand_overs(record, verdict)
     aborts.check_reports(record, verdict)
     aborts.check_no_false_aborts(record, verdict)
     stalls.check_stalls(record, verdict)

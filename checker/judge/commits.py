@@ -116,9 +116,18 @@ def check_power_losses(record: Record, verdict: Verdict) -> None:
 
 def check_stops(record: Record, verdict: Verdict) -> None:
     for fault in record.faults:
-        if fault.name == "stop-command":
+        if fault.name == "stop-command" or fault.kind.hands_over:
             steps = between(record.events("step"), last_resume_time(record, fault.time), fault.time)
             reached = max((event["step"] for event in steps), default=0)
             latest = latest_commit(record, fault.until)
             detail = f"step {reached} had finished before the signal, but only step {latest} was committed"
             verdict.require(latest >= reached, "clean-stop", fault.time, detail)
+
+
+def check_hand_overs(record: Record, verdict: Verdict) -> None:
+    """A machine that was drained while others could take its copies must say that they have."""
+    for fault in (fault for fault in record.faults if fault.kind.hands_over):
+        said = {line["host"]: line["output"] for line in between(record.saw("exit"), fault.time, fault.until)}
+        for host in fault.hosts:
+            detail = f"{host} left without handing over its copies: {said.get(host, '')[-300:]}"
+            verdict.require("has handed over its copies" in said.get(host, ""), "clean-stop", fault.time, detail)

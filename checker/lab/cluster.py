@@ -39,6 +39,8 @@ class Layout:
     """None leaves Meshcut's default."""
     mtu: int = 1500
     coordinators: int = 2
+    racks: str = ""
+    """A letter for each machine's failure domain. Such a run is no rehearsal, and keeps all its commits for good."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,8 @@ class Cluster:
         self.swapping_disks = threading.Lock()
         self.scratch, self._out = scratch, out
         self._environment = {**system.environment(), "LD_PRELOAD": str(shim.build(scratch))}
+        if layout.racks:
+            del self._environment["MESHCUT_REHEARSAL"]
         self._secret = scratch / "secret"
         self._secret.touch(0o600)
         self._secret.write_text(secrets.token_hex(32))
@@ -123,6 +127,9 @@ class Cluster:
         self.mark()
         return self._named(max(self.events("leading"), key=lambda event: event["generation"])["host"])
 
+    def rack_of(self, machine: Machine) -> str:
+        return self.layout.racks[self.machines.index(machine)]
+
     def pid_of(self, role: str, machine: Machine) -> int:
         """NO_PROCESS if there has been none."""
         started = reversed(self.events(f"{role}_started"))
@@ -155,6 +162,9 @@ class Cluster:
         train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
         if self.layout.stall_limit_s:
             train.append(f"--stall-limit={self.layout.stall_limit_s}")
+        if self.layout.racks:
+            common.append(f"--failure-domain={self.rack_of(machine)}")
+            train.append(f"--keep-every={self.workload.commit_every}")
         if len(self.machines) == 1:
             return [*train, *common]
         common += [f"--coordinators={_addresses(self.coordinators, CONTROL_PORTS)}", f"--secret-file={self._secret}"]
