@@ -44,7 +44,7 @@ def test_only_the_nans_inside_a_strided_view_are_counted(dtype):
 
 @pytest.mark.processes
 def test_a_nan_stops_the_run_and_the_commit_before_it_outlives_later_resumes(tmp_path):
-    with train_until(20, tmp_path, "--set", "nan_at=8", "--commit-every", 2) as run:
+    with train_until(20, tmp_path, "--set", "nan_at=8", "--commit-every", 2, "--keep", 2) as run:
         assert "step 8" in run.refusal(exit_code=1)
         assert nans_of(run) == [(8, "weights")]
     assert kept_steps(tmp_path) == [4, 6]
@@ -57,7 +57,7 @@ def test_a_nan_stops_the_run_and_the_commit_before_it_outlives_later_resumes(tmp
 @pytest.mark.processes
 @pytest.mark.parametrize("engine", ["native", "jax"])
 def test_a_run_that_continues_past_a_nan_can_go_back_to_the_commit_before_it(tmp_path, engine):
-    arguments = "--engine", engine, "--commit-every", 3
+    arguments = "--engine", engine, "--commit-every", 3, "--keep", 2
     with train_until(15, tmp_path, *arguments, "--set", "nan_at=5", "--on-nan", "continue") as run:
         run.result()
         assert nans_of(run) == [(5, "weights")]

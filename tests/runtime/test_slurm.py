@@ -96,6 +96,8 @@ def test_what_cannot_run_is_refused_before_it_queues(slurm, tmp_path):
     assert "would go back again" in refusal("--from-step", 3, exit_code=2)
     script = refusal("--dry-run", "--sbatch=--time=10", exit_code=0)
     assert all(f"#SBATCH --{option}" in script for option in ("nodes=3", "requeue", "no-kill", "time=10"))
+    script = refusal("--dry-run", "--failure-domain", "$(cat /etc/rack)", exit_code=0)
+    assert "'--failure-domain=$(cat /etc/rack)'" in script and "export MESHCUT_REHEARSAL=1" in script
     assert not (tmp_path / "run").exists() and slurm.run("squeue", "--noheader", "--states=all") == ""
 
 
