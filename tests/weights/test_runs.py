@@ -1,5 +1,9 @@
 """Workers load their own blocks of the weights, and compute the rest of the state from those."""
 
+import json
+import subprocess
+import sys
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -9,6 +13,8 @@ from safetensors import safe_open
 from safetensors.numpy import load_file
 
 import meshcut
+from tests.support.examples import EXAMPLES
+from tests.support.token_files import write_megatron
 from tests.weights.support import assert_same, holding, saved, values
 
 STORED = {"w": values(9, 7), "expert.0": values(5, 6, seed=1), "expert.1": values(5, 6, seed=2)}
@@ -68,3 +74,24 @@ def test_weights_change_no_hash_and_what_follows_from_them_is_split_and_counted(
     assert (plain.plan_hash, plain.program_hash) == (loading.plan_hash, loading.program_hash)
     assert [leaf.block_shape for leaf in loading.functions["derive"].inputs[2:]] == [(64, 512)] * 4
     assert loading.peak_bytes > plain.peak_bytes
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    "flags", [["--commit-every=5"], ["--commit-every=1000"]], ids=["to a commit", "to the weights"]
+)
+def test_a_llama_is_fine_tuned_on_megatrons_tokens_through_a_kill_as_on_one_device(tmp_path, monkeypatch, flags):
+    """This is benchmarks/real_input.py, with a tiny model in place of a published one."""
+    monkeypatch.syspath_prepend(EXAMPLES)
+    from finetune import read_config, shapes_of
+
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 4, "num_key_value_heads": 2}
+    config = sizes | {"model_type": "llama", "num_hidden_layers": 2, "vocab_size": 300, "tie_word_embeddings": True}
+    (tmp_path / "config.json").write_text(json.dumps(config | {"rope_theta": 1e4, "rms_norm_eps": 1e-5}))
+    shapes = shapes_of(read_config(tmp_path))
+    weights = {name: 0.3 * values(*shape, seed=n) + (len(shape) == 1) for n, (name, shape) in enumerate(shapes.items())}
+    saved(tmp_path / "model.safetensors", {name: array.astype("bfloat16") for name, array in weights.items()})
+    write_megatron(tmp_path / "text", (np.random.default_rng(0).zipf(1.3, 20_000) % 300).astype("<i4"))
+    command = [sys.executable, EXAMPLES.with_name("benchmarks") / "real_input.py", ".", "--tokens=text", "--steps=200"]
+    done = subprocess.run([*command, *flags], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
