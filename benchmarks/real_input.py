@@ -4,7 +4,7 @@
     python benchmarks/real_input.py smol
 
 The job is examples/finetune.py, on four workers. The text is Python's reference manual, which is tokenised into
-Megatron's format. It needs Transformers, and about 12 GB of memory. It exits with 1 if the losses differ.
+Megatron's format. It needs meshcut[tokenize], and about 12 GB of memory. It exits with 1 if the losses differ.
 """
 
 import argparse
@@ -17,15 +17,17 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from pydoc_data.topics import topics
 
 import numpy as np
 
 JOB = Path(__file__).resolve().parents[1] / "examples" / "finetune.py"
+MESHCUT = sys.executable, "-m", "meshcut.cli"
 TOLERANCE = 2e-3
 """The relative difference that a loss may have. One step of bfloat16 is 4e-3 to 8e-3."""
 
 
-def write_megatron(prefix: Path, documents: list[list[int]]) -> None:
+def write_megatron(prefix: Path, documents: list[np.ndarray]) -> None:
     """Writes int32 tokens, as Megatron does for a large vocabulary, so that only the index tells how to read them."""
     lengths = np.array([len(each) for each in documents], "<i4")
     offsets = 4 * (np.cumsum(lengths, dtype="<i8") - lengths)
@@ -35,13 +37,12 @@ def write_megatron(prefix: Path, documents: list[list[int]]) -> None:
     np.concatenate(documents).astype("<i4").tofile(prefix.with_suffix(".bin"))
 
 
-def manual_as_tokens(model: Path) -> list[list[int]]:
-    from pydoc_data.topics import topics
-
-    from transformers import AutoTokenizer
-
-    tokenizer = AutoTokenizer.from_pretrained(model)
-    return [[*ids, tokenizer.eos_token_id] for ids in tokenizer(list(topics.values()), verbose=False)["input_ids"]]
+def manual_as_tokens(model: Path, folder: Path) -> list[np.ndarray]:
+    """Returns the tokens of each topic, which end with the separator."""
+    (text := folder / "manual.jsonl").write_text("".join(json.dumps({"text": each}) + "\n" for each in topics.values()))
+    subprocess.run([*MESHCUT, "tokenize", text, folder / "tokens", "--tokenizer", model], check=True)
+    tokens = np.load(folder / "tokens" / "tokens-00000.npy")
+    return np.split(tokens, np.flatnonzero(tokens == tokens[-1])[:-1] + 1)
 
 
 def read_events(run_dir: Path, kind: str) -> list[dict]:
@@ -52,7 +53,7 @@ def read_events(run_dir: Path, kind: str) -> list[dict]:
 
 def train_through_a_kill(settings: dict[str, str], run_dir: Path, steps: int, flags: list[str]) -> dict:
     """Kills a worker once three fifths of the steps are done, and returns the run's figures."""
-    command = [sys.executable, "-m", "meshcut.cli", "train", str(JOB), "--mesh", "data=4", "--steps", str(steps)]
+    command = [*MESHCUT, "train", str(JOB), "--mesh", "data=4", "--steps", str(steps)]
     command += [f"--set={key}={value}" for key, value in settings.items()]
     command += ["--init-from", f"params={settings['model']}", "--run-dir", str(run_dir), "--json", *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as train:
@@ -104,7 +105,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=".", prefix="real-input-") as folder:
         settings = {"model": str(args.model), "tokens": args.tokens or f"{folder}/manual"}
         if not args.tokens:
-            write_megatron(Path(settings["tokens"]), manual_as_tokens(args.model))
+            write_megatron(Path(settings["tokens"]), manual_as_tokens(args.model, Path(folder)))
         figures = train_through_a_kill(settings, Path(folder, "run"), args.steps, flags)
         wanted, figures["plain_step_s"] = plain_loop(settings, args.steps)
     print("step   meshcut   one device")

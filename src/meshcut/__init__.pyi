@@ -9,6 +9,7 @@ from .api.jitting.jit import jit as jit
 from .api.jitting.nnx import nnx_jit as nnx_jit
 from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
+from .api.tokenizing import tokenize as tokenize
 from .api.training import train as train
 from .errors import BadInput as BadInput
 from .errors import DoesNotFit as DoesNotFit

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import errno
-import signal
 import socket
-import sys
 import time
 from pathlib import Path
 from typing import Annotated
@@ -16,6 +14,7 @@ from meshcut import checkpoint, rpc
 from meshcut.api import exporting
 from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
+from meshcut.cli.options import exit_by_exception_on_signals
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc.tcp import listen_on_first
@@ -38,9 +37,7 @@ def export(
     etcd_tls: EtcdTls = None,
 ) -> None:
     """Write a committed step as whole arrays, by leaf name."""
-    for number in (signal.SIGTERM, signal.SIGHUP):  # An exception lets the export delete what it has written.
-        if signal.getsignal(number) is signal.SIG_DFL:
-            signal.signal(number, lambda received, _: sys.exit(128 + received))
+    exit_by_exception_on_signals()
     exported_step = exporting.export(
         run_dir,
         out,

@@ -1,6 +1,8 @@
 """Parses the values of flags, and defines the single flags that several commands share. See also plan_flags.py."""
 
 import json
+import signal
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -55,3 +57,10 @@ def read_file(path: Path | None, flag: str) -> bytes | None:
         return path.read_bytes()
     except OSError as error:
         raise BadInput(f"{flag} {path} cannot be read: {error.strerror}. Check the path.") from None
+
+
+def exit_by_exception_on_signals() -> None:
+    """Makes SIGTERM and SIGHUP raise SystemExit, which lets a command delete what it has half written."""
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) is signal.SIG_DFL:
+            signal.signal(number, lambda received, _: sys.exit(128 + received))

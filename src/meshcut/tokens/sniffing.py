@@ -44,13 +44,13 @@ def refuse_placeholder(head: bytes) -> None:
         raise ValueError("it is a Git LFS pointer. Download the file itself, with `git lfs pull`")
 
 
-def refuse_other_formats(path: str, head: bytes, may_be_text: bool) -> None:
+def refuse_other_formats(path: str, head: bytes, may_be_text: bool, advice: str | None = None) -> None:
     """Refuses archives, containers and text, given their first bytes. Text is the tokens of a model of bytes."""
-    for signature, (kind, advice) in _SIGNATURES.items():
+    for signature, (kind, remedy) in _SIGNATURES.items():
         if re.match(signature, head, re.DOTALL):
-            raise ValueError(f"it is {kind}. {advice}")
+            raise ValueError(f"it is {kind}. {advice or remedy}")
     if (suffix := os.path.splitext(path)[1]) in _OTHER_SUFFIXES:
-        raise ValueError(f"it is a {suffix} file. {_CONVERT}, or leave it out of the pattern")
+        raise ValueError(f"it is a {suffix} file. {advice or _CONVERT}, or leave it out of the pattern")
     if not may_be_text and _is_text(head):
         raise ValueError("it is text. Turn it into tokens with `meshcut tokenize`, or leave it out of the pattern")
 
