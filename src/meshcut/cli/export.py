@@ -26,9 +26,13 @@ PORT_PATIENCE_S = 70.0
 
 def export(
     run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory. The run may still be going.")],
-    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax the directory.")],
+    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax or --huggingface the folder.")],
     step: Annotated[int | None, typer.Option(help="A step that is still kept. By default the latest.")] = None,
     orbax: Annotated[bool, typer.Option("--orbax", help="Write an Orbax checkpoint, not safetensors.")] = False,
+    huggingface: Annotated[
+        bool, typer.Option("--huggingface", help="Write a PyTorch job's model as a folder for from_pretrained.")
+    ] = False,
+    dtype: Annotated[str | None, typer.Option(metavar="NAME", help="Round floats to this, such as bfloat16.")] = None,
     secret_file: Annotated[Path | None, typer.Option(help="The job's secret, for a run on local disks.")] = None,
     servers: Annotated[
         str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve --listen` runs, if anywhere.")
@@ -46,6 +50,8 @@ def export(
         out,
         step,
         orbax=orbax,
+        huggingface=huggingface,
+        dtype=dtype,
         etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
         secret=rpc.Secret.read(secret_file) if secret_file else None,
         servers=[rpc.Address.parse(server) for server in servers.split(",") if server],

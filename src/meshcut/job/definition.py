@@ -1,19 +1,31 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, fields
 from numbers import Real
-from typing import Any
+from typing import Any, Protocol
 
 import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.model_folder import ModelFolder
 
 _REQUIRED = ("init", "batch", "step")
 
 AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 """Maps each of Flax's logical axis names to a mesh axis, to several, or to None."""
+
+
+class Original(Protocol):
+    """The program from which a job was translated. It is given the calls of a run in their order."""
+
+    name: str
+    """What a report calls it."""
+
+    def __call__(self, function: str, state: Any, batch: Any) -> Mapping[str, Any]:
+        """Runs "step" or "evaluate", and returns the arrays that it knows, by leaf name or as "metrics/NAME"."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +63,10 @@ class Job:
     """A batch as a pytree of `jax.ShapeDtypeStruct`s. With it, planning does not have to call `batch(0)`."""
     logical_axis_rules: AxisRules = ()
     """Maps the logical axis names in Flax's partitioning metadata to mesh axes, such as `{"mlp": "model"}`."""
+    original: Callable[[], AbstractContextManager["Original"]] | None = None
+    """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
+    model_folder: Callable[[], ModelFolder] | None = None
+    """Describes the folder that `meshcut export --huggingface` writes."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

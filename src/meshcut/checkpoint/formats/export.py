@@ -22,7 +22,11 @@ from meshcut.sharding import Box
 
 WINDOW_BYTES = 1 << 25
 """The most array data that an export holds at a time."""
-_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json"}
+FOLDER_FILE = "model.msgpack"
+"""The file in a run's directory that describes its Hugging Face folder."""
+_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json", FOLDER_FILE}
+FLOAT_DTYPES = ("float32", "bfloat16", "float16", "float64")
+"""The dtypes to which an export can convert floats."""
 
 
 def export_destination(out: Path) -> Path:
@@ -86,6 +90,17 @@ def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]
         window = np.empty(boxes.extents(box), leaf.dtype)
         reader.read(leaf.name, box, window)
         yield box, window
+
+
+def converted(window: np.ndarray, dtype: str, leaf: str) -> np.ndarray:
+    """Returns a part of a leaf rounded to a dtype. It raises BadInput if a value would become infinite."""
+    if window.dtype == dtype:
+        return window
+    with np.errstate(over="ignore"):
+        result = window.astype(dtype)
+    if (is_infinite := np.isinf(result)).any() and (lost := window[is_infinite & np.isfinite(window)]).size:
+        raise BadInput(f"{leaf} has the value {lost[0]}, which {dtype} cannot hold. Choose a wider --dtype.")
+    return result
 
 
 def export_safetensors(reader: Reader, path: Path) -> None:

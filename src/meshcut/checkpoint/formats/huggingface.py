@@ -1,0 +1,143 @@
+"""Exports a commit as a folder that Hugging Face's `from_pretrained` opens. It streams, as export.py does."""
+
+import json
+import math
+from collections.abc import Iterator, Mapping
+from pathlib import Path, PurePosixPath
+
+import msgspec
+import numpy as np
+
+from meshcut.checkpoint.disk import Bytes, Disk, publish
+from meshcut.checkpoint.formats import safetensors_header
+from meshcut.checkpoint.formats.export import FOLDER_FILE, WINDOW_BYTES, converted, draft_of, put_in_place
+from meshcut.checkpoint.shards import boxes
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+
+SHARD_BYTES = 5_000_000_000
+"""The most that a shard holds, unless it has only one array."""
+_METADATA = {"format": "pt", "exported_by": "meshcut"}
+
+
+def keep_model_folder(run_dir: Path, folder: ModelFolder) -> None:
+    """Stores the description of a run's folder in its directory."""
+    publish(Disk(), run_dir / FOLDER_FILE, [msgspec.msgpack.encode(folder)], replace=True)
+
+
+def read_model_folder(run_dir: Path) -> ModelFolder:
+    """Returns what `keep_model_folder` stored."""
+    advice = "For a PyTorch job, run `meshcut train` on it again, which writes that file."
+    try:
+        folder = msgspec.msgpack.decode((run_dir / FOLDER_FILE).read_bytes(), type=ModelFolder)
+    except FileNotFoundError:
+        raise BadInput(
+            f"{run_dir} has no {FOLDER_FILE}, which describes a Hugging Face model. Only a job from meshcut.torch has "
+            f"one, in the directory of `meshcut train`. Export any other without --huggingface. {advice}"
+        ) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise MeshcutError(f"Cannot read {run_dir / FOLDER_FILE}: {error}. {advice}") from None
+    for name in (*folder.weights, *folder.files):
+        if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+            raise MeshcutError(f"{run_dir / FOLDER_FILE} names {name}, which is outside the export. {advice}")
+    return folder
+
+
+def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
+    """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
+    _require_leaves(reader, folder)
+    if not path.parent.is_dir() or (path.exists() and not _is_replaceable(path, folder)):
+        raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
+    try:
+        with draft_of(path) as draft:
+            for name, chunks in _files(reader, folder, dtype):
+                (draft / name).parent.mkdir(parents=True, exist_ok=True)
+                publish(Disk(), draft / name, chunks, replace=True)
+            Disk().sync_directory(draft)
+            if path.exists():
+                path.rename(draft.with_name("replaced"))
+            put_in_place(draft, path)
+    except OSError as error:
+        raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
+    for array in (array for file in folder.weights.values() for array in file.arrays.values()):
+        if (leaf := reader.schema.by_name.get(array.leaf)) is None or leaf.shape != array.leaf_shape:
+            raise BadInput(
+                f"Step {reader.commit.step} has no {array.leaf}{list(array.leaf_shape)}, as the run's latest job does. "
+                "Export a later step, or leave out --huggingface."
+            )
+
+
+def _is_replaceable(path: Path, folder: ModelFolder) -> bool:
+    """Tells whether a directory is empty, or holds an earlier export and nothing else."""
+    files = [each for each in path.rglob("*") if not each.is_dir()]
+    weights = [each for each in files if each.suffix == ".safetensors"]
+    known = {*folder.files, *(f"{name}.index.json" for name in folder.weights)}
+    others = {each.relative_to(path).as_posix() for each in files if each not in weights}
+    return path.is_dir() and others <= known and bool(weights or not files) and all(map(_is_exported, weights))
+
+
+def _is_exported(path: Path) -> bool:
+    with open(path, "rb") as file:
+        return msgspec.json.encode(_METADATA)[:-1] in file.read(256)
+
+
+def _files(reader: Reader, folder: ModelFolder, dtype: str | None) -> Iterator[tuple[str, Iterator[Bytes]]]:
+    for name, content in folder.files.items():
+        is_config = PurePosixPath(name).name == "config.json"
+        yield name, iter([_with_dtype(content, dtype) if dtype and is_config else content])
+    for name, file in folder.weights.items():
+        arrays = {key: _converted(array, dtype) for key, array in file.arrays.items()}
+        shards = _shards(name, WeightsFile(arrays, file.is_sharded))
+        yield from ((shard, _safetensors(reader, held)) for shard, held in shards.items())
+        if file.is_sharded:
+            places = {key: PurePosixPath(shard).name for shard, held in shards.items() for key in held}
+            index = {"metadata": {"total_size": sum(map(_bytes, arrays.values()))}, "weight_map": places}
+            yield f"{name}.index.json", iter([_json(index)])
+
+
+def _with_dtype(config: bytes, dtype: str) -> bytes:
+    """Returns a config that makes `from_pretrained` load this dtype, in each of its parts too."""
+    return _json(json.loads(config, object_hook=lambda part: part | {"dtype": dtype} if part.get("dtype") else part))
+
+
+def _json(content: object) -> bytes:
+    return (json.dumps(content, indent=2, sort_keys=True) + "\n").encode()
+
+
+def _converted(array: FolderArray, dtype: str | None) -> FolderArray:
+    return msgspec.structs.replace(array, dtype=dtype) if dtype and "float" in array.dtype else array
+
+
+def _bytes(array: FolderArray) -> int:
+    return math.prod(array.shape) * np.dtype(array.dtype).itemsize
+
+
+def _shards(name: str, file: WeightsFile) -> dict[str, dict[str, FolderArray]]:
+    """Divides a file's arrays, in their order, among files such as model-00001-of-00004.safetensors."""
+    if not file.is_sharded:
+        return {name: file.arrays}
+    shards: list[dict[str, FolderArray]] = [{}]
+    size = 0
+    for key, array in file.arrays.items():
+        if size and size + _bytes(array) > SHARD_BYTES:
+            shards, size = [*shards, {}], 0
+        shards[-1][key] = array
+        size += _bytes(array)
+    stem = name.removesuffix(".safetensors")
+    return {f"{stem}-{number:05}-of-{len(shards):05}.safetensors": each for number, each in enumerate(shards, 1)}
+
+
+def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray]) -> Iterator[Bytes]:
+    aligned = sorted(arrays.items(), key=lambda item: -np.dtype(item[1].dtype).itemsize)
+    metadata = _METADATA | {"step": str(reader.commit.step)}
+    yield safetensors_header.encode_header(((key, each.dtype, each.shape) for key, each in aligned), metadata)
+    for _, array in aligned:
+        leaf = reader.schema.by_name[array.leaf]
+        for box in boxes.strips(array.box, WINDOW_BYTES // leaf.itemsize):
+            window = np.empty(boxes.extents(box), leaf.dtype)
+            reader.read(leaf.name, box, window)
+            yield boxes.raw_bytes(converted(window, array.dtype, leaf.name))

@@ -1,0 +1,213 @@
+"""Carries a PyTorch job's batches to its step.
+
+The user's batch is any nest of dicts, tuples, dataclasses and `BatchEncoding`s. It travels as a flat dict of NumPy
+arrays by leaf name, and is put together again, with tensors, for the step.
+"""
+
+import contextlib
+import copy
+import dataclasses
+import random
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from functools import cached_property
+from typing import Any
+
+import jax
+import ml_dtypes
+import numpy as np
+import torch
+
+from meshcut.data import Examples, Rows
+from meshcut.errors import BadInput
+from meshcut.job.user_code import user_code
+
+_LEAVES = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
+
+
+def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -> Any:
+    """Returns a copy of a nest of containers, with `function(name, leaf)` for each thing that is not a container."""
+
+    def inside(key: Any, child: Any) -> Any:
+        return map_leaves(function, child, f"{name}/{key}" if name else str(key))
+
+    if isinstance(tree, Mapping):
+        items = {key: inside(key, child) for key, child in tree.items()}
+        if not isinstance(tree, MutableMapping):
+            return items
+        result = copy.copy(tree)
+        for key, child in items.items():
+            result[key] = child
+        return result
+    if isinstance(tree, tuple) and hasattr(tree, "_fields"):
+        return type(tree)(*map(inside, tree._fields, tree))
+    if isinstance(tree, tuple | list):
+        return (list if isinstance(tree, list) else tuple)(inside(*item) for item in enumerate(tree))
+    if dataclasses.is_dataclass(tree) and not isinstance(tree, type):
+        result = copy.copy(tree)
+        for field in dataclasses.fields(tree):
+            object.__setattr__(result, field.name, inside(field.name, getattr(tree, field.name)))
+        return result
+    return function(name, tree)
+
+
+def leaves_of(tree: Any) -> dict[str, Any]:
+    """Returns the leaves of a nest of containers by name."""
+    leaves: dict[str, Any] = {}
+
+    def add(name: str, leaf: Any) -> Any:
+        if name in leaves:
+            raise BadInput(f'Two leaves have the path "{name}", so they cannot be told apart. Rename one.')
+        leaves[name] = leaf
+        return leaf
+
+    map_leaves(add, tree)
+    return leaves
+
+
+def to_numpy(tensor: torch.Tensor) -> np.ndarray:
+    """Returns a real tensor's data, also in the dtypes that NumPy lacks."""
+    tensor = tensor.detach().cpu()
+    if tensor.is_floating_point() and (narrow := getattr(ml_dtypes, str(tensor.dtype).removeprefix("torch."), None)):
+        return tensor.float().numpy().astype(narrow)
+    return tensor.numpy(force=True)
+
+
+def from_numpy(array: Any, dtype: torch.dtype) -> torch.Tensor:
+    """Returns a real tensor with a copy of an array's data."""
+    array = np.array(array)
+    return torch.from_numpy(array.astype(np.float32) if array.dtype.kind == "V" else array).to(dtype)
+
+
+def dtype_in_step(leaf: Any) -> torch.dtype:
+    """Returns the dtype that a leaf of a batch has in the step.
+
+    A tensor keeps its own. NumPy's int32 becomes int64, which PyTorch needs for labels, and its float64 float32.
+    """
+    if isinstance(leaf, torch.Tensor):
+        return leaf.dtype
+    name = np.dtype(leaf.dtype if hasattr(leaf, "dtype") else type(leaf)).name
+    dtype: torch.dtype = getattr(torch, {"int32": "int64", "float64": "float32"}.get(name, name))
+    return dtype
+
+
+class Batches:
+    """One of a job's batch functions, as one that returns a flat dict of arrays."""
+
+    def __init__(self, make: Callable[[int], Any], name: str) -> None:
+        self._make, self._name = make, name
+
+    @cached_property
+    def first(self) -> Any:
+        """Batch 0, as the user's function returns it."""
+        with user_code(f"calling {self._name}(0)", remedy="It must take a step's number and return arrays."):
+            return self._make(0)
+
+    @cached_property
+    def arrays(self) -> dict[str, Any]:
+        """The leaves of batch 0 that are arrays or numbers."""
+        return {name: leaf for name, leaf in leaves_of(self.first).items() if isinstance(leaf, _LEAVES)}
+
+    @cached_property
+    def _form(self) -> dict[str, Any]:
+        return _form_of(leaves_of(self.first))
+
+    def __call__(self, step: int) -> dict[str, Any]:
+        form = self._form  # This comes first, because the user's function may reuse its buffers.
+        leaves = leaves_of(self._make(step))
+        if (found := _form_of(leaves)) != form:
+            name = next(name for name in form | found if form.get(name, Rows) != found.get(name, Rows))
+            raise BadInput(
+                f'{self._name}({step}) has {found.get(name)!r:.60} at "{name}", and {self._name}(0) has '
+                f"{form.get(name)!r:.60}. The step is compiled once, so only the values of arrays may differ."
+            )
+        if list(found) != list(form):
+            raise BadInput(f"{self._name}({step}) has the leaves of {self._name}(0) in another order. Keep one order.")
+        return {name: self._array(name, leaves[name], step) for name in self.arrays}
+
+    def _array(self, name: str, leaf: Any, step: int) -> Any:
+        if isinstance(leaf, Rows):
+            return leaf
+        array = to_numpy(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
+        narrow = array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False)
+        if narrow.dtype != array.dtype and array.dtype.kind in "iu" and (lost := array[narrow != array]).size:
+            raise BadInput(
+                f'{self._name}({step}) has the value {lost[0]} at "{name}", but batches hold integers of 32 bits. '
+                'Split it in two, or call jax.config.update("jax_enable_x64", True) in the job\'s file.'
+            )
+        return narrow
+
+    def assemble(self, convert: Callable[[str, Any], Any]) -> Any:
+        """Returns a batch of the user's form, with `convert(name, leaf of batch 0)` for each array."""
+        return map_leaves(lambda name, leaf: convert(name, leaf) if name in self.arrays else leaf, self.first)
+
+
+def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns what the program depends on: the dtype of each array, and everything else as it is."""
+    return {name: dtype_in_step(leaf) if isinstance(leaf, _LEAVES) else leaf for name, leaf in leaves.items()}
+
+
+def as_batch_function(source: Any, batch_size: int | None, name: str) -> Callable[[int], Any]:
+    """Returns a batch function as it is, and makes one of a map-style dataset."""
+    if isinstance(source, torch.utils.data.DataLoader | torch.utils.data.IterableDataset):
+        raise BadInput(
+            f"`{name}` is a {type(source).__name__}, which cannot go to the batch of a given step after a failure. "
+            "Give a map-style dataset with batch_size=, or wrap this in meshcut.data.Stream."
+        )
+    if callable(source):
+        return source  # type: ignore[no-any-return]
+    if not (hasattr(source, "__getitem__") and hasattr(source, "__len__")):
+        raise BadInput(f"`{name}` is a {type(source).__name__}. Make it a function of the step's number, or a dataset.")
+    if not batch_size:
+        raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
+    with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
+        return _DatasetBatches(source, batch_size)
+
+
+class _DatasetBatches:
+    """The batches of a map-style dataset, in its own order. Each machine reads only the examples that it needs."""
+
+    def __init__(self, dataset: Any, batch_size: int) -> None:
+        self._examples = _SeededExamples(dataset)
+        self._batches = Examples(self._examples, batch_size)
+
+    def __call__(self, step: int) -> Any:
+        columns = self._batches(step)
+        return map_leaves(lambda name, _: columns.get(name), self._examples.nest(0))
+
+
+class _SeededExamples:
+    """A dataset's examples as flat dicts. Random augmentations are seeded by the index, so a replay is the same."""
+
+    def __init__(self, dataset: Any) -> None:
+        self._dataset = dataset
+
+    def __len__(self) -> int:
+        return len(self._dataset)
+
+    def nest(self, index: int) -> Any:
+        with _seeded(index):
+            return _with_arrays(self._dataset[index])
+
+    def __getitem__(self, index: int) -> dict[str, np.ndarray]:
+        leaves = leaves_of(self.nest(index)).items()
+        arrays = {name: leaf for name, leaf in leaves if isinstance(leaf, _LEAVES)}
+        return {name: to_numpy(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
+
+
+def _with_arrays(example: Any) -> Any:
+    """Makes an array of each list of numbers, which is how tokenizers return ids."""
+    if isinstance(example, Mapping):
+        return {key: _with_arrays(value) for key, value in example.items()}
+    if isinstance(example, list) and example and all(isinstance(each, int | float) for each in example):
+        return np.asarray(example)
+    return example
+
+
+@contextlib.contextmanager
+def _seeded(seed: int) -> Iterator[None]:
+    states = random.getstate(), np.random.get_state(), torch.get_rng_state()
+    random.seed(seed), np.random.seed(seed % 2**32), torch.default_generator.manual_seed(seed)
+    try:
+        yield
+    finally:
+        random.setstate(states[0]), np.random.set_state(states[1]), torch.set_rng_state(states[2])

@@ -1,0 +1,220 @@
+"""Takes snapshots of all the Python state that a step can reach, so that no change to it goes unnoticed.
+
+Python cannot read a tensor's value while a step is recorded. So what the step does depends only on Python's own state,
+and if one step leaves that state as it found it, every later step is the same program. A snapshot makes this testable.
+It walks from the model, the optimizer and the step through attributes, containers, closures and globals (holders.py),
+and names each object by the shortest path to it, such as `model.norm.running_mean` or `history[0]`.
+"""
+
+import collections
+import enum
+import types
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from meshcut.frontend.torch.holders import Holder, holders_of
+from meshcut.frontend.torch.numbers import Number
+
+_ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, frozenset, types.CodeType})
+_ATOMS |= {torch.dtype, torch.device, torch.Size}
+_MODULE_PARTS = ("_modules", "_parameters", "_buffers")
+"""The dicts whose items a module shows as its attributes."""
+
+
+class Link(NamedTuple):
+    """What a snapshot holds in place of an object: its path."""
+
+    path: str
+
+
+@dataclass
+class Place:
+    """One variable, attribute or item."""
+
+    path: str
+    group: "_Group"
+    key: Any
+
+    @property
+    def was(self) -> Any:
+        """What it held when the snapshot was taken."""
+        return self.group.contents.get(self.key)
+
+    def get(self) -> Any:
+        """Returns what it holds now."""
+        return self.group.holder.read().get(self.key)
+
+    def put(self, value: Any) -> None:
+        """Makes it hold a value. A tuple is replaced in the place that holds it."""
+        holder, owner = self.group.holder, self.group.owner
+        if holder.write:
+            holder.write(holder.read() | {self.key: value})
+        elif owner.place and isinstance(items := owner.place.get(), tuple):
+            changed = [value if index == self.key else item for index, item in enumerate(items)]
+            owner.place.put(getattr(type(items), "_make", tuple)(changed))
+
+    @property
+    def is_writable(self) -> bool:
+        """Whether `put` has an effect."""
+        owner = self.group.owner
+        in_tuple = isinstance(owner.thing, tuple) and owner.place is not None and owner.place.is_writable
+        return self.group.holder.write is not None or in_tuple
+
+
+@dataclass
+class _Object:
+    thing: Any
+    path: str
+    place: Place | None
+    identity: Any
+    """What two snapshots must agree on, apart from the object's places."""
+    groups: list["_Group"] = field(default_factory=list)
+
+
+@dataclass
+class _Group:
+    owner: _Object
+    holder: Holder
+    contents: dict[Any, Any]
+    described: dict[Any, Any]
+    """The contents, with a `Link` for each object."""
+    keys: dict[Any, Any]
+    """The key in `contents` for each `Link` among the keys of `described`."""
+
+    def place(self, described_key: Any) -> Place:
+        shown = described_key.path if isinstance(described_key, Link) else described_key
+        owner = self.owner.path
+        if owner.endswith(_MODULE_PARTS) and "." in owner:
+            path = f"{owner.rpartition('.')[0]}.{shown}"
+        else:
+            path = self.holder.label.format(path=owner, key=shown)
+        return Place(path, self, self.keys.get(described_key, described_key))
+
+
+class Change(NamedTuple):
+    """A place that holds something else in a later snapshot."""
+
+    before: Place
+    after: Place
+
+
+class Snapshot:
+    """The Python state that can be reached from some roots, at one moment.
+
+    `names` gives some tensors their paths, by `id`. `identify` returns what must stay the same about a tensor.
+    """
+
+    def __init__(
+        self,
+        roots: Mapping[str, Any],
+        names: Mapping[int, str] = types.MappingProxyType({}),
+        identify: Callable[[torch.Tensor, str], Any] = lambda tensor, path: None,
+    ) -> None:
+        self.tensors: dict[str, torch.Tensor] = {}
+        self.numbers: dict[str, Place] = {}
+        """The places that hold a number which is known only when the step runs."""
+        self._names, self._identify = names, identify
+        self._by_path: dict[str, _Object] = {}
+        self._by_id: dict[int, _Object] = {}
+        self._queue: collections.deque[_Object] = collections.deque()
+        with torch._C.DisableTorchFunction():
+            for path, root in roots.items():
+                self._link(root, path, None)
+            while self._queue:
+                self._visit(self._queue.popleft())
+
+    def _link(self, thing: Any, path: str, place: Place | None) -> Link:
+        if id(thing) not in self._by_id:
+            path = self._unique(self._names.get(id(thing), path))
+            identity: Any = type(thing)
+            if isinstance(thing, torch.Tensor):
+                self.tensors[path], identity = thing, self._identify(thing, path)
+            elif isinstance(thing, type | types.ModuleType):
+                identity = thing.__name__
+            self._by_path[path] = self._by_id[id(thing)] = found = _Object(thing, path, place, identity)
+            self._queue.append(found)
+        return Link(self._by_id[id(thing)].path)
+
+    def _unique(self, path: str) -> str:
+        unique, count = path, 1
+        while unique in self._by_path or unique in self.numbers:
+            unique, count = f"{path}~{count}", count + 1
+        return unique
+
+    def _visit(self, found: _Object) -> None:
+        for holder in holders_of(found.thing):
+            contents = holder.read()
+            found.groups.append(group := _Group(found, holder, contents, contents, {}))
+            if _ATOMS.issuperset(map(type, contents.values())) and _ATOMS.issuperset(map(type, contents)):
+                continue
+            group.described = {}
+            for key, value in contents.items():
+                described_key = key
+                if not _is_atom(key):
+                    described_key = self._link(key, f"{found.path}.key", None)
+                    group.keys[described_key] = key
+                if holder.followed is None or key in holder.followed:
+                    group.described[described_key] = self._describe(value, group, described_key)
+
+    def _describe(self, value: Any, group: _Group, key: Any) -> Any:
+        if _is_atom(value):
+            return value
+        place = group.place(key)
+        if isinstance(value, Number):
+            self.numbers[self._unique(place.path)] = place
+            return Number
+        return self._link(value, place.path, place)
+
+    def changes_until(self, later: "Snapshot") -> Iterator[Change]:
+        """Yields the places that differ in a later snapshot, nearest to the roots first."""
+        for path, old in self._by_path.items():
+            if (new := later._by_path.get(path)) is None:
+                continue  # The place that held it has changed.
+            if old.identity != new.identity or len(old.groups) != len(new.groups):
+                if old.place and new.place:
+                    yield Change(old.place, new.place)
+                continue
+            for before, after in zip(old.groups, new.groups, strict=True):
+                if before.described != after.described:
+                    for key in before.described | after.described:
+                        if not _same(before.described.get(key, _Group), after.described.get(key, _Group)):
+                            yield Change(before.place(key), after.place(key))
+
+    def counterpart(self, place: Place) -> Place | None:
+        """Returns the place that has the same path as one in another snapshot, if there is one."""
+        theirs = place.group.owner
+        ours, index = self._by_path.get(theirs.path), [id(each) for each in theirs.groups].index(id(place.group))
+        if ours is None or len(ours.groups) != len(theirs.groups) or place.key not in ours.groups[index].contents:
+            return None
+        return ours.groups[index].place(place.key)
+
+    def restore(self) -> None:
+        """Puts back whatever has changed since the snapshot, as far as Python allows it."""
+        with torch._C.DisableTorchFunction():
+            for found in self._by_path.values():
+                for group in found.groups:
+                    if group.holder.write and not is_unchanged(group.contents, group.holder.read()):
+                        group.holder.write(group.contents)
+
+
+def is_unchanged(old: dict[Any, Any], new: dict[Any, Any]) -> bool:
+    """Tells whether two readings of a holder have the very same objects."""
+    if len(old) != len(new):
+        return False
+    pairs = zip(old.values(), new.values(), strict=True)
+    return all(a is b or (type(a) is type(b) and _is_atom(a) and a == b) for a, b in pairs) and old.keys() == new.keys()
+
+
+def _is_atom(value: Any) -> bool:
+    """Tells whether a value is immutable, and so can be compared with `==`."""
+    if type(value) in _ATOMS or isinstance(value, enum.Enum | np.generic | np.dtype):
+        return True
+    return type(value) is tuple and len(value) > 2 and all(map(_is_atom, value))
+
+
+def _same(one: Any, other: Any) -> bool:
+    return bool(one is other or one == other or (one != one and other != other))

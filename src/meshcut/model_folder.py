@@ -1,0 +1,31 @@
+"""Describes the Hugging Face folder that a run's state exports to. A run keeps this, so an export needs no job."""
+
+import msgspec
+
+
+class FolderArray(msgspec.Struct, frozen=True, array_like=True):
+    """One array of the folder: a box of a leaf of the state, such as one expert of a stack."""
+
+    leaf: str
+    leaf_shape: tuple[int, ...]
+    box: tuple[tuple[int, int], ...]
+    """The start and the stop in each of the leaf's dimensions."""
+    shape: tuple[int, ...]
+    """The shape under which the box's elements are written, in row-major order."""
+    dtype: str
+
+
+class WeightsFile(msgspec.Struct, frozen=True):
+    """A safetensors file of the folder, with its arrays by name."""
+
+    arrays: dict[str, FolderArray]
+    is_sharded: bool = True
+    """Whether it is written as numbered shards with an index. PEFT reads an adapter only from a single file."""
+
+
+class ModelFolder(msgspec.Struct, frozen=True):
+    """The files of the folder, by their paths inside it."""
+
+    weights: dict[str, WeightsFile]
+    files: dict[str, bytes]
+    """What does not depend on the step, such as the config and the tokenizer."""
