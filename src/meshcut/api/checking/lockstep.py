@@ -11,6 +11,9 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
+from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import jax
@@ -26,6 +29,7 @@ from meshcut.frontend.retracing import with_checked_batches
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves, user_code
+from meshcut.job.definition import Original
 
 logger = logging.getLogger(__name__)
 
@@ -62,21 +66,26 @@ class Lockstep:
         """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
         job, bundle = self._job, self._bundle
         state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
-        for step in range(steps):
-            self._last_step = (state, _batch(job.batch, step, bundle.batch))
-            (state, _), compared = self._compare(on_mesh, f"step {step + 1}", "step", *self._last_step)
-            comparisons += compared
-        if job.evaluate and job.eval_batch:
-            batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
-            comparisons += self._compare(on_mesh, "evaluate", "evaluate", state, batch)[1]
+        with job.original() if job.original else nullcontext() as original:
+            compare = partial(self._compare, on_mesh, original=original)
+            for step in range(steps):
+                self._last_step = (state, _batch(job.batch, step, bundle.batch))
+                (state, _), compared = compare(f"step {step + 1}", "step", *self._last_step)
+                comparisons += compared
+            if job.evaluate and job.eval_batch:
+                batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
+                comparisons += compare("evaluate", "evaluate", state, batch)[1]
         return comparisons
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
         return self._compare(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", *self._last_step)[1]
 
-    def _compare(self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any) -> tuple[Any, list[Comparison]]:
-        """Makes one call on both sides, and returns the reference's result with a comparison for each leaf."""
+    def _compare(self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, original: Original | None = None) -> tuple[Any, list[Comparison]]:
+        """Makes one call on both sides, and returns the reference's result with a comparison for each leaf.
+
+        With an `original`, each leaf that it knows is compared with that as well.
+        """
         logger.debug("Comparing %s", stage)
         reference = self._references[function]
         result, dtypes = reference(*arguments), reference.float_dtypes(*arguments)
@@ -86,19 +95,25 @@ class Lockstep:
             Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)
             for name, want, old in zip(self._names(function), wanted, before, strict=True)
         ]
-        comparisons = [each.compare(array) for each, array in zip(expected, got, strict=True)]
+        leaves = list(range(len(got)))
+        if original:
+            theirs, against = original(function, *arguments), f"{stage} against {original.name}"
+            leaves += [leaf for leaf in leaves if expected[leaf].leaf in theirs]
+            expected += [replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs]
+        comparisons = [each.compare(got[leaf]) for each, leaf in zip(expected, leaves, strict=True)]
 
         # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
-        noise, samples = [0.0] * len(got), self._rounded_differently(function, arguments, dtypes)
+        noise, samples = [0.0] * len(leaves), self._rounded_differently(function, arguments, dtypes)
         while failing := [index for index, each in enumerate(comparisons) if not each.passed]:
             if (run := next(samples, None)) is None:
                 break
             logger.debug("Measured the rounding noise of %d leaves", len(failing))
             moved_before, moved = self._state_before(function, run.arguments), _arrays(run.result)
             for index in failing:
-                sample = rounding.movement(wanted[index], moved[index], before[index], moved_before[index])
+                leaf = leaves[index]
+                sample = rounding.movement(wanted[leaf], moved[leaf], before[leaf], moved_before[leaf])
                 noise[index] = max(noise[index], sample)
-                comparisons[index] = expected[index].compare(got[index], noise[index])
+                comparisons[index] = expected[index].compare(got[leaf], noise[index])
         return result, comparisons
 
     def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:

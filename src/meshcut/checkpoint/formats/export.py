@@ -103,8 +103,8 @@ def converted(window: np.ndarray, dtype: str, leaf: str) -> np.ndarray:
     return result
 
 
-def export_safetensors(reader: Reader, path: Path) -> None:
-    """Writes the commit to `path`. The file appears only once every byte of it has been verified.
+def export_safetensors(reader: Reader, path: Path, dtype: str | None = None) -> None:
+    """Writes the commit to `path`, with floats as any `dtype`. It appears only once every byte is verified.
 
     Equal states give identical files, whatever mesh saved them.
     """
@@ -115,13 +115,15 @@ def export_safetensors(reader: Reader, path: Path) -> None:
             f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
             "Export with --orbax, or rename the leaf in the job."
         )
-    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # This keeps every array aligned.
+    dtypes = {leaf.name: dtype if dtype and "float" in leaf.dtype else leaf.dtype for leaf in reader.schema.leaves}
+    # This order keeps every array aligned.
+    leaves = sorted(reader.schema.leaves, key=lambda leaf: -np.dtype(dtypes[leaf.name]).itemsize)
     metadata = {"step": str(reader.commit.step)}
     for leaf in leaves:
-        if leaf.dtype not in safetensors_header.DTYPE_CODES:
+        if dtypes[leaf.name] not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype
 
-    header = safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+    header = safetensors_header.encode_header(((leaf.name, dtypes[leaf.name], leaf.shape) for leaf in leaves), metadata)
     if len(header) - safetensors_header.LENGTH.size > safetensors_header.MAX_HEADER_BYTES:
         raise BadInput("The state has more leaves, or longer names, than safetensors can read. Export with --orbax.")
 
@@ -129,7 +131,7 @@ def export_safetensors(reader: Reader, path: Path) -> None:
         yield header
         for leaf in leaves:
             for _, window in windows(reader, leaf):
-                yield boxes.raw_bytes(window)
+                yield boxes.raw_bytes(converted(window, dtypes[leaf.name], leaf.name))
 
     try:
         with draft_of(path) as draft:
