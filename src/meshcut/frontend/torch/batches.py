@@ -13,12 +13,12 @@ from functools import cached_property
 from typing import Any
 
 import jax
-import ml_dtypes
 import numpy as np
 import torch
 
 from meshcut.data import Examples, Rows
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.dtypes import array_of
 from meshcut.job.user_code import user_code
 
 _LEAVES = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
@@ -64,20 +64,6 @@ def leaves_of(tree: Any) -> dict[str, Any]:
     return leaves
 
 
-def to_numpy(tensor: torch.Tensor) -> np.ndarray:
-    """Returns a real tensor's data, also in the dtypes that NumPy lacks."""
-    tensor = tensor.detach().cpu()
-    if tensor.is_floating_point() and (narrow := getattr(ml_dtypes, str(tensor.dtype).removeprefix("torch."), None)):
-        return tensor.float().numpy().astype(narrow)
-    return tensor.numpy(force=True)
-
-
-def from_numpy(array: Any, dtype: torch.dtype) -> torch.Tensor:
-    """Returns a real tensor with a copy of an array's data."""
-    array = np.array(array)
-    return torch.from_numpy(array.astype(np.float32) if array.dtype.kind == "V" else array).to(dtype)
-
-
 def dtype_in_step(leaf: Any) -> torch.dtype:
     """Returns the dtype that a leaf of a batch has in the step.
 
@@ -111,6 +97,10 @@ class Batches:
     def _form(self) -> dict[str, Any]:
         return _form_of(leaves_of(self.first))
 
+    def prepare(self) -> None:
+        """Makes batch 0 now, since its tensors must be real ones."""
+        _ = self._form
+
     def __call__(self, step: int) -> dict[str, Any]:
         form = self._form  # This comes first, because the user's function may reuse its buffers.
         leaves = leaves_of(self._make(step))
@@ -127,7 +117,7 @@ class Batches:
     def _array(self, name: str, leaf: Any, step: int) -> Any:
         if isinstance(leaf, Rows):
             return leaf
-        array = to_numpy(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
+        array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
         narrow = array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False)
         if narrow.dtype != array.dtype and array.dtype.kind in "iu" and (lost := array[narrow != array]).size:
             raise BadInput(
@@ -191,7 +181,7 @@ class _SeededExamples:
     def __getitem__(self, index: int) -> dict[str, np.ndarray]:
         leaves = leaves_of(self.nest(index)).items()
         arrays = {name: leaf for name, leaf in leaves if isinstance(leaf, _LEAVES)}
-        return {name: to_numpy(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
+        return {name: array_of(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
 
 
 def _with_arrays(example: Any) -> Any:

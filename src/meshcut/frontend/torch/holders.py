@@ -23,6 +23,7 @@ import numpy as np
 import torch
 import xxhash
 
+from meshcut.frontend.torch import private
 from meshcut.ir.graph import installed_path
 from meshcut.job.user_code import is_model_file
 
@@ -46,6 +47,8 @@ class Holder:
     """Makes the places hold exactly this."""
     followed: Collection[Any] | None = None
     """The keys of the places whose objects the step may reach, or None for all."""
+    is_copy: bool = False
+    """Whether the places are those of a copy of the object's state, such as pickle gets."""
 
 
 def is_users_own(path: str | None) -> bool:
@@ -131,12 +134,12 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     """Yields the state that an object keeps in C."""
     if isinstance(thing, random.Random):
         if not isinstance(thing, random.SystemRandom):
-            yield Holder("{path}", lambda: {0: thing.getstate()}, lambda state: thing.setstate(state[0]))
+            yield Holder("{path}", lambda: {0: thing.getstate()}, lambda state: thing.setstate(state[0]), is_copy=True)
     elif isinstance(thing, np.ndarray):
         if thing.dtype.hasobject:
             yield _fixed(dict(enumerate(thing.flat)))
         elif thing.flags.writeable and not isinstance(thing, np.memmap):
-            yield Holder("{path}", lambda: {0: xxhash.xxh3_64_intdigest(thing.tobytes())})
+            yield Holder("{path}", lambda: {0: xxhash.xxh3_64_intdigest(thing.tobytes())}, is_copy=True)
     elif isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         yield Holder("{path}.{key}", lambda: {"position": frame.f_lasti, **frame.f_locals} if frame else {})
@@ -148,9 +151,13 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield _fixed(dict(enumerate(gc.get_referents(thing))))
     elif isinstance(thing, weakref.ref):
         yield _fixed({"referent": thing()})
-    elif not hasattr(thing, "__dict__") and not isinstance(thing, torch.Generator):
+    elif isinstance(thing, torch.Generator):
+        with private.without_modes():
+            state = thing.get_state().numpy().tobytes()
+        yield Holder("{path}", {0: state}.copy, is_copy=True)
+    elif not hasattr(thing, "__dict__"):
         with contextlib.suppress(Exception):  # Iterators and NumPy's generators show their state only to pickle.
-            yield Holder("{path}", dict(enumerate(thing.__reduce_ex__(2)[1:3])).copy)
+            yield Holder("{path}", dict(enumerate(thing.__reduce_ex__(2)[1:3])).copy, is_copy=True)
 
 
 @functools.cache

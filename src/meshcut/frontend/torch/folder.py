@@ -1,0 +1,183 @@
+"""Finds out what folder a model would be saved as, without any of its weights.
+
+Each library saves in its own way: Transformers drops tied weights and splits fused experts, and PEFT keeps only the
+adapter. So the model's own `save_pretrained` is run, on tensors without data, and each tensor that it would write is
+traced back to the box of a leaf that it is a view of.
+"""
+
+import contextlib
+import importlib.util
+import inspect
+import logging
+import os
+import tempfile
+from collections.abc import Iterator, Mapping
+from fnmatch import fnmatch
+from pathlib import Path, PurePosixPath
+from typing import Any
+
+import numpy as np
+import torch
+from torch.overrides import TorchFunctionMode
+
+from meshcut.frontend.torch.patching import replaced
+from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+
+logger = logging.getLogger(__name__)
+
+PREPROCESSING_FILES = (
+    *("tokenizer*", "vocab*", "merges.txt", "special_tokens_map.json", "added_tokens.json", "*.model", "*.spm"),
+    *("*.tiktoken", "chat_template*", "*processor_config.json"),
+)
+"""The files of a published model that hold its tokenizer, or its processor of images or sound."""
+
+
+class _NotAView(Exception):
+    """A library would write a tensor that is no box of one leaf, such as a transposed one."""
+
+
+class _WithoutCopies(TorchFunctionMode):
+    """Keeps a tensor a view of its leaf, where a library would copy it in order to write it."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return args[0] if func in (torch.Tensor.contiguous, torch.Tensor.clone) else func(*args, **kwargs or {})
+
+
+class _Leaves:
+    """Gives each tensor of the state a twin on the meta device, and says of which leaf a view of a twin is part."""
+
+    def __init__(self, names: Mapping[int, str]) -> None:
+        self._names = names
+        self._twins: dict[str, torch.Tensor] = {}
+
+    def state_dict(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
+        found = {}
+        for key, tensor in module.state_dict(keep_vars=True).items():
+            if (name := self._names.get(id(tensor))) is not None:
+                found[key] = self._twins.setdefault(name, torch.empty(tensor.shape, dtype=tensor.dtype, device="meta"))
+        return found
+
+    def locate(self, views: Mapping[str, torch.Tensor]) -> dict[str, FolderArray]:
+        by_twin = {id(twin): name for name, twin in self._twins.items()}
+        found = {}
+        for key, view in views.items():
+            twin = view if view._base is None else view._base
+            if id(twin) not in by_twin:
+                raise _NotAView(key)
+            dtype = str(view.dtype).removeprefix("torch.")
+            found[key] = FolderArray(by_twin[id(twin)], tuple(twin.shape), _box(view, twin), tuple(view.shape), dtype)
+        return found
+
+
+def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]:
+    """Returns the box whose elements a view has in row-major order. Rows 4 to 8 of `whole[2]` are (2, 3), (4, 8), ..."""
+    if view.numel() == whole.numel() and view.is_contiguous():
+        return tuple((0, size) for size in whole.shape)
+    sizes = {stride: size for size, stride in zip(view.shape, view.stride(), strict=True) if size > 1}
+    if list(sizes) != [stride for size, stride in zip(whole.shape, whole.stride(), strict=True) if size > 1 and stride in sizes]:
+        raise _NotAView
+    starts = np.unravel_index(view.storage_offset(), whole.shape)
+    extents = [sizes.get(stride, 1) if size > 1 else 1 for size, stride in zip(whole.shape, whole.stride(), strict=True)]
+    if any(start + extent > size for start, extent, size in zip(starts, extents, whole.shape, strict=True)):
+        raise _NotAView
+    return tuple((int(start), int(start) + extent) for start, extent in zip(starts, extents, strict=True))
+
+
+def describe_folder(model: torch.nn.Module, names: Mapping[int, str], tokenizer: Any = None) -> ModelFolder:
+    """Returns the folder for a model whose tensors have these leaf names, by `id`.
+
+    A single Hugging Face model that holds all that is trained gets the folder itself. Otherwise each has a subfolder,
+    and the other modules' `state_dict` goes to the top.
+    """
+    leaves, folder = _Leaves(names), ModelFolder({}, {})
+    parts = dict(_savable_parts(model))
+    trained = {id(each) for each in model.parameters() if each.requires_grad}
+    whole = [name for name, part in parts.items() if trained <= set(map(id, part.parameters()))]
+    if len(whole) == 1:
+        _add_part(folder, "", parts[whole[0]], leaves, tokenizer)
+        return folder
+    for name, part in parts.items():
+        _add_part(folder, name, part, leaves, tokenizer)
+    prefixes = tuple(f"{name}." for name in parts)
+    if others := {key: twin for key, twin in leaves.state_dict(model).items() if not key.startswith(prefixes)}:
+        folder.weights["model.safetensors"] = WeightsFile(leaves.locate(others))
+    if tokenizer is not None and not parts:
+        folder.files.update(_preprocessing_files(model, tokenizer))
+    return folder
+
+
+def _savable_parts(module: torch.nn.Module, name: str = "") -> Iterator[tuple[str, Any]]:
+    if hasattr(type(module), "save_pretrained"):
+        yield name, module
+    else:
+        for key, child in module.named_children():
+            yield from _savable_parts(child, f"{name}.{key}".lstrip("."))
+
+
+def _add_part(folder: ModelFolder, subfolder: str, part: Any, leaves: _Leaves, tokenizer: Any) -> None:
+    try:
+        saved = _saved(part, leaves, save_original_format=True)
+    except _NotAView:  # Transformers also loads the layout that its modules have in memory.
+        saved = _saved(part, leaves, save_original_format=False)
+    files = _preprocessing_files(part, tokenizer) | saved.files
+    folder.files.update((str(PurePosixPath(subfolder, name)), content) for name, content in files.items())
+    folder.weights.update((str(PurePosixPath(subfolder, name)), file) for name, file in saved.weights.items())
+
+
+def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
+    """Runs `save_pretrained`, and returns the files that it writes, with the weights only described."""
+    import safetensors.torch
+
+    state_dict, weights = leaves.state_dict(part), {}
+
+    def describe(tensors: Mapping[str, torch.Tensor], filename: Any, metadata: Any = None) -> None:
+        name = Path(filename).relative_to(directory).as_posix()
+        weights[name] = WeightsFile(leaves.locate(tensors), is_sharded=not Path(name).name.startswith("adapter"))
+
+    accepted = inspect.signature(part.save_pretrained).parameters
+    options = {name: value for name, value in (options | {"max_shard_size": 1 << 60}).items() if name in accepted}
+    with tempfile.TemporaryDirectory() as directory, replaced({safetensors.torch.save_file: describe}):
+        part.state_dict = lambda *_, **__: dict(state_dict)
+        try:
+            with _WithoutCopies(), quiet_progress():
+                part.save_pretrained(directory, **options)
+        finally:
+            del part.state_dict
+        return ModelFolder(weights, _read_files(Path(directory)))
+
+
+@contextlib.contextmanager
+def quiet_progress() -> Iterator[None]:
+    """Hides Transformers' progress bars, which would tell of weights that are neither read nor written."""
+    if not importlib.util.find_spec("transformers"):
+        yield
+        return
+    from transformers.utils import logging as their_logging
+
+    previous = their_logging.set_tqdm_hook(lambda make, args, kwargs: make(*args, **kwargs | {"disable": True}))
+    try:
+        yield
+    finally:
+        their_logging.set_tqdm_hook(previous)
+
+
+def _preprocessing_files(part: Any, tokenizer: Any) -> dict[str, bytes]:
+    """Returns the files of the job's own tokenizer, or else of the one that was published with the model."""
+    if tokenizer is not None:
+        with tempfile.TemporaryDirectory() as directory:
+            tokenizer.save_pretrained(directory)
+            return _read_files(Path(directory))
+    if not (source := getattr(part, "name_or_path", None)):
+        return {}
+    if not os.path.isdir(source):
+        import huggingface_hub
+
+        revision = getattr(part.config, "_commit_hash", None)
+        source = huggingface_hub.snapshot_download(source, revision=revision, allow_patterns=list(PREPROCESSING_FILES))
+    files = [path for path in sorted(Path(source).iterdir()) if path.is_file()]
+    return {path.name: path.read_bytes() for path in files if any(fnmatch(path.name, x) for x in PREPROCESSING_FILES)}
+
+
+def _read_files(directory: Path) -> dict[str, bytes]:
+    files = [path for path in sorted(directory.rglob("*")) if path.is_file()]
+    return {path.relative_to(directory).as_posix(): path.read_bytes() for path in files}

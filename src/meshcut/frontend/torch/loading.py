@@ -1,0 +1,153 @@
+"""Lets `make` load weights without reading them, so that each worker can read its own blocks later.
+
+Transformers, PEFT and Diffusers all read through `safetensors.safe_open`. Here that gives tensors which only stand for
+the file's arrays. The libraries then rename, tie, stack and cast them as always, and that is recorded as part of `init`.
+"""
+
+import contextlib
+import importlib.util
+import os
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache, partial
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+from unittest import mock
+
+import jax
+import torch
+from jax.extend.core import Literal
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import private, tensors
+from meshcut.frontend.torch.dtypes import array_of, category, to_numpy
+from meshcut.frontend.torch.folder import quiet_progress
+from meshcut.frontend.torch.patching import replaced
+from meshcut.frontend.torch.recordings import placeholder
+from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.values import Call, Routine, Value
+from meshcut.frontend.torch.views import Geometry
+from meshcut.units import describe_bytes
+
+MOST_PICKLED_BYTES = 1 << 28
+"""What `torch.load` reads becomes a constant of `init`, which every worker holds whole."""
+_COPIES = ("convert_element_type", "copy")
+
+
+class Stored(NamedTuple):
+    """An array in a safetensors file."""
+
+    path: str
+    name: str
+
+
+class _Unread(Sequence[Any]):
+    """The elements of a stored array, which are read only if Python looks at them, as a test for tied weights does."""
+
+    def __init__(self, read: Callable[[], torch.Tensor]) -> None:
+        self._read = read
+
+    def __len__(self) -> int:
+        return 1
+
+    def __getitem__(self, index: Any) -> Any:
+        with private.without_modes(), private.without_function_modes():
+            return array_of(self._read())
+
+
+class _Slice:
+    """Stands in for what `get_slice` returns."""
+
+    def __init__(self, real: Any, tensor: Callable[[], torch.Tensor]) -> None:
+        self.get_shape, self.get_dtype, self._tensor = real.get_shape, real.get_dtype, tensor
+
+    def __getitem__(self, index: Any) -> torch.Tensor:
+        return self._tensor()[index]
+
+
+class _File:
+    """Stands in for an open safetensors file."""
+
+    def __init__(self, path: str, real: Any, replay: Replay, stored: dict[Call, Stored]) -> None:
+        self._path, self._real, self._replay, self._stored = path, real, replay, stored
+        self.keys, self.offset_keys, self.metadata = real.keys, real.offset_keys, real.metadata
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        pass
+
+    def get_slice(self, name: str) -> _Slice:
+        return _Slice(self._real.get_slice(name), partial(self.get_tensor, name))
+
+    def get_tensors(self) -> dict[str, torch.Tensor]:
+        return {name: self.get_tensor(name) for name in self.offset_keys()}
+
+    def get_tensor(self, name: str) -> torch.Tensor:
+        from safetensors.torch import _getdtype
+
+        header = self._real.get_slice(name)
+        shape, dtype = header.get_shape(), _getdtype(header.get_dtype())
+        value = placeholder(shape, to_numpy(dtype))
+        value.call.is_known, value.call.contents = True, _Unread(partial(self._real.get_tensor, name))
+        self._stored[value.call] = Stored(self._path, name)
+        return self._replay.bind(tensors.empty(Geometry.contiguous(shape, dtype)), value)
+
+
+@contextlib.contextmanager
+def loading_lazily(replay: Replay, namespaces: Sequence[dict[str, Any]]) -> Iterator[dict[Call, Stored]]:
+    """Yields a dict that gains the file and the name of each array that is loaded in the block, by its placeholder."""
+    import safetensors
+
+    stored: dict[Call, Stored] = {}
+    real_open = safetensors.safe_open
+
+    def safe_open(filename: Any, framework: str, device: Any = "cpu", **_: Any) -> Any:
+        if framework not in ("pt", "torch", "pytorch"):
+            return real_open(filename, framework)
+        with private.without_modes(), private.without_function_modes():
+            return _File(os.path.abspath(filename), real_open(filename, "pt", backend="pread"), replay, stored)
+
+    substitutes = {real_open: safe_open, torch.load: partial(_load_pickle, torch.load)}
+    # Transformers would load in threads, which PyTorch's modes do not reach.
+    in_this_thread = mock.patch.dict(os.environ, HF_DEACTIVATE_ASYNC_LOAD="1")
+    with replaced(substitutes, namespaces), in_this_thread, quiet_progress():
+        yield stored
+
+
+def _load_pickle(load: Callable[..., Any], f: Any, map_location: Any = None, *args: Any, **kwargs: Any) -> Any:
+    if isinstance(f, str | os.PathLike) and (size := Path(f).stat().st_size) > MOST_PICKLED_BYTES:
+        raise BadInput(
+            f"make() reads {f} with torch.load. It has {describe_bytes(size)}, and every worker would hold all of it.\n"
+            "Convert it once, with save_pretrained or safetensors.torch.save_file, and load that."
+        )
+    with private.without_modes(), private.without_function_modes():
+        loaded = load(f, "meta" if map_location == "meta" else "cpu", *args, **kwargs)
+    return private.map_leaves(lambda leaf: leaf.clone() if type(leaf) is torch.Tensor else leaf, loaded)
+
+
+def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
+    """Returns the stored array of which a value is a copy, perhaps in another dtype. It can be loaded in place."""
+    dtypes, wanted = set(), value.dtype
+    while value.call.routine:
+        types = tuple((each.shape, each.dtype) for each in value.call.operands)
+        if not (found := _copied_operand(value.call.routine, types, value.index)):
+            return None
+        value = value.call.operands[found[0]]
+        dtypes |= found[1]
+    is_convertible = value.dtype == wanted or category(value.dtype) == category(wanted) == 2
+    return stored.get(value.call) if dtypes <= {wanted} and is_convertible else None
+
+
+@cache
+def _copied_operand(routine: Routine, types: Any, index: int) -> tuple[int, frozenset[Any]] | None:
+    """Returns the operand that a routine's result is only a cast of, and the dtypes that it passes through."""
+    with jax.enable_x64():
+        jaxpr = jax.make_jaxpr(routine.run)(*(jax.ShapeDtypeStruct(*each) for each in types)).jaxpr
+    casts = {each.outvars[0]: each.invars[0] for each in jaxpr.eqns if each.primitive.name in _COPIES}
+    variable, dtypes = jaxpr.outvars[index], set()
+    while not isinstance(variable, Literal) and variable in casts:
+        dtypes.add(variable.aval.dtype)
+        variable = casts[variable]
+    positions = [position for position, each in enumerate(jaxpr.invars) if each is variable]
+    return (positions[0], frozenset(dtypes)) if positions else None

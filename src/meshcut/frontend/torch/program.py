@@ -1,0 +1,164 @@
+"""Makes a job's `init`, `step` and `evaluate` from the recordings of a PyTorch job.
+
+The state is a flat dict. Beside the leaves that session.py names, it has the number of finished `steps`, the `key` that
+random draws come from, and a leaf under `checks/` for each error that eager PyTorch could raise, which then becomes NaN.
+"""
+
+import re
+from collections.abc import Callable, Mapping
+from functools import reduce
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import wide
+from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.first_step import Merge
+from meshcut.frontend.torch.loading import stored_behind
+from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, recording
+from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit, is_input
+from meshcut.frontend.torch.refusals import Untraceable
+from meshcut.frontend.torch.session import Code
+from meshcut.frontend.torch.values import Call, Value
+
+Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
+"""Returns the array with this name in this file, in the given type."""
+
+_METRIC, _FIRST_ONLY = "metrics/", "first/"
+_ALWAYS_KEPT = ("params/", "buffers/", "optimizer/")
+_TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as a float"
+
+
+class Program:
+    """A PyTorch job's functions, as pure functions of JAX arrays."""
+
+    def __init__(self, code: Code, batches: Batches, eval_batches: Batches | None) -> None:
+        changing = Changing()
+        while True:
+            with recording(code, changing) as recorder:
+                first = recorder.step(batches)
+                if later := recorder.later_step(batches):
+                    self._merge(recorder, first, later)
+                    if self._merged.selects:  # The steps differ, and a third shows whether that is all.
+                        _require_same(later, recorder.later_step(batches))
+                    self._evaluated = recorder.evaluate(eval_batches) if eval_batches else Recorded({})
+                    break
+        self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
+        self._choose_leaves(recorder)
+
+    def _merge(self, recorder: Recorder, first: Recorded, later: Recorded) -> None:
+        self._is_first = recorder.inputs["is_first", "", (), np.dtype(bool)]
+        made = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in recorder.made.state.items()}
+        carried = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in later.state.items()}
+        self._initial = {call: recorder.made.state[name] for call, name in made.items()}
+        self._leaves = {call: _FIRST_ONLY + name for call, name in made.items()} | carried
+        """The name of the leaf behind each of the state's placeholders."""
+        self._merged = Merge(*recorder.results(first, later), carried.keys() - made.keys(), self._is_first)
+        self._initial |= self._merged.initial
+
+    def _choose_leaves(self, recorder: Recorder) -> None:
+        """Leaves out of the state what no later step reads, such as gradients that the next step begins by zeroing."""
+        self._sources = {value.call: key[:2] for key, value in recorder.inputs.items()}
+        results, reached = self._merged.results, set[Call]()
+        kept = {name for name in self._leaves.values() if name.startswith(_ALWAYS_KEPT)} | recorder.always_kept
+        new = kept | (results.keys() - set(self._leaves.values()))
+        waiting = [*self._evaluated.values, *(results[name] for name in new if name in results)]
+        while calls := calls_behind(waiting, reached.__contains__):
+            reached.update(calls)
+            new = {self._leaves[call] for call in calls if call in self._leaves}
+            waiting, kept = [results[name] for name in sorted(new) if name in results], kept | new
+        dropped = set(self._leaves.values()) - kept
+        self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
+        self._results = {name: value for name, value in results.items() if name not in dropped}
+        metrics = [value for name, value in results.items() if name.startswith(_METRIC)]
+        self._checks = [name for name in results if name.startswith("checks/")]
+        self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
+
+    @property
+    def dtypes(self) -> dict[str, Any]:
+        """The dtype that each tensor of the state has in PyTorch."""
+        return {name: call.arrays[0].dtype for call, name in self._leaves.items()}
+
+    def init(self, key: Any, read: Read) -> dict[str, Any]:
+        """Returns the state before the first step."""
+
+        def loaded(path: str, name: str, like: Any) -> Any:
+            array = read(path, name, jax.ShapeDtypeStruct(like.shape, jax.dtypes.canonicalize_dtype(like.dtype)))
+            return array if array.dtype == like.dtype else wide.converted(array, like.dtype)
+
+        for_model, for_steps = jax.random.split(key)
+        arrays, computed = {}, {}
+        for call, name in self._leaves.items():
+            if call not in self._initial:
+                with jax.enable_x64():
+                    arrays[name] = jnp.zeros(call.arrays[0].shape, call.arrays[0].dtype)
+            elif stored := stored_behind(self._initial[call], self._stored):
+                arrays[name] = loaded(*stored, call.arrays[0])
+            else:
+                computed[name] = self._initial[call]
+        arrays |= emit(computed, lambda x: loaded(*self._stored[x], x.arrays[0]) if x in self._stored else for_model)
+        state = {"key": for_steps, "steps": jnp.zeros((), jnp.int32)}
+        return state | {name: jnp.zeros((), jnp.float32) for name in self._checks} | _as_leaves(arrays)
+
+    def step(self, state: dict[str, Any], batch: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
+        """Takes one step, whether or not it is the first."""
+        results = self._emit(self._results, state, batch, step_key(state))
+        metrics = {name.removeprefix(_METRIC): results.pop(name) for name in list(results) if name.startswith(_METRIC)}
+        narrow = _narrowed(metrics)
+        if _TOO_LARGE in self._checks:
+            with jax.enable_x64():
+                fits = [(x == narrow[name]).all() for name, x in metrics.items() if x.dtype.kind in "iu"]
+            results[_TOO_LARGE] = reduce(jnp.logical_and, fits)
+        checks = {name: jnp.where(results.pop(name), state[name], np.float32("nan")) for name in self._checks}
+        return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
+
+    def evaluate(self, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
+        """Returns the metrics of an evaluation."""
+        return _narrowed(self._emit(self._evaluated.metrics, state, batch, evaluation_key(state)))
+
+    def _emit(self, results: Mapping[str, Value], state: Any, batch: Any, key: Any) -> dict[str, Any]:
+        def array_for(call: Call) -> Any:
+            (source, name), dtype = self._sources[call], call.arrays[0].dtype
+            if source == "state":
+                return wide.join(self._leaves[call], dtype, state)
+            if source == "batch":
+                return wide.converted(batch[name], dtype)
+            return key if source == "key" else state["steps"] == 0
+
+        return emit(results, array_for)
+
+
+def step_key(state: Mapping[str, Any]) -> Any:
+    """Returns the key that the next step draws from."""
+    return jax.random.fold_in(state["key"], state["steps"])
+
+
+def evaluation_key(state: Mapping[str, Any]) -> Any:
+    """Returns the key that an evaluation of this state draws from."""
+    return jax.random.fold_in(state["key"], ~state["steps"])
+
+
+def _as_leaves(arrays: Mapping[str, Any]) -> dict[str, Any]:
+    return {leaf: part for name, array in arrays.items() for leaf, part in wide.split(name, array).items()}
+
+
+def _narrowed(metrics: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: wide.converted(x, jax.dtypes.canonicalize_dtype(x.dtype)) for name, x in metrics.items()}
+
+
+def _is_narrowed_integer(dtype: Any) -> bool:
+    return dtype.kind in "iu" and jax.dtypes.canonicalize_dtype(dtype) != dtype
+
+
+def _require_same(second: Recorded, third: Recorded | None) -> None:
+    number = Numbering()
+    if third and list(map(number, second.values)) == list(map(number, third.values)):
+        return
+    call = next(number.differences(second.values, third.values if third else []), None)
+    raise Untraceable(
+        "The step computes something else each time, from a value outside the model, such as a file or a fresh seed.",
+        "It is compiled once, so put that value in the batch, or draw it with torch's functions.",
+    ).at(call and call.origin.traceback)

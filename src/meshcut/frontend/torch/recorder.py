@@ -1,0 +1,279 @@
+"""Records `make`, the first step, a later step and the evaluation, each as a graph over placeholders.
+
+The state is whatever a snapshot (heap.py) finds: every traced tensor, wherever Python keeps it, and every number that a
+step changes. A tensor that is a constant is left out, so that Python may still branch on it. Which numbers and
+constants change shows only in the second step, and the recording then starts again with those in the state.
+"""
+
+import contextlib
+import re
+from functools import cache, reduce
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from numbers import Integral, Real
+from typing import Any
+
+import jax
+import numpy as np
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import changes, refusals, tensors, values
+from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
+from meshcut.frontend.torch.dtypes import to_numpy, to_torch
+from meshcut.frontend.torch.heap import Change, Place, Snapshot
+from meshcut.frontend.torch.loading import loading_lazily
+from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
+from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
+from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
+from meshcut.frontend.torch.session import Code, Session, leaf_name
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.values import Call, Routine, Value
+from meshcut.frontend.torch.views import Geometry
+
+SCHEDULED = "_schedule/"
+"""The prefix of the batch's leaves that hold the schedule's values."""
+
+
+class Inputs(dict[tuple[str, str, tuple[int, ...], Any], Value]):
+    """The placeholders of all recordings, by their source ("state", "batch" or "key"), name, shape and dtype."""
+
+    def __missing__(self, key: tuple[str, str, tuple[int, ...], Any]) -> Value:
+        return self.setdefault(key, placeholder(*key[2:]))
+
+
+@dataclass
+class Recorded:
+    """What one call of the user's code computes."""
+
+    state: dict[str, Value]
+    metrics: dict[str, Value] = field(default_factory=dict)
+    checks: dict[str, list[Value]] = field(default_factory=dict)
+    """The booleans that are false if eager PyTorch would raise an error, by its message."""
+
+    @property
+    def values(self) -> list[Value]:
+        return [*self.state.values(), *self.metrics.values(), *(x for each in self.checks.values() for x in each)]
+
+
+@dataclass
+class Changing:
+    """What earlier recordings have seen a later step change, and so must be in the state."""
+
+    numbers: dict[str, tuple[Place, type]] = field(default_factory=dict)
+    tensors: set[str] = field(default_factory=set)
+
+
+@contextlib.contextmanager
+def recording(code: Code, changing: Changing) -> Iterator["Recorder"]:
+    """Calls `make`, and yields a recorder for its model. Afterwards the user's variables are as they were."""
+    with code.undone(), Replay(jax.eval_shape(jax.random.key, 0)) as replay, torch.enable_grad():
+        yield Recorder(code, replay, changing)
+
+
+class Recorder:
+    """Runs the user's functions on traced tensors, in the order of a run."""
+
+    def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
+        self._replay, self._changing, self._numbering = replay, changing, Numbering()
+        self.inputs = Inputs()
+        assert replay.key
+        self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
+        with loading_lazily(replay, code.namespaces) as self.stored:
+            self.session = Session(code)
+        self.schedule = self._start_schedule()
+        self._prepare_optimizers()
+        self._snapshot = self.session.snapshot()
+        self._require_traced_parameters()
+        self._constants: dict[str, Value] = {}
+        self._slots: dict[str, torch.Tensor] = {}
+        self.made = Recorded(self._read_state())
+        self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
+
+    def _start_schedule(self) -> Schedule | None:
+        if not self.session.code.schedule:
+            return None
+        if not isinstance(self.session.optimizer, torch.optim.Optimizer):
+            raise BadInput("A schedule needs make() to return a single optimizer. Give it one group for each rate.")
+        schedule = Schedule(self.session.code.schedule, self.session.optimizer)
+        apply_settings(self.session.optimizer, schedule.first)
+        return schedule
+
+    def _prepare_optimizers(self) -> None:
+        """Chooses the plain one among the implementations of each optimizer. The compiler does the fusing."""
+        for optimizer in self.session.optimizers:
+            for group in optimizer.param_groups:
+                group.update({name: False for name in ("foreach", "fused", "capturable") if name in group})
+                if isinstance(optimizer, torch.optim.RAdam):
+                    group["capturable"] = True  # Otherwise Python branches on the number of the step.
+
+    def _require_traced_parameters(self) -> None:
+        groups = [group for each in self.session.optimizers for group in each.param_groups]
+        trained = {id(each) for group in groups for each in group["params"]}
+        for path, tensor in self._snapshot.tensors.items():
+            if not isinstance(tensor, TracedTensor) and (path.startswith("params/") or id(tensor) in trained):
+                cause = "is on the meta device" if tensor.is_meta else "was made before make() was called"
+                raise BadInput(f"{path} {cause}. Create and load the whole model inside make().")
+
+    def _read_state(self) -> dict[str, Value]:
+        """Finds the tensors of the latest snapshot that belong in the state, and returns their values."""
+        found = {leaf_name(path): x for path, x in self._snapshot.tensors.items() if isinstance(x, TracedTensor)}
+        found |= {leaf_name(path): place.was.tensor for path, place in self._snapshot.numbers.items()}
+        found = dict(sorted(found.items(), key=lambda item: not item[0].startswith(("params/", "buffers/"))))
+        saved = set(map(id, self.session.model.state_dict(keep_vars=True).values()))
+        state, filled, wanted = {}, set(), set()
+        for name, tensor in found.items():
+            is_own = id(tensor) in saved or isinstance(tensor, torch.nn.Parameter)
+            if is_own or tensors.storage_id(tensor) not in filled:  # Otherwise it is a view of another leaf.
+                state[name] = self._replay.value(tensor)
+                if Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
+                    filled.add(tensors.storage_id(tensor))
+                may_change = is_own or name.startswith("optimizer/") or name in self._changing.tensors
+                if may_change or not state[name].is_known or not self._numbering.is_constant(state[name]):
+                    wanted.add(tensors.storage_id(tensor))
+        self._slots = {name: found[name] for name in state if tensors.storage_id(found[name]) in wanted}
+        self._constants = {name: value for name, value in state.items() if name not in self._slots}
+        return {name: state[name] for name in self._slots}
+
+    def _bind_state(self) -> None:
+        for tensor in self._slots.values():
+            tensors.attach(tensor, None)
+        for name, tensor in self._slots.items():
+            self._replay.bind(tensor, self.inputs["state", name, tuple(tensor.shape), to_numpy(tensor.dtype)])
+
+    def _input(self, name: str, shape: Any, dtype: torch.dtype) -> torch.Tensor:
+        value = self.inputs["batch", name, tuple(shape), to_numpy(dtype)]
+        return self._replay.bind(tensors.empty(Geometry.contiguous(shape, dtype)), value)
+
+    def _begin(self, batches: Batches) -> Any:
+        """Starts a recording from the state's placeholders, and returns its batch."""
+
+        def convert(name: str, leaf: Any) -> Any:
+            tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
+            return Number(tensor) if type(leaf) in (bool, int, float) else tensor
+
+        self._replay.begin_step(self._key.call.arrays[0])
+        self._replay.key, self._start = self._key, values.next_serial()
+        self._bind_state()
+        return batches.assemble(convert)
+
+    @contextlib.contextmanager
+    def _scheduled(self) -> Iterator[None]:
+        """Gives the optimizer placeholders for the settings that follow the schedule."""
+        if not self.schedule:
+            yield
+            return
+        optimizer, first, numbers = self.session.optimizer, self.schedule.first, dict[str, Number]()
+        for name in self.schedule.varying:
+            tensor = self._input(SCHEDULED + name, (), torch.float32)
+            numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name])
+        apply_settings(optimizer, numbers)
+        yield
+        if changed := [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]:
+            raise BadInput(f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule. Choose one.')
+        apply_settings(optimizer, {name: first[name] for name in numbers})
+
+    def _run_step(self, batches: Batches) -> Any:
+        batch, namespaces = self._begin(batches), self.session.code.namespaces
+        with self._scheduled(), tracing_python_math(namespaces), changes.without_clocks(self._replay, namespaces):
+            return self.session.step(batch)
+
+    def step(self, batches: Batches) -> Recorded:
+        """Records the next step."""
+        metrics = self._metrics(self._run_step(batches), "step")
+        self._snapshot = self.session.snapshot()
+        for place, kind in self._changing.numbers.values():
+            if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
+                now.put(as_number(now.was, kind))
+        if self._changing.numbers:
+            self._snapshot = self.session.snapshot()
+            self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
+        return self._finished(Recorded(self._read_state(), metrics, self._checks()))
+
+    def later_step(self, batches: Batches) -> Recorded | None:
+        """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
+        before, constants, slots = self._snapshot, self._constants, self._slots
+        recorded = self.step(batches)
+        found = list(before.changes_until(self._snapshot))
+        known = len(self._changing.numbers), len(self._changing.tensors)
+        self._changing.numbers |= {each.after.path: (each.after, _kind(each)) for each in found if _is_numeric(each)}
+        now = {name: self._numbering(value) for name, value in self._constants.items()}
+        self._changing.tensors |= {name for name, old in constants.items() if now.get(name) != self._numbering(old)}
+        self._changing.tensors |= slots.keys() & self._constants.keys()
+        if known != (len(self._changing.numbers), len(self._changing.tensors)):
+            return None
+        if found:
+            raise changes.refusal_of(found[0], lambda: self._run_step(batches))
+        return recorded
+
+    def evaluate(self, batches: Batches) -> Recorded:
+        """Records the evaluation. Nothing else can be recorded after it."""
+        batch = self._begin(batches)
+        with tracing_python_math(self.session.code.namespaces):
+            return self._finished(Recorded({}, self._metrics(self.session.evaluate(batch), "evaluate")))
+
+    def results(self, first: Recorded, later: Recorded) -> tuple[dict[str, Value], dict[str, Value]]:
+        """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
+        shapes = [{name: value.shape for name, value in each.metrics.items()} for each in (first, later)]
+        if odd := sorted(shapes[0].items() ^ shapes[1].items()):
+            raise BadInput(f'The metric "{odd[0][0]}" is missing from some steps, or changes its shape. Keep both fixed.')
+        pairs = {name: (first.state[name], value) for name, value in later.state.items()}
+        for name, value in later.metrics.items():
+            dtype = torch.promote_types(to_torch(value.dtype), to_torch(first.metrics[name].dtype))
+            one, other = (self._replay.converted(each, value.shape, dtype) for each in (first.metrics[name], value))
+            pairs[f"metrics/{name}"] = one, other
+        for message in first.checks | later.checks:
+            pairs[f"checks/{message}"] = self._all(first.checks.get(message, [])), self._all(later.checks.get(message, []))
+        return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
+
+    def _all(self, conditions: list[Value]) -> Value:
+        return self._replay.apply(_conjunction(len(conditions)), conditions)[0]
+
+    def _checks(self) -> dict[str, list[Value]]:
+        """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
+        found: dict[str, list[Value]] = {}
+        for text, conditions in self._replay.conditions.items():
+            found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
+        return found
+
+    def _metrics(self, returned: Any, function: str) -> dict[str, Value]:
+        metrics = {}
+        for name, leaf in leaves_of(returned).items():
+            if isinstance(leaf, np.ndarray):
+                leaf = torch.from_numpy(leaf.copy())
+            leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf
+            if isinstance(leaf, Number | torch.Tensor):
+                metrics[name] = self._replay.value(leaf.tensor if isinstance(leaf, Number) else leaf)
+            elif leaf is not None:
+                raise BadInput(f'{function} returns a {type(leaf).__name__} at "{name}". Return tensors and numbers.')
+        return metrics
+
+    def _finished(self, recorded: Recorded) -> Recorded:
+        """Refuses a recording that uses a tensor which an earlier one left where no snapshot looks."""
+
+        def is_old(call: Call) -> bool:
+            return call.serial < self._start and (call.routine is not None or call in self.stored)
+
+        for call in calls_behind(recorded.values, is_old):
+            if any(is_old(each.call) and not self._numbering.is_constant(each) for each in call.operands):
+                raise refusals.outlives_its_step().at(call.origin.traceback)
+        return recorded
+
+
+@cache
+def _conjunction(count: int) -> Routine:
+    types = [jax.ShapeDtypeStruct((), bool)] * count
+    return Routine(lambda *conditions: [reduce(jax.numpy.logical_and, conditions, jax.numpy.array(True))], types)
+
+
+def _is_numeric(change: Change) -> bool:
+    """A boolean is left out, since it is only ever branched on."""
+    are_numbers = all(isinstance(x.was, Real | Number) and not isinstance(x.was, bool) for x in change)
+    return are_numbers and change.after.is_writable
+
+
+def _kind(change: Change) -> type:
+    kinds = [each.was.kind if isinstance(each.was, Number) else type(each.was) for each in change]
+    return int if all(issubclass(kind, Integral) for kind in kinds) else float

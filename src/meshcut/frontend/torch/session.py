@@ -1,0 +1,113 @@
+"""Holds the objects that `make` returned, and names the tensors among them. Tracing and eager checks share this."""
+
+import contextlib
+import random
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import tensors
+from meshcut.frontend.torch.batches import leaves_of
+from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.views import Geometry
+from meshcut.job.user_code import user_code
+
+EAGER = "Correct this so that it runs in eager PyTorch."
+_NAMED = ("params/", "buffers/", "optimizer/", "grads/")
+
+
+@dataclass(frozen=True)
+class Code:
+    """The user's functions."""
+
+    make: Callable[[], Any]
+    step: Callable[[Any, Any, Any], Any]
+    schedule: Callable[[Any], Any] | None
+    evaluate: Callable[[Any, Any], Any] | None
+
+    @property
+    def namespaces(self) -> list[dict[str, Any]]:
+        """Their globals, which need not be those of an imported module."""
+        return [each.__globals__ for each in vars(self).values() if hasattr(each, "__globals__")]
+
+    @contextlib.contextmanager
+    def undone(self) -> Iterator[None]:
+        """Returns a context after which all that the functions can reach is as it was, so they can be run afresh."""
+        before, numpy_state = Snapshot(vars(self) | _generators()), np.random.get_state()
+        try:
+            yield
+        finally:
+            before.restore()
+            np.random.set_state(numpy_state)
+
+
+class Session:
+    """A model and its optimizer, on traced tensors or on real ones."""
+
+    def __init__(self, code: Code) -> None:
+        with user_code("calling make()", EAGER):
+            made = code.make()
+        if not (isinstance(made, tuple | list) and len(made) == 2 and isinstance(made[0], torch.nn.Module)):
+            raise BadInput(
+                f"make() returned a {type(made).__name__}. Return (model, optimizer), with several models in one "
+                "nn.ModuleDict."
+            )
+        self.code, self.model, self.optimizer = code, *made
+        found = leaves_of(self.optimizer).values()
+        self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
+
+    def step(self, batch: Any) -> Any:
+        """Takes a step, and returns its metrics."""
+        with user_code("running step", EAGER):
+            return self.code.step(self.model, self.optimizer, batch)
+
+    def evaluate(self, batch: Any) -> Any:
+        """Returns the metrics of an evaluation, which leaves the model in eval mode."""
+        assert self.code.evaluate
+        with user_code("running evaluate", EAGER), torch.no_grad():
+            return self.code.evaluate(self.model.eval(), batch)
+
+    def names(self) -> dict[int, str]:
+        """Returns the leaf names of the parameters, buffers, optimizer state and gradients, by `id`."""
+        names: dict[int, str] = {}
+        parameters = list(self.model.named_parameters())
+        named = [(f"params/{name}", each) for name, each in parameters]
+        named += [(f"buffers/{name}", each) for name, each in self.model.named_buffers()]
+        for name, parameter in parameters:
+            states = [item for each in self.optimizers for item in each.state.get(parameter, {}).items()]
+            named += [(f"optimizer/{name}/{key}", each) for key, each in states]
+            named.append((f"grads/{name}", parameter.grad if parameter.is_leaf else None))
+        for name, each in named:
+            if isinstance(each, torch.Tensor):
+                names.setdefault(id(each), name)
+        return names
+
+    def snapshot(self) -> Snapshot:
+        """Returns all the state that the next step can reach."""
+        storages: dict[int, str] = {}
+
+        def identify(tensor: torch.Tensor, path: str) -> Any:
+            if not isinstance(tensor, TracedTensor):
+                return id(tensor)
+            owner = storages.setdefault(tensors.storage_id(tensor), path)
+            return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
+
+        roots = {"model": self.model, "optimizer": self.optimizer, "step": self.code.step}
+        roots |= {"evaluate": self.code.evaluate, **_generators()}
+        roots["PyTorch's settings"] = {"grad_enabled": torch.is_grad_enabled(), "dtype": torch.get_default_dtype()}
+        with torch._C.DisableTorchFunction():
+            return Snapshot(roots, self.names(), identify)
+
+
+def leaf_name(path: str) -> str:
+    """Returns the name in the state of the tensor or the number with this path in a snapshot."""
+    return path if path.startswith(_NAMED) else f"kept/{path}"
+
+
+def _generators() -> dict[str, Any]:
+    return {"random": random.random.__self__, "np.random": np.random.random.__self__}  # type: ignore[attr-defined]

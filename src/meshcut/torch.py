@@ -1,0 +1,13 @@
+"""Trains a PyTorch model with its own step and optimizer. It needs `meshcut[torch]`; see docs/pytorch.md."""
+
+from meshcut.errors import BadInput
+
+try:
+    import torch  # noqa: F401
+except ModuleNotFoundError as error:
+    raise BadInput(f"meshcut.torch needs PyTorch: {error}. Install it with `pip install 'meshcut[torch]'`.") from None
+
+from meshcut.frontend.torch.job import job
+from meshcut.frontend.torch.registry import translation
+
+__all__ = ["job", "translation"]

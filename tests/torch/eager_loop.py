@@ -1,0 +1,84 @@
+"""Trains a PyTorch job twice, in a plain eager loop and as Meshcut translates it, and compares the two."""
+
+import copy
+from typing import NamedTuple
+
+import jax
+import numpy as np
+import torch
+
+import meshcut.torch
+from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.compiler import Options, compile_job
+
+
+class Trained(NamedTuple):
+    metrics: list[dict]
+    tensors: dict
+
+
+def initial_state(job, seed=0):
+    def read(path, name, like):
+        from safetensors.torch import load_file
+
+        return load_file(path)[name].float().numpy().astype(like.dtype)
+
+    return jax.jit(lambda key: job.init_reading(key, read))(jax.random.key(seed))
+
+
+def translated(job, state, steps, on_mesh=False):
+    step = jax.jit(job.step)
+    if on_mesh:
+        planned = compile_job(job, Options(cache=False)).main
+        mesh = VirtualMesh(planned.program, target=planned.target, settings=planned.function.settings)
+        results = jax.tree.structure(planned.function.result_shapes)
+        step = lambda *arguments: results.unflatten(mesh(*map(np.asarray, jax.tree.leaves(arguments))))
+    metrics = []
+    for n in range(steps):
+        state, reported = step(state, jax.tree.map(np.asarray, job.batch(n)))
+        metrics.append(jax.tree.map(np.asarray, reported))
+    return Trained(metrics, state)
+
+
+def eager(make, step, batch, schedule, state, steps):
+    """It shares nothing with Meshcut but the first values of the parameters and the buffers."""
+    model, optimizer = make()
+    with torch.no_grad():
+        for name, tensor in tensors_of(model).items():
+            if name in state:
+                tensor.copy_(torch.from_numpy(np.array(state[name], np.float64)))
+    scheduler, metrics = schedule and schedule(optimizer), []
+    for n in range(steps):
+        tensors = jax.tree.map(lambda x: torch.from_numpy(x) if isinstance(x, np.ndarray) else x, batch(n))
+        reported = step(model, optimizer, tensors)
+        metrics.append({k: copy.deepcopy(v.tolist() if torch.is_tensor(v) else v) for k, v in reported.items()})
+        if scheduler:
+            scheduler.step()
+    return Trained(metrics, {name: each.detach().double().numpy() for name, each in tensors_of(model).items()})
+
+
+def tensors_of(model):
+    parameters = {f"params/{name}": each for name, each in model.named_parameters()}
+    return parameters | {f"buffers/{name}": each for name, each in model.named_buffers()}
+
+
+def relative_error(got, want):
+    got, want = np.asarray(got, np.float64), np.asarray(want, np.float64)
+    return float(np.linalg.norm(got - want) / max(np.linalg.norm(want), 1e-30))
+
+
+def errors_against_eager(make, step, batch, schedule=None, steps=6, mesh=None, **options):
+    """Returns the relative error of each metric, at its worst step, and of each tensor after the last step."""
+    job = meshcut.torch.job(mesh or {"data": 1}, make, step, batch, schedule, **options)
+    state = initial_state(job)
+    got = translated(job, state, steps, on_mesh=bool(mesh))
+    want = eager(make, step, batch, schedule, state, steps)
+    errors = {name: relative_error(got.tensors[name], each) for name, each in want.tensors.items()}
+    for name in want.metrics[0]:
+        errors[name] = max(relative_error(a[name], b[name]) for a, b in zip(got.metrics, want.metrics, strict=True))
+    return errors
+
+
+def assert_matches_eager(*arguments, tolerance=1e-4, **options):
+    errors = errors_against_eager(*arguments, **options)
+    assert not {name: error for name, error in errors.items() if not error <= tolerance}
