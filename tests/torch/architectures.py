@@ -44,7 +44,10 @@ def text(n):
 
 def images(n):
     generator = np.random.default_rng(n)
-    return {"pixel_values": generator.normal(size=(ROWS, 3, 20, 20)).astype("f"), "labels": generator.integers(0, 7, ROWS)}
+    return {
+        "pixel_values": generator.normal(size=(ROWS, 3, 20, 20)).astype("f"),
+        "labels": generator.integers(0, 7, ROWS),
+    }
 
 
 def noisy_images(n):
@@ -97,7 +100,9 @@ def unet():
 
 
 def mixtral():
-    return hf.MixtralForCausalLM(hf.MixtralConfig(**DECODER | {"intermediate_size": 52}, num_local_experts=5, output_router_logits=True))
+    return hf.MixtralForCausalLM(
+        hf.MixtralConfig(**DECODER | {"intermediate_size": 52}, num_local_experts=5, output_router_logits=True)
+    )
 
 
 def lora():

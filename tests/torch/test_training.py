@@ -310,7 +310,9 @@ def test_what_would_change_a_later_step_is_refused_with_its_line(scale):
 
 def test_a_schedule_that_needs_the_loss_is_refused():
     with pytest.raises(BadInput, match=r"test_training.py:\d+ is a ReduceLROnPlateau"):
-        initial_state(meshcut.torch.job({"data": 1}, making(), step, batch, lambda o: lr_scheduler.ReduceLROnPlateau(o)))
+        initial_state(
+            meshcut.torch.job({"data": 1}, making(), step, batch, lambda o: lr_scheduler.ReduceLROnPlateau(o))
+        )
 
 
 def test_a_model_that_is_made_outside_make_is_refused():

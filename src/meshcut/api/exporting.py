@@ -5,12 +5,22 @@ from typing import Any
 
 from meshcut import checkpoint
 from meshcut.checkpoint.formats.export import FLOAT_DTYPES, export_destination, export_safetensors
-from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.checkpoint.formats.huggingface import export_huggingface, read_model_folder
+from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.errors import BadInput
+from meshcut.storage import refuse_url
 
 
-def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orbax: bool = False, huggingface: bool = False, dtype: str | None = None, **access: Any) -> int:
+def export(
+    run_dir: str | Path,
+    out: str | Path,
+    step: int | None = None,
+    *,
+    orbax: bool = False,
+    huggingface: bool = False,
+    dtype: str | None = None,
+    **access: Any,
+) -> int:
     """Writes a committed step as whole arrays, named by leaf, and returns the step's number.
 
     Args:
@@ -22,6 +32,8 @@ def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orb
         dtype: The dtype to which floats are rounded, such as "bfloat16". By default each keeps its own.
         access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
+    refuse_url(run_dir)
+    refuse_url(out)
     if orbax and (huggingface or dtype):
         raise BadInput("--orbax goes with neither --huggingface nor --dtype. Leave one out.")
     if dtype and dtype not in FLOAT_DTYPES:

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from meshcut import runtime
+from meshcut import runtime, storage
 from meshcut.api.plan_options import PlanOptions, engine_of, option_fields
 from meshcut.cli import agent as flags
 from meshcut.cli import etcd as disks
@@ -42,6 +42,7 @@ def doctor(
     machine: flags.MachineName = "",
     host: flags.Host = None,
     ports: flags.Ports = None,
+    failure_domain: flags.FailureDomain = None,
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
@@ -64,6 +65,7 @@ def doctor(
         workers = workers_per_machine or default_workers(uses_gpus)
         options = option_fields(PlanOptions(target=target, workers_per_machine=workers, memory=MEMORY))
         with tempfile.TemporaryDirectory(prefix="meshcut-doctor-") as scratch:
+            rehearsal = run_dir is None or storage.is_rehearsal()  # Nothing in the scratch directory is meant to last.
             run_dir = run_dir or Path(scratch)
             request = runtime.Training(
                 job.__file__,
@@ -82,7 +84,9 @@ def doctor(
                 machine=machine or socket.gethostname(),
                 host=host,
                 ports=parse_ports(ports),
+                failure_domain=failure_domain,
                 etcd=disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
+                rehearsal=rehearsal,
             )
             trial = Trial(request, options["target"], cluster, lambda text: print(text, file=sys.stderr))
             findings += _printed(trial.run())

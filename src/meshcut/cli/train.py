@@ -78,9 +78,6 @@ def train(
         str | None, _remembered("Steps between commits. `auto` follows the cost of saving.", "K|auto", "auto")
     ] = None,
     keep: Annotated[int | None, _remembered("How many commits to keep. 0 keeps all.", "N", "2")] = None,
-    init_from: Annotated[
-        str | None, _saving("Start from safetensors or Orbax weights.", metavar="[PREFIX=]PATH|none")
-    ] = None,
     from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
@@ -100,10 +97,11 @@ def train(
     machine: machines.MachineName = "",
     host: machines.Host = None,
     ports: machines.Ports = None,
+    failure_domain: machines.FailureDomain = None,
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
-    copies: Annotated[int | None, _remembered("With --etcd: how many machines keep each shard.", "N", "2")] = None,
+    copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at = time.time() - process_age_s()
@@ -123,7 +121,7 @@ def train(
         keep=UNSET if keep is None else keep or None,
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
-        init_from=None if init_from == "none" else _if_given(init_from),
+        init_from=given.weights() or (None if given.init_from else UNSET),
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
@@ -143,6 +141,7 @@ def train(
         machine=machine,
         host=host,
         ports=parse_ports(ports),
+        failure_domain=failure_domain,
         etcd=log_in_etcd,
         has_default_etcd_name=bool(etcd) and not etcd_name,
         copies=_if_given(copies),

@@ -118,7 +118,7 @@ def export_safetensors(reader: Reader, path: Path, dtype: str | None = None) -> 
     dtypes = {leaf.name: dtype if dtype and "float" in leaf.dtype else leaf.dtype for leaf in reader.schema.leaves}
     # This order keeps every array aligned.
     leaves = sorted(reader.schema.leaves, key=lambda leaf: -np.dtype(dtypes[leaf.name]).itemsize)
-    metadata = {"step": str(reader.commit.step)}
+    metadata = {"format": "pt", "step": str(reader.commit.step)}  # Transformers 4 refuses metadata without a format.
     for leaf in leaves:
         if dtypes[leaf.name] not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype

@@ -17,6 +17,7 @@ from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.values import Origin
 
 _CLOCKS = ("time", "monotonic", "perf_counter", "process_time")
 _OUTSIDE = (*(getattr(time, name + unit) for name in _CLOCKS for unit in ("", "_ns")), os.urandom)
@@ -92,7 +93,8 @@ def without_clocks(replay: Replay, namespaces: Sequence[dict[str, Any]]) -> Iter
         def call(*args: Any) -> Any:
             if is_users_own(sys._getframe(1).f_code.co_filename):
                 reason = f"The step calls {function.__name__}(), but Python runs it only when it is compiled."
-                raise replay.refuse_here(Untraceable(reason, "Remove the call. Meshcut reports each step's time."))
+                replay.origin = Origin()
+                raise replay.refuse(Untraceable(reason, "Remove the call. Meshcut reports each step's time."))
             return function(*args)
 
         return call

@@ -6,7 +6,6 @@ is also given the random numbers that Meshcut draws, so dropout has the same mas
 
 import contextlib
 from collections.abc import Iterator, Mapping
-from numbers import Real
 from typing import Any
 
 import jax
@@ -78,7 +77,7 @@ class _SameDraws(private.DispatchMode):
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if not kernels.draws(op) or not self._replay.draws_in(op, args, kwargs):
+        if not kernels.draws(op) or "attention" in op.name():
             return op(*args, **kwargs)
         real: dict[int, torch.Tensor] = {}
 

@@ -74,10 +74,14 @@ def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]
     if view.numel() == whole.numel() and view.is_contiguous():
         return tuple((0, size) for size in whole.shape)
     sizes = {stride: size for size, stride in zip(view.shape, view.stride(), strict=True) if size > 1}
-    if list(sizes) != [stride for size, stride in zip(whole.shape, whole.stride(), strict=True) if size > 1 and stride in sizes]:
+    if list(sizes) != [
+        stride for size, stride in zip(whole.shape, whole.stride(), strict=True) if size > 1 and stride in sizes
+    ]:
         raise _NotAView
     starts = np.unravel_index(view.storage_offset(), whole.shape)
-    extents = [sizes.get(stride, 1) if size > 1 else 1 for size, stride in zip(whole.shape, whole.stride(), strict=True)]
+    extents = [
+        sizes.get(stride, 1) if size > 1 else 1 for size, stride in zip(whole.shape, whole.stride(), strict=True)
+    ]
     if any(start + extent > size for start, extent, size in zip(starts, extents, whole.shape, strict=True)):
         raise _NotAView
     return tuple((int(start), int(start) + extent) for start, extent in zip(starts, extents, strict=True))

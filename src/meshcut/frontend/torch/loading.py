@@ -5,7 +5,6 @@ the file's arrays. The libraries then rename, tie, stack and cast them as always
 """
 
 import contextlib
-import importlib.util
 import os
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial

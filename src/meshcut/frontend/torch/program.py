@@ -4,7 +4,6 @@ The state is a flat dict. Beside the leaves that session.py names, it has the nu
 random draws come from, and a leaf under `checks/` for each error that eager PyTorch could raise, which then becomes NaN.
 """
 
-import re
 from collections.abc import Callable, Mapping
 from functools import reduce
 from typing import Any
@@ -13,13 +12,12 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import Batches
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import stored_behind
 from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, recording
-from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit, is_input
+from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.session import Code
 from meshcut.frontend.torch.values import Call, Value

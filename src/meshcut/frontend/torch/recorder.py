@@ -7,9 +7,9 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from functools import cache, reduce
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cache, reduce
 from numbers import Integral, Real
 from typing import Any
 
@@ -21,14 +21,14 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch import changes, refusals, tensors, values
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
-from meshcut.frontend.torch.heap import Change, Place, Snapshot
+from meshcut.frontend.torch.heap import Change, Place
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
-from meshcut.frontend.torch.session import Code, Session, leaf_name
+from meshcut.frontend.torch.session import Code, Session, leaf_name, storage_id
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
@@ -126,14 +126,14 @@ class Recorder:
         state, filled, wanted = {}, set(), set()
         for name, tensor in found.items():
             is_own = id(tensor) in saved or isinstance(tensor, torch.nn.Parameter)
-            if is_own or tensors.storage_id(tensor) not in filled:  # Otherwise it is a view of another leaf.
+            if is_own or storage_id(tensor) not in filled:  # Otherwise it is a view of another leaf.
                 state[name] = self._replay.value(tensor)
                 if Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
-                    filled.add(tensors.storage_id(tensor))
+                    filled.add(storage_id(tensor))
                 may_change = is_own or name.startswith("optimizer/") or name in self._changing.tensors
                 if may_change or not state[name].is_known or not self._numbering.is_constant(state[name]):
-                    wanted.add(tensors.storage_id(tensor))
-        self._slots = {name: found[name] for name in state if tensors.storage_id(found[name]) in wanted}
+                    wanted.add(storage_id(tensor))
+        self._slots = {name: found[name] for name in state if storage_id(found[name]) in wanted}
         self._constants = {name: value for name, value in state.items() if name not in self._slots}
         return {name: state[name] for name in self._slots}
 
@@ -218,14 +218,19 @@ class Recorder:
         """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
         shapes = [{name: value.shape for name, value in each.metrics.items()} for each in (first, later)]
         if odd := sorted(shapes[0].items() ^ shapes[1].items()):
-            raise BadInput(f'The metric "{odd[0][0]}" is missing from some steps, or changes its shape. Keep both fixed.')
+            raise BadInput(
+                f'The metric "{odd[0][0]}" is missing from some steps, or changes its shape. Keep both fixed.'
+            )
         pairs = {name: (first.state[name], value) for name, value in later.state.items()}
         for name, value in later.metrics.items():
             dtype = torch.promote_types(to_torch(value.dtype), to_torch(first.metrics[name].dtype))
             one, other = (self._replay.converted(each, value.shape, dtype) for each in (first.metrics[name], value))
             pairs[f"metrics/{name}"] = one, other
         for message in first.checks | later.checks:
-            pairs[f"checks/{message}"] = self._all(first.checks.get(message, [])), self._all(later.checks.get(message, []))
+            pairs[f"checks/{message}"] = (
+                self._all(first.checks.get(message, [])),
+                self._all(later.checks.get(message, [])),
+            )
         return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
 
     def _all(self, conditions: list[Value]) -> Value:
@@ -234,7 +239,7 @@ class Recorder:
     def _checks(self) -> dict[str, list[Value]]:
         """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
         found: dict[str, list[Value]] = {}
-        for text, conditions in self._replay.conditions.items():
+        for text, conditions in self._replay._checks.items():
             found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
         return found
 

@@ -10,7 +10,6 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import tensors
 from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -94,7 +93,7 @@ class Session:
         def identify(tensor: torch.Tensor, path: str) -> Any:
             if not isinstance(tensor, TracedTensor):
                 return id(tensor)
-            owner = storages.setdefault(tensors.storage_id(tensor), path)
+            owner = storages.setdefault(storage_id(tensor), path)
             return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
 
         roots = {"model": self.model, "optimizer": self.optimizer, "step": self.code.step}
@@ -107,6 +106,11 @@ class Session:
 def leaf_name(path: str) -> str:
     """Returns the name in the state of the tensor or the number with this path in a snapshot."""
     return path if path.startswith(_NAMED) else f"kept/{path}"
+
+
+def storage_id(tensor: torch.Tensor) -> int:
+    """Returns a number that two live tensors share if they are views of one storage."""
+    return id(tensor.untyped_storage())
 
 
 def _generators() -> dict[str, Any]:

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import UNSET, UnsetType
 
+from meshcut import storage
 from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.checkpoint.run_dir import etcd_log
@@ -22,6 +23,7 @@ from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 if TYPE_CHECKING:
     from meshcut.job import Job
@@ -59,8 +61,12 @@ class Training:
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
-    init_from: str | UnsetType | None = UNSET
-    """The path of weights that replace what `init` makes, for the leaves that they name."""
+    init_from: Sources | UnsetType = UNSET
+    """Weights that replace what `init` makes, for the leaves that they name: a path, a `Weights`, or several."""
+    rename: Renamings = ()
+    """Regular expressions and their replacements, for the names in those weights."""
+    ignore_weights: Patterns = ()
+    """Regular expressions for the names of the arrays there that are not to be loaded."""
     from_step: int | None = None
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
@@ -85,6 +91,12 @@ class Training:
         accelerator = self.compiler_options.get("target", Target()).accelerator
         return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes, accelerator=accelerator)
 
+    @property
+    def weights(self) -> tuple[Weights, ...] | UnsetType:
+        """The sources of weights that the request gives."""
+        sources = parse_sources(None if self.init_from is UNSET else self.init_from, self.rename, self.ignore_weights)
+        return UNSET if self.init_from is UNSET else sources
+
     @functools.cached_property
     def request_hash(self) -> str:
         """A hash of everything that can make a resume differ from its run, and is known before the job is built."""
@@ -92,11 +104,12 @@ class Training:
         with contextlib.suppress(OSError):  # Building the job reports it.
             if self.job_file and os.path.isfile(self.job_file):
                 text = Path(self.job_file).read_bytes()
-        job = text, sorted(self.settings.items()), self.seed, self.init_from, self.eval_every
+        job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 
     def __post_init__(self) -> None:
+        storage.refuse_url(self.run_dir)
         least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
             if (value := getattr(self, name)) not in (None, UNSET) and value < minimum:
@@ -139,7 +152,11 @@ class Cluster:
     has_default_etcd_name: bool = False
     """Whether the log's name was derived from the directory, so that with standbys another run could have it too."""
     copies: int | UnsetType = UNSET
-    """The number of machines that keep each shard, with etcd. The default is the run's earlier value, or else 2."""
+    """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
+    failure_domain: str | None = None
+    """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
+    rehearsal: bool = field(default_factory=storage.is_rehearsal)
+    """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
     @property
     def has_standbys(self) -> bool:
@@ -154,9 +171,17 @@ class Cluster:
         """Returns whether the mesh has more devices than this machine has workers."""
         return self.local_workers(training) < Mesh.of(training.mesh).size
 
+    def check_storage(self, run_dir: str | Path) -> None:
+        """Refuses a run directory that would not keep what is committed there."""
+        storage.refuse_url(run_dir)
+        if not self.rehearsal:
+            storage.refuse_if_in_memory(run_dir, Path(run_dir, "shards"), Path(run_dir, "log"))
+
     def __post_init__(self) -> None:
         if self.copies is not UNSET and self.copies < 1:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
+        if self.failure_domain is not None and not self.failure_domain.strip():
+            raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
         if self.workers is not None and self.workers < 0:
             raise BadInput(f"--workers is {self.workers}. It cannot be negative.")
         if self.ports and self.workers and self.ports[1] - self.ports[0] + 1 < self.workers + SPARE_PORTS:
@@ -169,6 +194,7 @@ def check_request(training: Training, cluster: Cluster) -> None:
     """Refuses a request whose parts contradict each other, or whose run directory cannot be used."""
     is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
     check_engine(training.engine)
+    cluster.check_storage(training.run_dir)
     if cluster.etcd:
         etcd_log(cluster.etcd)
     if os.path.exists(training.run_dir) and not os.path.isdir(training.run_dir):
