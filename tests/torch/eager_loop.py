@@ -10,6 +10,7 @@ import torch
 import meshcut.torch
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler import Options, compile_job
+from meshcut.ir.keys import to_stored
 
 
 class Trained(NamedTuple):
@@ -31,8 +32,12 @@ def translated(job, state, steps, on_mesh=False):
     if on_mesh:
         planned = compile_job(job, Options(cache=False)).main
         mesh = VirtualMesh(planned.program, target=planned.target, settings=planned.function.settings)
-        results = jax.tree.structure(planned.function.result_shapes)
-        step = lambda *arguments: results.unflatten(mesh(*map(np.asarray, jax.tree.leaves(arguments))))
+        results = planned.function.result_shapes
+
+        def step(*arguments):
+            arrays = mesh(*(np.asarray(to_stored(each)) for each in jax.tree.leaves(arguments)))
+            return jax.tree.structure(results).unflatten(arrays)
+
     metrics = []
     for n in range(steps):
         state, reported = step(state, jax.tree.map(np.asarray, job.batch(n)))
@@ -81,4 +86,5 @@ def errors_against_eager(make, step, batch, schedule=None, steps=6, mesh=None, *
 
 def assert_matches_eager(*arguments, tolerance=1e-4, **options):
     errors = errors_against_eager(*arguments, **options)
-    assert not {name: error for name, error in errors.items() if not error <= tolerance}
+    too_far = {name: error for name, error in errors.items() if not error <= tolerance}
+    assert not too_far, too_far

@@ -9,6 +9,7 @@ from functools import reduce
 from typing import Any
 
 import torch
+from torch.optim.optimizer import _get_value
 
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.patching import replaced
@@ -53,7 +54,10 @@ def tracing_python_math(namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
     for variables, name in added:
         variables[name] = extremes[name]
     try:
-        with replaced({getattr(math, name): _unary(name) for name in _MATH}, namespaces):
+        substitutes = {getattr(math, name): _unary(name) for name in _MATH}
+        # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
+        substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
+        with replaced(substitutes, namespaces):
             yield
     finally:
         for variables, name in added:
