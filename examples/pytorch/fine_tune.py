@@ -1,5 +1,6 @@
 """Fine-tunes a published language model on a text file. docs/pytorch.md goes through it."""
 
+from functools import partial
 from pathlib import Path
 
 import torch
@@ -23,5 +24,5 @@ def build(mesh, name="HuggingFaceTB/SmolLM2-135M-Instruct", text=Path(__file__).
         optimizer.zero_grad()
         return {"loss": loss.item()}
 
-    schedule = lambda optimizer: get_cosine_schedule_with_warmup(optimizer, 5, 100)
+    schedule = partial(get_cosine_schedule_with_warmup, num_warmup_steps=5, num_training_steps=100)
     return meshcut.torch.job(mesh, make, step, ids.unfold(0, 64, 16), schedule, batch_size=8)

@@ -24,8 +24,8 @@ import torch
 import xxhash
 
 from meshcut.frontend.torch import private
-from meshcut.ir.graph import installed_path
 from meshcut.job.user_code import is_model_file
+from meshcut.own_code import installed_path
 
 _OUTPUTS = (io.IOBase, logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""

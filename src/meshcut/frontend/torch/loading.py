@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 from unittest import mock
 
-import jax
 import torch
 from jax.extend.core import Literal
 
@@ -129,8 +128,7 @@ def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
     """Returns the stored array of which a value is a copy, perhaps in another dtype. It can be loaded in place."""
     dtypes, wanted = set(), value.dtype
     while value.call.routine:
-        types = tuple((each.shape, each.dtype) for each in value.call.operands)
-        if not (found := _copied_operand(value.call.routine, types, value.index)):
+        if not (found := _copied_operand(value.call.routine, value.index)):
             return None
         value = value.call.operands[found[0]]
         dtypes |= found[1]
@@ -139,10 +137,9 @@ def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
 
 
 @cache
-def _copied_operand(routine: Routine, types: Any, index: int) -> tuple[int, frozenset[Any]] | None:
+def _copied_operand(routine: Routine, index: int) -> tuple[int, frozenset[Any]] | None:
     """Returns the operand that a routine's result is only a cast of, and the dtypes that it passes through."""
-    with jax.enable_x64():
-        jaxpr = jax.make_jaxpr(routine.run)(*(jax.ShapeDtypeStruct(*each) for each in types)).jaxpr
+    jaxpr = routine.jaxpr.jaxpr
     casts = {each.outvars[0]: each.invars[0] for each in jaxpr.eqns if each.primitive.name in _COPIES}
     variable, dtypes = jaxpr.outvars[index], set()
     while not isinstance(variable, Literal) and variable in casts:

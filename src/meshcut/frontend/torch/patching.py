@@ -1,9 +1,10 @@
 """Replaces library functions for a while, also where a module has imported them under a name of its own."""
 
 import contextlib
-import sys
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
+
+from meshcut.own_code import loaded_namespaces
 
 
 @contextlib.contextmanager
@@ -20,7 +21,6 @@ def replaced(substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]
 
 
 def _swap(by_id: Mapping[int, Any], namespaces: Sequence[dict[str, Any]]) -> None:
-    modules = [vars(module) for module in list(sys.modules.values()) if type(module) is type(sys)]
-    for variables in (*modules, *namespaces):
+    for variables in (*loaded_namespaces().values(), *namespaces):
         if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
             variables.update({name: by_id[id(value)] for name, value in variables.items() if id(value) in by_id})
