@@ -157,7 +157,7 @@ def remembers(model, optimizer, batch):
     loss = output.square().mean() * 0.9**model.calls
     if hasattr(model, "previous"):
         loss = loss + (output - model.previous).abs().mean()
-    model.previous = output.detach()
+    model.previous = output.detach().tanh()
     model.smoothed = 0.9 * getattr(model, "smoothed", 1.0) + 0.1 * loss.item()
     loss.backward()
     optimizer.step()

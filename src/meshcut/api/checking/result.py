@@ -65,10 +65,11 @@ class CheckResult:
         total, mesh = len(self.all_comparisons), self.bundle.mesh
         originals = dict.fromkeys(each.stage.partition(" against ")[2] for each in self.comparisons)
         references = ["one device", *filter(None, originals)]
+        either = " or ".join(references)
         lines = [f"Passed: on {mesh}, all {total} comparisons agree with {' and '.join(references)}."]
         if not self.passed:
             lines = [
-                f"Failed: on {mesh}, {len(self.failures)} of {total} comparisons disagree with {' or '.join(references)}.",
+                f"Failed: on {mesh}, {len(self.failures)} of {total} comparisons disagree with {either}.",
                 "docs/tolerances.md says what is allowed, and how to find the cause.",
             ]
         return "\n".join([*lines, *self._coverage(), *self._notes(), *(f"Warning: {each}" for each in self.warnings)])

@@ -34,7 +34,7 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
         items = {key: inside(key, child) for key, child in tree.items()}
         if not isinstance(tree, MutableMapping):
             return items
-        result = copy.copy(tree)
+        result: Any = copy.copy(tree)
         for key, child in items.items():
             result[key] = child
         return result
@@ -196,8 +196,12 @@ def _with_arrays(example: Any) -> Any:
 @contextlib.contextmanager
 def _seeded(seed: int) -> Iterator[None]:
     states = random.getstate(), np.random.get_state(), torch.get_rng_state()
-    random.seed(seed), np.random.seed(seed % 2**32), torch.default_generator.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed % 2**32)
+    torch.default_generator.manual_seed(seed)
     try:
         yield
     finally:
-        random.setstate(states[0]), np.random.set_state(states[1]), torch.set_rng_state(states[2])
+        random.setstate(states[0])
+        np.random.set_state(states[1])
+        torch.set_rng_state(states[2])

@@ -26,7 +26,7 @@ _OUTSIDE = (*(getattr(time, name + unit) for name in _CLOCKS for unit in ("", "_
 
 def refusal_of(change: Change, take_step: Callable[[], object]) -> BadInput:
     """Returns the error for a place that a second step has changed. It takes one more step, to see where."""
-    copied = _outermost_copy(change.after)
+    copied = change.after.outermost_copy
     what = f"`{copied.group.owner.path}`" if copied else f"`{change.after.path}`"
     if not copied and isinstance(old := change.before.was, torch.Tensor) and torch.is_tensor(new := change.after.was):
         what += f" from {old.dtype}{list(old.shape)} to {new.dtype}{list(new.shape)}" * (old.shape != new.shape)
@@ -37,14 +37,6 @@ def refusal_of(change: Change, take_step: Callable[[], object]) -> BadInput:
         "functions, return what you want to record as a metric, and keep a history in a tensor of a fixed shape.",
     ]
     return BadInput("\n".join(lines))
-
-
-def _outermost_copy(place: Place | None) -> Place | None:
-    """Returns the place above this one that holds a copy of the state of an object, such as a generator's."""
-    found = None
-    while place:
-        found, place = place if place.group.holder.is_copy else found, place.group.owner.place
-    return found
 
 
 def _probe(place: Place, copied: Place | None) -> Callable[[], bool]:

@@ -70,7 +70,7 @@ class _Leaves:
 
 
 def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]:
-    """Returns the box whose elements a view has in row-major order. Rows 4 to 8 of `whole[2]` are (2, 3), (4, 8), ..."""
+    """Returns the box whose elements a view has in row-major order. That of `whole[2, 4:8]` is (2, 3), (4, 8)."""
     if view.numel() == whole.numel() and view.is_contiguous():
         return tuple((0, size) for size in whole.shape)
     sizes = {stride: size for size, stride in zip(view.shape, view.stride(), strict=True) if size > 1}
@@ -78,7 +78,7 @@ def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]
         stride for size, stride in zip(whole.shape, whole.stride(), strict=True) if size > 1 and stride in sizes
     ]:
         raise _NotAView
-    starts = np.unravel_index(view.storage_offset(), whole.shape)
+    starts = np.unravel_index(int(view.storage_offset()), whole.shape)
     extents = [
         sizes.get(stride, 1) if size > 1 else 1 for size, stride in zip(whole.shape, whole.stride(), strict=True)
     ]
@@ -132,7 +132,7 @@ def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
     """Runs `save_pretrained`, and returns the files that it writes, with the weights only described."""
     import safetensors.torch
 
-    state_dict, weights = leaves.state_dict(part), {}
+    state_dict, weights = leaves.state_dict(part), dict[str, WeightsFile]()
 
     def describe(tensors: Mapping[str, torch.Tensor], filename: Any, metadata: Any = None) -> None:
         name = Path(filename).relative_to(directory).as_posix()

@@ -58,6 +58,12 @@ class Place:
             owner.place.put(getattr(type(items), "_make", tuple)(changed))
 
     @property
+    def outermost_copy(self) -> "Place | None":
+        """The place at or above this one that is in a copy of an object's state, such as a generator's."""
+        above = self.group.owner.place
+        return (above and above.outermost_copy) or (self if self.group.holder.is_copy else None)
+
+    @property
     def is_writable(self) -> bool:
         """Whether `put` has an effect."""
         owner = self.group.owner

@@ -111,7 +111,7 @@ def _names_in(code: types.CodeType) -> frozenset[str]:
 
 
 def _of_instance(thing: Any) -> Iterator[Holder]:
-    kind = type(thing)
+    kind: Any = type(thing)
     if isinstance(thing, dict | weakref.WeakKeyDictionary):
         yield _mapping("{path}[{key}]", thing)
     elif isinstance(thing, list | collections.deque):

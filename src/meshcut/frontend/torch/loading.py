@@ -1,7 +1,7 @@
 """Lets `make` load weights without reading them, so that each worker can read its own blocks later.
 
 Transformers, PEFT and Diffusers all read through `safetensors.safe_open`. Here that gives tensors which only stand for
-the file's arrays. The libraries then rename, tie, stack and cast them as always, and that is recorded as part of `init`.
+the file's arrays. The libraries then rename, tie, stack and cast them as always, and that is recorded as `init`.
 """
 
 import contextlib
@@ -126,7 +126,7 @@ def _load_pickle(load: Callable[..., Any], f: Any, map_location: Any = None, *ar
 
 def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
     """Returns the stored array of which a value is a copy, perhaps in another dtype. It can be loaded in place."""
-    dtypes, wanted = set(), value.dtype
+    dtypes, wanted = set[Any](), value.dtype
     while value.call.routine:
         if not (found := _copied_operand(value.call.routine, value.index)):
             return None

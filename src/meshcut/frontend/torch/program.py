@@ -1,7 +1,7 @@
 """Makes a job's `init`, `step` and `evaluate` from the recordings of a PyTorch job.
 
 The state is a flat dict. Beside the leaves that session.py names, it has the number of finished `steps`, the `key` that
-random draws come from, and a leaf under `checks/` for each error that eager PyTorch could raise, which then becomes NaN.
+random draws come from, and a leaf under `checks/` for each error that eager PyTorch could raise, which turns NaN.
 """
 
 from collections.abc import Callable, Mapping

@@ -106,7 +106,7 @@ class Recorder:
         for optimizer in self.session.optimizers:
             for group in optimizer.param_groups:
                 group.update({name: False for name in ("foreach", "fused", "capturable") if name in group})
-                if isinstance(optimizer, torch.optim.RAdam):
+                if isinstance(optimizer, torch.optim.RAdam | torch.optim.ASGD):
                     group["capturable"] = True  # Otherwise Python branches on the number of the step.
 
     def _require_traced_parameters(self) -> None:
@@ -276,7 +276,8 @@ def _conjunction(count: int) -> Routine:
 def _is_numeric(change: Change) -> bool:
     """A boolean is left out, since it is only ever branched on."""
     are_numbers = all(isinstance(x.was, Real | Number) and not isinstance(x.was, bool) for x in change)
-    return are_numbers and change.after.is_writable
+    is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
+    return are_numbers and not is_too_large and change.after.is_writable and not change.after.outermost_copy
 
 
 def _kind(change: Change) -> type:

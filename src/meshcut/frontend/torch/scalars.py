@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Iterator, Sequence
 from functools import reduce
 from typing import Any
+from unittest import mock
 
 import torch
 from torch.optim.optimizer import _get_value
@@ -57,7 +58,9 @@ def tracing_python_math(namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
         substitutes = {getattr(math, name): _unary(name) for name in _MATH}
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
         substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
-        with replaced(substitutes, namespaces):
+        # RAdam's rectification cancels most digits of float32, and eager PyTorch computes it in Python.
+        in_float64 = mock.patch.object(sys.modules["torch.optim.radam"], "_get_scalar_dtype", lambda: torch.float64)
+        with replaced(substitutes, namespaces), in_float64:
             yield
     finally:
         for variables, name in added:

@@ -5,7 +5,7 @@ So the program does not depend on the schedule, and no scheduler has to be trace
 
 import copy
 import inspect
-import math
+import sys
 import warnings
 from collections.abc import Callable, Iterator
 from numbers import Real
@@ -83,16 +83,17 @@ class Schedule:
         with user_code("calling schedule", remedy="It must take the optimizer and return a scheduler."):
             self._scheduler = self._make(self._optimizer)
             self._step = self._scheduler.step
+        self._first_epoch = getattr(self._scheduler, "last_epoch", 0)
         self._optimizer._opt_called = True  # type: ignore[attr-defined]  # Or PyTorch warns of the order of the calls.
 
     def _go_to(self, step: int) -> None:
         if type(self._scheduler) in _WITHOUT_MEMORY and step:
-            self._scheduler.last_epoch += step - 1 - self._position
+            self._scheduler.last_epoch = self._first_epoch + step - 1
             self._position = step - 1
         elif step < self._position:
             self._start()
-        for _ in range(step - self._position):
-            self._position = math.inf  # If the scheduler raises, it has to start again.
+        count, self._position = step - self._position, sys.maxsize  # If the scheduler raises, it has to start again.
+        for _ in range(count):
             self._step()
         self._position = step
 

@@ -56,7 +56,7 @@ class Session:
                 f"make() returned a {type(made).__name__}. Return (model, optimizer), with several models in one "
                 "nn.ModuleDict."
             )
-        self.code, self.model, self.optimizer = code, *made
+        self.code, self.model, self.optimizer = code, made[0], made[1]
         found = leaves_of(self.optimizer).values()
         self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
 
