@@ -5,6 +5,9 @@ disk. The same memory is the buffer for restoring, so the memory bound has to co
 worker whose snapshot still holds the latest commit restores it without reading the disk.
 """
 
+import contextlib
+import itertools
+import mmap
 import queue
 import time
 from collections.abc import Callable, Iterable
@@ -22,6 +25,23 @@ from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.telemetry.timeline import Recorder
 from meshcut.threads import start_helper
 
+_ALIGNMENT_BYTES = 64
+
+
+def _untouched_blocks(schema: Schema) -> list[np.ndarray]:
+    """Returns a block of zeros for each leaf. They take no memory until they are written.
+
+    `np.zeros` may reuse and clear memory that loading the code has freed. A worker that holds no state would then seem
+    larger than it was estimated to be, and refuse to start.
+    """
+    sizes = (leaf.block_bytes + -leaf.block_bytes % _ALIGNMENT_BYTES for leaf in schema.leaves)
+    *offsets, total = itertools.accumulate(sizes, initial=0)
+    memory = mmap.mmap(-1, max(total, 1), flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # Not every kernel has huge pages.
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    places = zip(schema.leaves, offsets, strict=True)
+    return [np.ndarray(leaf.block_shape, leaf.dtype, memory, offset) for leaf, offset in places]
+
 
 class Snapshot:
     """A host copy of one rank's blocks of the state, and the thread that writes it."""
@@ -34,7 +54,7 @@ class Snapshot:
         on_saved: Callable[[Saved], None],
         watchdog: WriterWatchdog,
     ) -> None:
-        self.blocks = [np.zeros(leaf.block_shape, leaf.dtype) for leaf in schema.leaves]
+        self.blocks = _untouched_blocks(schema)
         self.in_use = False
         """While this is set, the blocks are being written and must not change."""
         self._schema = schema
