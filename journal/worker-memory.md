@@ -72,6 +72,30 @@ installing: rounding the pages that a worker touches up to folios of 2 MiB gives
 
 Pieces of 128 KiB added 2,000 mappings and 3 ms to a fork, and we took 256. The test is unchanged.
 
+## A snapshot that was resident before it was written
+
+Some starts of an unchanged command failed with "A worker holds 210 MB before its first step, 6.6 MB more than was estimated". A trial as a
+researcher met it in 6 of 16 starts of SmolLM2 through torchax, and took it for something of PyTorch's. It is not: our own `decoder_unrolled`,
+at size "small" on 4x2, failed so in 5 of 6 starts of a benchmark.
+
+We expected a heap that was fragmented differently in each start. `mallinfo2` in each worker showed two states and nothing between them:
+
+| SmolLM2, 32 workers | Workers | Resident, MiB | In use in the heap | Mapped by malloc |
+|---|--:|--:|--:|--:|
+| usual | 30 | 172 | 81 | 372 |
+| refused | 2 | 199 | 107 | 346 |
+
+So one block of 27 MiB had moved from a mapping into the heap, and that is the size of a worker's part of the embedding. Loading a long program leaves
+about 29 MiB free in the heap. If that happens to be in one piece, `calloc` gives it to a block of the snapshot and clears it, whereas a fresh mapping stays
+untouched. The snapshot is counted in `peak_bytes`, so the bound was never in danger: the check counted those bytes twice.
+
+| Option | Verdict |
+|---|---|
+| Raise the estimate | The excess is as large as the free heap, which grows with the program. It was 52 MiB for `decoder_unrolled` |
+| `np.empty` | A restore leaves the padding alone, and needs it to be zero |
+| Check before the snapshot exists | The check must wait for the threads of the first connection |
+| **One anonymous mapping for the whole snapshot** | Chosen. Of 48 workers of `decoder_unrolled`, 8 were over before, and none after |
+
 ## Keeping XLA to the plan
 
 The step of decoder "full" on 64x8, with one plan, needs 29.0 GB. Without one thing at a time:

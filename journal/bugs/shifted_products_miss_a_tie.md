@@ -26,3 +26,5 @@ and `jax.jit` misses it. In `f(t, t) - f(t, copy)` only the first call's product
 arrays are equal, so only storing every product that is added would close the second. The rule stays, because a root of a difference of neighbours is a far likelier formula than that one.
 
 **What failed.** Counting every `slice` as a selection cures the first two cases, but stores more activations in `decoder`, `decoder_unrolled`, `gqa_lm` and `state_space`, so every run of theirs would be another program.
+
+**Ended** by [rounding every product](../rounded-products.md), which replaced the rules above.

@@ -15,6 +15,7 @@ from jax.experimental.pallas import tpu as pltpu
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.backends import products
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.xla_options import PINNED
 from meshcut.compiler import Options, compile_function
@@ -171,3 +172,21 @@ def test_complex_constants_are_certified_and_stand_ins_can_call_lapack():
     batch = lambda n: jnp.sin(jnp.arange(128.0)).reshape(16, 8)  # noqa: E731
     job = meshcut.Job({"data": 2}, lambda key: jnp.eye(8), batch, step, batch_rules={"": P("data")})
     assert meshcut.check(job, target="h100", force_rewrites=False)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_rounding_every_product_adds_no_kernel_and_no_memory_on_gpus(dtype, monkeypatch):
+    def normalised(x, scale):
+        centred = x * scale - jnp.roll(x, 1, 0) * scale
+        return centred * lax.rsqrt((centred**2).mean(-1, keepdims=True)) / 3 + x
+
+    def kernels_and_bytes():
+        arguments, options = [jnp.zeros((512, 256), dtype)] * 2, Options(target=TARGETS["h100"], cache=False)
+        module = compile_function(normalised, arguments, {"x": 1}, options=options).stablehlo()
+        report = compiler.compile_module(module, TARGETS["h100"], 1, with_hlo=True)
+        return module.count("stablehlo.select"), report.hlo.count(" fusion("), report.device_bytes
+
+    selects, kernels, needed_bytes = kernels_and_bytes()
+    monkeypatch.setattr(products, "rounded", lambda product: product)
+    plain_selects, plain_kernels, plain_bytes = kernels_and_bytes()
+    assert selects > plain_selects and kernels == plain_kernels and needed_bytes <= plain_bytes
