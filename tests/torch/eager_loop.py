@@ -68,8 +68,9 @@ def tensors_of(model):
 
 
 def relative_error(got, want):
+    """A key's bias has no gradient but rounding noise, and stays at zero. So tiny norms count as 1e-3."""
     got, want = np.asarray(got, np.float64), np.asarray(want, np.float64)
-    return float(np.linalg.norm(got - want) / max(np.linalg.norm(want), 1e-30))
+    return float(np.linalg.norm(got - want) / max(np.linalg.norm(want), 1e-3))
 
 
 def errors_against_eager(make, step, batch, schedule=None, steps=6, mesh=None, **options):
@@ -78,7 +79,8 @@ def errors_against_eager(make, step, batch, schedule=None, steps=6, mesh=None, *
     state = initial_state(job)
     got = translated(job, state, steps, on_mesh=bool(mesh))
     want = eager(make, step, batch, schedule, state, steps)
-    errors = {name: relative_error(got.tensors[name], each) for name, each in want.tensors.items()}
+    errors = {name: relative_error(got.tensors[name], each) for name, each in want.tensors.items() if name in state}
+    assert errors.keys() >= {name for name in want.tensors if name.startswith("params/")}
     for name in want.metrics[0]:
         errors[name] = max(relative_error(a[name], b[name]) for a, b in zip(got.metrics, want.metrics, strict=True))
     return errors

@@ -6,6 +6,7 @@ steps the optimizer, and all that arrives here is a stream of ATen calls.
 
 import itertools
 import math
+import re
 import weakref
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from enum import Enum, auto
@@ -95,6 +96,8 @@ class Interpreter(private.DispatchMode):
         signature = (op, kernels.signature((args, tuple(kwargs.items())), operands), torch.get_default_dtype())
         if _is_meta(kwargs, operands):
             return _on_meta(op, args, kwargs, operands)
+        if operands and operands[0].is_meta and re.search(r"::new_|_like$", private.schema(op).name):
+            return self.compute(op, (tensors.empty(Geometry.of(operands[0])), *args[1:]), kwargs)
         key = self.draw((*args, *kwargs.values())) if kernels.draws(op) else None
         inputs = [self.operand(each) for each in operands] + ([key] if key else [])
         if not (kernel := _KERNELS.get((signature, key and key.dtype))):

@@ -75,7 +75,7 @@ class Session:
         """Returns the leaf names of the parameters, buffers, optimizer state and gradients, by `id`."""
         names: dict[int, str] = {}
         parameters = list(self.model.named_parameters())
-        named = [(f"params/{name}", each) for name, each in parameters]
+        named: list[tuple[str, Any]] = [(f"params/{name}", each) for name, each in parameters]
         named += [(f"buffers/{name}", each) for name, each in self.model.named_buffers()]
         for name, parameter in parameters:
             states = [item for each in self.optimizers for item in each.state.get(parameter, {}).items()]
