@@ -65,7 +65,7 @@ class Functions(devices.OnCpu):
 
 
 def _has_number(arguments: Any) -> bool:
-    return any(type(each) is Number or (type(each) in (list, tuple) and _has_number(each)) for each in arguments)
+    return any(isinstance(each, Number) or (type(each) in (list, tuple) and _has_number(each)) for each in arguments)
 
 
 def _with_numbers(function: Callable[..., Any], name: str, args: list[Any], kwargs: dict[str, Any]) -> Any:

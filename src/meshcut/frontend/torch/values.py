@@ -28,7 +28,22 @@ class Routine:
         with jax.enable_x64(is_wide or any(each.dtype in WIDE for each in types)), source_info_util.reset_name_stack():
             jaxpr = jax.make_jaxpr(lambda *operands: function(*operands))(*types)
         self.results = jaxpr.out_avals
-        self.run = jax.jit(core.jaxpr_as_fun(jaxpr), inline=True)
+        atoms = [*jaxpr.jaxpr.outvars, *(atom for equation in jaxpr.eqns for atom in equation.invars)]
+        read = set(map(id, atoms))
+        self.used = [position for position, each in enumerate(jaxpr.jaxpr.invars) if id(each) in read]
+        """The operands that it reads, which are all that `run` takes. So `zeros_like(x)` does not depend on `x`."""
+        with jax.enable_x64():
+            self.jaxpr = jaxpr if len(self.used) == len(types) else _without_unused(jaxpr, self.used)
+        self.run = jax.jit(core.jaxpr_as_fun(self.jaxpr), inline=True)
+
+
+def _without_unused(closed: Any, used: Sequence[int]) -> Any:
+    def run(*operands: Any) -> Any:
+        by_position = dict(zip(used, operands, strict=True))
+        return core.jaxpr_as_fun(closed)(*(by_position.get(position) for position in range(len(closed.in_avals))))
+
+    with source_info_util.reset_name_stack():
+        return jax.make_jaxpr(run)(*(closed.in_avals[position] for position in used))
 
 
 class Origin(NamedTuple):
@@ -93,7 +108,7 @@ def constant(array: Array) -> Value:
 
 def apply(routine: Routine, operands: Sequence[Value], origin: Origin) -> list[Value]:
     """Records a call, and returns its results."""
-    is_known, trace = True, None
+    is_known, trace, operands = True, None, [operands[position] for position in routine.used]
     for operand in operands:
         is_known, trace = is_known and operand.call.is_known, trace or operand.call.trace
     call = Call(routine, operands, origin, next(_serial_numbers), is_known, trace)
