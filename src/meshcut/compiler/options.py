@@ -22,19 +22,32 @@ class Options:
     memory: int | Literal["job"] | None = "job"
     """The cap on each device's memory, in bytes. "job" takes the job's own, and None means no cap."""
     target: Target = Target()
+    # "jax" runs the lowering that accelerators use, and gains no speed on CPUs. It is off there because its step took
+    # 1.07 to 9.7 times as long, and a recovery 8 times. Turn it on to try that path without GPUs
+    # (journal/jax-engine.md).
     engine: str = "native"
     """The engine for CPUs. Accelerators always use "jax"."""
     numerics: dict[str, str] | None = None
     """The instruction set and kernels to compile for. None takes the best that this machine has."""
     replay: bytes | None = None
     """An earlier `Compiled.plan_file` to use in place of a search. It brings its own target."""
+    # It frees the planner from constraints that were written for another mesh. Patching them out once took MaxText 8B
+    # from 235 GB a device to 27.8; the flag's own gain was not measured. It is off because a constraint is the user's
+    # order. Turn it on if a library's constraints cause a refusal or heavy traffic (journal/library-code.md).
     ignore_constraints: bool = False
     """Whether to drop the sharding constraints in the code, so that only the annotations of arguments bind the plan."""
     cache: bool = True
+    # It keeps the order of the arithmetic, and skips the search for rewrites; the time that saves was not measured. It
+    # is off because many steps fit only with rewrites. Turn it on to compare with a step that was tuned by hand, or to
+    # rule out a rewrite as the cause of a difference (journal/one-search.md).
     as_written: bool = False
     """Whether to forbid every rewrite, such as recomputation. A step that does not fit without them is then refused."""
+    # Forcing 1 cut the traffic of the 18B decoder without checkpoints from 564 to 121 GB a device. It is off because
+    # the search minimises the predicted time. Set it if the links are slower than the target says (journal/plans.md).
     microbatches: int | None = None
     """The number of microbatches to force. None leaves it to the search."""
+    # With 16 stages, 512 CPU workers stepped 1.54 times as fast, and 2.54 times on links of 100 MB/s. It is off because
+    # the search takes stages by itself where they pay. Set it on accelerators, where it never does (journal/stages.md).
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()

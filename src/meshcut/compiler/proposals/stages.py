@@ -39,6 +39,8 @@ def proposed_pipeline(variant: Variant) -> Variant | None:
     Accelerators get none, because no pipeline has been timed on them.
     """
     target, mesh = variant.target, variant.mesh
+    # Stages made CPU workers 1.54 to 2.54 times as fast; their gain on accelerators was not measured. Try --stages
+    # there if the links between machines limit the step (journal/stages.md).
     if target.accelerator or not target.has_slow_links(mesh) or not batch_of(variant.function):
         return None
     # Stages can save no more than fetching every argument and returning its gradient would take.

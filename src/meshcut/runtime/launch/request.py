@@ -54,6 +54,8 @@ class Training:
     settings: Mapping[str, str] = field(default_factory=dict)
     seed: int = 0
     engine: str = "native"
+    # It tests a GPU run's plan, checks and recovery without a GPU, and has no speed to measure. It is off because CPUs
+    # are far slower, and GPUs cannot resume its bits. Turn it on to rehearse a job (journal/gpu-workers.md).
     stand_in: bool = False
     """Whether CPUs stand in for the target's accelerators, to rehearse a run where there are none."""
     compiler_options: Mapping[str, Any] = field(default_factory=dict)
@@ -64,6 +66,8 @@ class Training:
     """How many commits to keep, by default 2. None keeps all."""
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
+    # "continue" lets a run go on through a NaN; it has no gain to measure. It is off because such a run usually learns
+    # nothing more, yet exits with 0. Turn it on if the job makes NaNs on purpose (journal/nans.md).
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
     init_from: Sources | UnsetType = UNSET
@@ -76,6 +80,9 @@ class Training:
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
+    # A timeline shows which worker or collective holds up a step. It is off because its size grows with the workers and
+    # their collectives; its cost in time was not measured. Turn it on when steps are slower than predicted
+    # (journal/cluster.md has a use of it).
     tracing: Tracing | None = None
     """Which steps to record a timeline of, and what to do with it."""
     vet_code: Callable[[JobCode], JobCode] = _as_it_is
@@ -84,6 +91,8 @@ class Training:
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
     """A machine that is stuck on its disk or on a batch for longer hands its ranks to a spare."""
+    # Raising it lets a single GPU operation of over 6.5 s finish. It is off because a hang beside one is then found
+    # later than the promised 10 s. Raise it only if an abort names it (journal/gpu-workers.md).
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
 
