@@ -42,7 +42,7 @@ def test_training_from_python_matches_one_device_and_reports_as_promised(tmp_pat
     assert (steps_of("step"), steps_of("commit"), steps_of("abort")) == ([1, 2, 3, 4, 5, 6, 7], [3, 6, 7], [])
     assert [event["metrics"]["count"] for event in seen if event["event"] == "eval"] == [4, 7]
     assert seen[1:] == runtime.read_events(tmp_path)
-    assert [save.step for save in checkpoint.Shards(tmp_path).saves()] == [6, 7]
+    assert [save.step for save in checkpoint.Shards(tmp_path).saves()] == [3, 6, 7]
     assert result.measured_sent_bytes == result.sent_bytes
     assert result.measured_process_bytes <= result.process_bytes
 

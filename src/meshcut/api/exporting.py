@@ -4,24 +4,46 @@ from pathlib import Path
 from typing import Any
 
 from meshcut import checkpoint
-from meshcut.checkpoint.formats.export import export_destination, export_safetensors
+from meshcut.checkpoint.formats.export import FLOAT_DTYPES, export_destination, export_safetensors
+from meshcut.checkpoint.formats.huggingface import export_huggingface, read_model_folder
 from meshcut.checkpoint.formats.orbax import export_orbax
+from meshcut.errors import BadInput
 from meshcut.storage import refuse_url
 
 
-def export(run_dir: str | Path, out: str | Path, step: int | None = None, *, orbax: bool = False, **access: Any) -> int:
+def export(
+    run_dir: str | Path,
+    out: str | Path,
+    step: int | None = None,
+    *,
+    orbax: bool = False,
+    huggingface: bool = False,
+    dtype: str | None = None,
+    **access: Any,
+) -> int:
     """Writes a committed step as whole arrays, named by leaf, and returns the step's number.
 
     Args:
         run_dir: The run's directory.
-        out: The safetensors file to write, or the directory if `orbax` is set.
+        out: The safetensors file to write, or the directory if `orbax` or `huggingface` is set.
         step: The step to export. By default it is the latest that is committed.
         orbax: Whether to write an Orbax checkpoint.
+        huggingface: Whether to write a PyTorch job's model, with no optimizer, as a folder for `from_pretrained`.
+        dtype: The dtype to which floats are rounded, such as "bfloat16". By default each keeps its own.
         access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
     refuse_url(run_dir)
     refuse_url(out)
+    if orbax and (huggingface or dtype):
+        raise BadInput("--orbax goes with neither --huggingface nor --dtype. Leave one out.")
+    if dtype and dtype not in FLOAT_DTYPES:
+        raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
     path = export_destination(Path(out))
     with checkpoint.read_saved(run_dir, step, **access) as reader:
-        (export_orbax if orbax else export_safetensors)(reader, path)
+        if orbax:
+            export_orbax(reader, path)
+        elif huggingface:
+            export_huggingface(reader, read_model_folder(Path(run_dir)), path, dtype)
+        else:
+            export_safetensors(reader, path, dtype)
     return reader.commit.step

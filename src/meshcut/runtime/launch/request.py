@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import UNSET, UnsetType
 
@@ -54,16 +54,20 @@ class Training:
     settings: Mapping[str, str] = field(default_factory=dict)
     seed: int = 0
     engine: str = "native"
+    # It tests a GPU run's plan, checks and recovery without a GPU, and has no speed to measure. It is off because CPUs
+    # are far slower, and GPUs cannot resume its bits. Turn it on to rehearse a job (journal/gpu-workers.md).
     stand_in: bool = False
     """Whether CPUs stand in for the target's accelerators, to rehearse a run where there are none."""
     compiler_options: Mapping[str, Any] = field(default_factory=dict)
     """Keyword arguments for `compiler.Options`, such as the memory cap, the target, or a plan to replay."""
     commit_every: int | UnsetType | None = UNSET
     """The steps between commits. None, the default, chooses the interval from the measured cost of saving."""
-    keep: int | UnsetType | None = UNSET
-    """How many commits to keep, by default 2. None keeps all."""
+    keep: int | Literal["auto"] | UnsetType | None = UNSET
+    """How many commits to keep, or None for all. "auto", the default, keeps 2, and up to 4 older ones."""
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
+    # "continue" lets a run go on through a NaN; it has no gain to measure. It is off because such a run usually learns
+    # nothing more, yet exits with 0. Turn it on if the job makes NaNs on purpose (journal/nans.md).
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
     init_from: Sources | UnsetType = UNSET
@@ -76,6 +80,9 @@ class Training:
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
+    # A timeline shows which worker or collective holds up a step. It is off because its size grows with the workers and
+    # their collectives; its cost in time was not measured. Turn it on when steps are slower than predicted
+    # (journal/cluster.md has a use of it).
     tracing: Tracing | None = None
     """Which steps to record a timeline of, and what to do with it."""
     vet_code: Callable[[JobCode], JobCode] = _as_it_is
@@ -84,8 +91,12 @@ class Training:
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
     """A machine that is stuck on its disk or on a batch for longer hands its ranks to a spare."""
+    # Raising it lets a single GPU operation of over 6.5 s finish. It is off because a hang beside one is then found
+    # later than the promised 10 s. Raise it only if an abort names it (journal/gpu-workers.md).
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
+    keep_every: int | UnsetType | None = UNSET
+    """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
 
     @property
     def job_file(self) -> str | None:
@@ -117,9 +128,13 @@ class Training:
 
     def __post_init__(self) -> None:
         storage.refuse_url(self.run_dir)
-        least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
+        least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
-            if (value := getattr(self, name)) not in (None, UNSET) and value < minimum:
+            if (
+                (value := getattr(self, name)) not in (None, UNSET)
+                and (name, value) != ("keep", "auto")
+                and value < minimum
+            ):
                 raise BadInput(f"--{name.replace('_', '-')} is {value}. It must be at least {minimum}.")
         if not -(2**63) <= self.seed < 2**63:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")
@@ -162,6 +177,8 @@ class Cluster:
     """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
     failure_domain: str | None = None
     """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
+    drain_wait_s: float = Timing().drain_s
+    """With etcd, how long this machine waits after SIGTERM for another that can take its copies."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
@@ -189,6 +206,8 @@ class Cluster:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
+        if not self.drain_wait_s >= 0:
+            raise BadInput(f"--drain-wait is {self.drain_wait_s:g}. Give it in seconds, 0 or more.")
         if self.workers is not None and self.workers < 0:
             raise BadInput(f"--workers is {self.workers}. It cannot be negative.")
         if self.ports and self.workers and self.ports[1] - self.ports[0] + 1 < self.workers + SPARE_PORTS:
