@@ -54,7 +54,7 @@ def samples(info, dtype, most=None):
 
 
 def as_function(info, sample, dtype):
-    """Returns a function of all the sample's tensors that gives the results and then the gradients, and those tensors."""
+    """Returns a function of a sample's tensors that gives results and gradients, its inputs, and its eager results."""
     arguments = (sample.input, *sample.args), sample.kwargs
     tensors = [each for each in private.leaves(arguments) if isinstance(each, torch.Tensor)]
     has_gradient = info.supports_autograd and dtype in info.supported_backward_dtypes("cpu")

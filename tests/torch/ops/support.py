@@ -19,7 +19,7 @@ def as_jax(function, seed=0):
     def traced(*arrays):
         with Replay(jax.random.key(seed)) as replay:
             results = private.leaves(function(*map(replay.tensor, arrays)))
-            is_array = lambda each: isinstance(each, torch.Tensor | Number)  # noqa: E731
+            is_array = lambda each: isinstance(each, torch.Tensor | Number)
             with jax.enable_x64():
                 plain = [None if each is None or is_array(each) else jax.numpy.asarray(each) for each in results]
             return [replay.read(x) if is_array(x) else y for x, y in zip(results, plain, strict=True)], replay.checks()

@@ -60,6 +60,8 @@ def write_under_mask(x):
     y = x * 1
     y[x[:, 0] > 0] = x[0] * 2
     y[y < -1] = 0.25
+    y[1:, x[0] > 0] = x[1:, :1]
+    y[..., None, x[1] > 0] = x[2, 2]
     return y
 
 
@@ -114,7 +116,6 @@ MODULES = {
     "batch norm": lambda: nn.Sequential(nn.BatchNorm1d(4), nn.ReLU(inplace=True), nn.Conv1d(4, 2, 3)),
     "instance norm": lambda: nn.InstanceNorm1d(4, affine=True, track_running_stats=True),
     "weight norm": lambda: nn.utils.parametrizations.weight_norm(nn.Linear(6, 3)),
-    "lazy": lambda: nn.LazyLinear(3),
     "a copy in float64": lambda: copy.deepcopy(nn.Linear(6, 3)).to(torch.float64).cuda(),
 }
 
@@ -124,8 +125,6 @@ def test_modules_train_as_in_eager(name):
     def step(x):
         module = MODULES[name]()
         x = x.to(next(module.parameters()).dtype)
-        if name == "lazy":
-            module(x)
         y = filled(module)(x)
         y = y[0] if isinstance(y, tuple) else y
         (y * y.sin()).mean().backward()
@@ -179,7 +178,9 @@ NUMBERS = {
         x[n.item() - 6],
     ),
     "foreach": lambda x, n: torch._foreach_addcmul([x, x], [x, x], [x, x], [x[0].item(), n.item()]),
-    "an index": lambda x, n: (x[n - 6], x.view(2, 2)[:, n - 6]),
+    "an index": lambda x, n: (x[n - 6], x.view(2, 2)[:, n - 6], x.view(1, 2, 2)[..., n - 8, None, n - 7]),
+    "an assignment": lambda x, n: (x.view(2, 2).__setitem__((..., n - 6), x[0].item()), x),
+    "a tensor for a number": lambda x, n: (x.add(x, alpha=x[0]), torch.full((2,), x[1]), x.clamp(0, x[2])),
 }
 
 

@@ -32,9 +32,13 @@ _RECURRENT = {f"aten::{name}.input" for name in ("lstm", "gru", "rnn_tanh", "rnn
 
 @contextmanager
 def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
-    """Returns a context in which every accelerator means the CPU, and autocast for one follows CUDA's rules."""
+    """Returns a context in which every accelerator means the CPU, and autocast for one follows CUDA's rules.
+
+    `torch.compile` does nothing in it.
+    """
     with ExitStack() as stack:
         autocast = _Autocast(stack)
+        stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
         stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
         for name in ("is_autocast_enabled", "get_autocast_dtype"):

@@ -14,7 +14,8 @@ from meshcut.frontend.torch.assertions import outcome_without_error
 from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
-from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.subscripts import subscript
+from meshcut.frontend.torch.tensors import TracedTensor, is_unknown_scalar
 
 
 class Knowledge(Protocol):
@@ -29,6 +30,8 @@ _FROM_DATA = ("tensor", "as_tensor", "asarray", "scalar_tensor", "new_tensor")
 _FILLED = ("full", "full_like", "new_full")
 _SCALED = {"add": "alpha", "sub": "alpha", "subtract": "alpha", "addcmul": "value", "addcdiv": "value"}
 """The functions whose second operand is multiplied by a number, and the name of that argument."""
+_CLAMPS = ("clamp", "clip")
+_TAKE_SCALARS = {*_FILLED, *_SCALED, *_CLAMPS}
 _FOREACH = {"maximum": "clamp_min", "minimum": "clamp_max"}
 
 
@@ -48,8 +51,10 @@ class Functions(devices.OnCpu):
             if (outcome := outcome_without_error()) is not None:
                 self._knowledge.assume(args[0], outcome, "this assertion fails, or this test raises an error")
                 return outcome
-        elif name == "__setitem__" and _is_masked_broadcast(*args):
-            return _set_under_mask(*args)
+        elif name in ("__getitem__", "__setitem__") and isinstance(args[0], torch.Tensor):
+            return subscript(function, *args)
+        elif name == "one_hot" and (count := args[1] if args[1:] else kwargs.get("num_classes", -1)) > 0:
+            private.assert_in_step(((args[0] >= 0) & (args[0] < count)).all(), "a class is out of range")
         elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
         if name.startswith("_foreach_"):
@@ -57,6 +62,8 @@ class Functions(devices.OnCpu):
                 return _foreach(name.removeprefix("_foreach_").partition(".")[0], args, kwargs)
         if name in _FROM_DATA and (stacked := _from_data(name, args, kwargs)) is not None:
             return stacked
+        if name.removesuffix("_") in _TAKE_SCALARS:
+            args, kwargs = _scalars_as_numbers(name.removesuffix("_"), args, kwargs)
         if _has_number(args) or _has_number(kwargs.values()):
             return _with_numbers(function, name, list(args), dict(kwargs))
         try:
@@ -87,20 +94,22 @@ class Functions(devices.OnCpu):
         return array.astype(*args) if args and args[0] else array
 
 
-def _is_masked_broadcast(x: torch.Tensor, index: Any, value: Any) -> bool:
-    is_mask = isinstance(index, torch.Tensor) and index.dtype == torch.bool and index.shape == x.shape[: index.ndim]
-    return is_mask and isinstance(value, torch.Tensor) and value.shape[: index.ndim - x.ndim or None].numel() == 1
-
-
-def _set_under_mask(x: torch.Tensor, mask: torch.Tensor, value: torch.Tensor) -> None:
-    """Does `x[mask] = value` by selection. Autograd's own gradient of `value` has a shape that depends on the mask."""
-    after = x.ndim - mask.ndim
-    value = value.reshape(value.shape[max(value.ndim - after, 0) :])
-    x.copy_(torch.where(mask.reshape(*mask.shape, *[1] * after), value.to(x.dtype), x))
-
-
 def _has_number(arguments: Any) -> bool:
     return any(isinstance(each, Number) or (type(each) in (list, tuple) and _has_number(each)) for each in arguments)
+
+
+def _scalars_as_numbers(name: str, args: Any, kwargs: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    """Makes a `Number` of each tensor that PyTorch would call `.item()` on, because it expects a number there."""
+
+    def number(x: Any) -> Any:
+        return Number(x) if is_unknown_scalar(x) and not x.requires_grad else x
+
+    if name in _SCALED:
+        return args, {key: number(x) if key == _SCALED[name] else x for key, x in kwargs.items()}
+    if name in _CLAMPS and not any(isinstance(x, int | float) for x in (*args, *kwargs.values())):
+        return args, kwargs
+    named = {key: number(x) if key in ("fill_value", "min", "max") else x for key, x in kwargs.items()}
+    return (*args[:1], *map(number, args[1:])), named
 
 
 def _with_numbers(function: Callable[..., Any], name: str, args: list[Any], kwargs: dict[str, Any]) -> Any:
@@ -120,12 +129,14 @@ def _with_numbers(function: Callable[..., Any], name: str, args: list[Any], kwar
     others = [each for each in others if each.dtype != torch.bool] or others
 
     def as_tensor(leaf: Any) -> Any:
+        if type(leaf) in (int, float) and name.removesuffix("_") in _CLAMPS:  # Both bounds must be of one kind.
+            leaf = Number(torch.full((), leaf, dtype=torch.float64 if type(leaf) is float else torch.int64))
         if not isinstance(leaf, Number):
             return leaf
         dtype = torch.result_type(others[0] if others else leaf.kind(0), leaf.kind(0))
         if dtype.itemsize < 4 and dtype.is_floating_point and others[0].ndim and name not in ("lerp", "lerp_", "where"):
             dtype = torch.float32  # The other operand has dimensions, so it still decides the result's dtype.
-        return leaf.tensor if name == "__getitem__" else leaf.tensor.to(dtype)
+        return leaf.tensor.to(dtype)
 
     args, kwargs = private.map_leaves(as_tensor, (args, kwargs))
     return function(*args, **kwargs)

@@ -80,6 +80,8 @@ class Interpreter(private.DispatchMode):
                 return private.call_composite(op, *args, **kwargs)
         if kind is _Kind.METADATA and op.namespace == "aten" and private.schema(op).is_mutable:
             self._require_writable(args[0])
+            if op in (torch.ops.aten.resize_.default, torch.ops.aten.resize_as_.default) and not args[0].is_meta:
+                self._reserve(args[0], args[1].numel() if isinstance(args[1], torch.Tensor) else math.prod(args[1]))
         with private.without_python_dispatch():  # These never touch the data, so PyTorch's own kernels can run.
             result = op(*args, **kwargs)
             if kind is _Kind.METADATA or not isinstance(args[0], TracedTensor):
@@ -87,6 +89,16 @@ class Interpreter(private.DispatchMode):
             if isinstance(result, torch.Tensor):
                 return private.as_subclass(TracedTensor, result)
             return [private.as_subclass(TracedTensor, each) for each in result]
+
+    def _reserve(self, tensor: torch.Tensor, count: int) -> None:
+        """Moves a tensor to a larger storage if it needs one for this many elements. Its own cannot grow."""
+        old, offset = _flat(tensor), int(tensor.storage_offset())
+        if count and offset + count > old.shape[0]:
+            larger, contents = Geometry.contiguous([offset + count], tensor.dtype), self.contents(tensor)
+            moved = self.new_tensor(larger, self.apply(_reading(contents.base, larger), [contents.value])[0])
+            contents.refusal = "This reads a view of a tensor that resize_ has enlarged since. Take the view again."
+            with private.without_python_dispatch():
+                tensor.set_(moved.untyped_storage(), offset, tensor.shape, tensor.stride())
 
     def resumed(self) -> Any:
         """Returns a context in which operators come here again. PyTorch leaves the mode while it handles a call."""
@@ -105,9 +117,12 @@ class Interpreter(private.DispatchMode):
             try:
                 kernel = _KERNELS[signature, key and key.dtype] = _build(signature, op, args, kwargs, key)
             except refusals.Untraceable:
-                if not all(each.is_known for each in inputs):
+                if all(each.is_known for each in inputs):
+                    return self._run_eagerly(op, args, kwargs, operands, inputs)
+                if (simpler := self._with_known_masks(op, args)) is None:
                     raise
-                return self._run_eagerly(op, args, kwargs, operands, inputs)
+                with self.resumed():
+                    return simpler(**kwargs)
         results = iter(self.apply(kernel.routine, inputs))
         returned = self._returned(kernel.returned, results, operands)
         for position in kernel.written:
@@ -115,6 +130,21 @@ class Interpreter(private.DispatchMode):
         for message in kernel.checks:
             self.check(message, next(results))
         return returned
+
+    def _with_known_masks(self, op: private.Operator, args: Any) -> Callable[..., Any] | None:
+        """Returns the same call with positions in place of the masks that it indexes by, if those are known."""
+
+        def is_known_mask(x: Any) -> bool:
+            return x is not None and x.dtype == torch.bool and self.operand(x).is_known
+
+        def indexed(op: Any, x: torch.Tensor, indices: Any, *rest: Any, **kwargs: Any) -> Any:
+            parts = (each.nonzero().unbind(1) if is_known_mask(each) else [each] for each in indices)
+            return op(x, [each for part in parts for each in part], *rest, **kwargs)
+
+        if op is torch.ops.aten.masked_select.default and is_known_mask(args[1]):
+            return lambda: torch.Tensor.__getitem__(*torch.broadcast_tensors(*args))
+        is_indexing = private.schema(op).name.strip("_") in ("aten::index", "aten::index_put", "aten::_index_put_impl")
+        return partial(indexed, op, *args) if is_indexing and any(map(is_known_mask, args[1])) else None
 
     def _returned(self, described: Any, results: Iterator[Value], operands: list[torch.Tensor]) -> Any:
         if isinstance(described, Geometry):
@@ -211,11 +241,8 @@ class Interpreter(private.DispatchMode):
             tensors.attach(tensor, Contents(view, value))
         elif 0 not in view.shape:
             contents = self.contents(tensor)
-            base, old = contents.base, contents.value
-            if not _fills(base, nbytes):  # `resize_` has enlarged the storage.
-                base = _flat(tensor, base.dtype)
-                (old,) = self.apply(_reading(contents.base, base), [old])
-            tensors.attach(tensor, Contents(base, self.apply(_writing(base, view), [old, value])[0]))
+            (new,) = self.apply(_writing(contents.base, view), [contents.value, value])
+            tensors.attach(tensor, Contents(contents.base, new))
 
     def _require_writable(self, tensor: torch.Tensor) -> None:
         if not isinstance(tensor, TracedTensor) and not tensor.is_meta:
@@ -275,9 +302,8 @@ def _on_meta(op: private.Operator, args: Any, kwargs: Any, operands: list[torch.
     return op(*args, **kwargs)
 
 
-def _flat(tensor: torch.Tensor, dtype: torch.dtype | None = None) -> Geometry:
-    dtype = dtype or tensor.dtype
-    return Geometry.contiguous([tensor.untyped_storage().nbytes() // dtype.itemsize], dtype)
+def _flat(tensor: torch.Tensor) -> Geometry:
+    return Geometry.contiguous([tensor.untyped_storage().nbytes() // tensor.itemsize], tensor.dtype)
 
 
 def _type(geometry: Geometry) -> jax.ShapeDtypeStruct:

@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 import torch
 
+from meshcut.frontend.torch import private
+
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
 
 
@@ -82,7 +84,11 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
             least = float
         dtype = _DTYPES[max([least, *kinds], key=list(_DTYPES).index)]
         tensors = [x.tensor.to(dtype) if isinstance(x, Number) else torch.full((), x, dtype=dtype) for x in operands]
-        return Number(function(*(tensors[::-1] if is_reflected else tensors)))
+        tensors = tensors[::-1] if is_reflected else tensors
+        if dtype == torch.int64 and name in ("mul", "pow"):  # Python's integers do not wrap.
+            is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
+            private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
+        return Number(function(*tensors))
 
     return method
 

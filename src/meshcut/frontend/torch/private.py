@@ -29,6 +29,7 @@ without_modes: Callable[[], AbstractContextManager[Any]] = _disable_current_mode
 without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._DisableTorchDispatch
 without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
 no_torch_function: Any = torch._C._disabled_torch_function_impl
+assert_in_step: Callable[[torch.Tensor, str], None] = torch._assert_async
 AUTOCAST_ON_CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.AutocastCPU)
 _CPU = torch.device("cpu")
 _COMPOSITE = torch._C.DispatchKey.CompositeImplicitAutograd
@@ -72,7 +73,7 @@ def is_composite(op: Operator) -> bool:
     return op.namespace == "prims" or torch._C._dispatch_has_kernel_for_dispatch_key(op.name(), _COMPOSITE)
 
 
-def call_composite(op: Operator, *args: Any, **kwargs: Any) -> Any:
+def call_composite(op: Any, *args: Any, **kwargs: Any) -> Any:
     return op.impl_aten(*args, **kwargs) if op.namespace == "prims" else op._op_dk(_COMPOSITE, *args, **kwargs)
 
 

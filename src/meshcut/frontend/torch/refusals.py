@@ -57,3 +57,11 @@ def outlives_its_step() -> Untraceable:
         "This reads a tensor that an earlier step or make() computed, and that is not part of the state.",
         "Register it as a buffer of the model, or compute it anew in each step.",
     )
+
+
+def view_at_unknown_index() -> Untraceable:
+    return Untraceable(
+        "x[i], where i is a tensor with no dimensions, is a view in eager PyTorch but a copy here, and one of the two "
+        "is then written.",
+        "Read with x[i].clone(), and write with x[i] = value.",
+    )

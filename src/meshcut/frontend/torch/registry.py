@@ -72,7 +72,7 @@ class Translating:
     is_contiguous: list[bool]
     key: Any
     interpret: Callable[..., tuple[list[Any], dict[int, Any]]]
-    """Interprets a PyTorch function of some arguments with a key. Returns its results and the operands that it wrote."""
+    """Interprets a PyTorch function of some arguments with a key. Returns its results, and what it wrote."""
     checks: list[tuple[str, Any]] = field(default_factory=list)
 
 

@@ -62,7 +62,6 @@ class Replay(Interpreter):
     def __enter__(self) -> Self:
         with ExitStack() as stack:
             stack.enter_context(self._random.seeded())
-            stack.enter_context(torch.compiler.set_stance("force_eager"))
             stack.enter_context(private.as_compiling())
             stack.enter_context(private.without_mkldnn())
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
@@ -220,10 +219,14 @@ class Replay(Interpreter):
     def _objection(self, contents: Contents) -> refusals.Untraceable | None:
         if contents.refusal:
             return refusals.Untraceable(contents.refusal, "")
+        if contents.stands_for and tensors.contents_of(contents.stands_for[0]) is not contents.stands_for[1]:
+            return refusals.view_at_unknown_index()
         trace = contents.value.call.trace
         return refusals.outlives_its_step() if trace is not None and trace != values.current_trace() else None
 
     def write(self, tensor: torch.Tensor, value: Value, view: Geometry | None = None) -> None:
+        if view is None and (old := tensors.contents_of(tensor)) and old.stands_for:
+            raise refusals.view_at_unknown_index()
         super().write(tensor, value, view)
         if contents := tensors.contents_of(tensor):
             self.log.append("write")

@@ -20,7 +20,8 @@ class TracedTensor(torch.Tensor):
     def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
         raise BadInput(
             f"{op} was given a tensor that was made while Meshcut traced the job, and so has no data.\n"
-            "Keep no tensor in a global variable or a cache. Register it as a buffer of the model."
+            "Keep no tensor in a global variable or a cache. Register it as a buffer of the model. A lazy module, such "
+            "as LazyLinear, needs its sizes spelled out."
         )
 
     def __repr__(self, **_: Any) -> str:  # type: ignore[override]
@@ -35,17 +36,25 @@ class Contents:
     """What a storage holds. A write to any view replaces `value`, which is how in-place operators become pure."""
 
     base: Geometry
-    """The tensor that `value` has the elements of. It fills the storage, unless that has been enlarged since."""
+    """The tensor that `value` has the elements of. It fills the storage."""
     value: Value
     views: dict[Geometry, Value] = field(default_factory=dict)
     """The views that have been read since the last write."""
     refusal: str | None = None
     """Why the storage may not be read until it is overwritten."""
+    stands_for: "tuple[torch.Tensor, Contents] | None" = None
+    """The tensor that this is a view of in eager PyTorch, though a copy here, and what that held at the time."""
 
 
 def contents_of(tensor: torch.Tensor) -> Contents | None:
     """Returns what a traced tensor's storage holds. It is kept on the storage, and so is freed with it."""
     return getattr(tensor.untyped_storage(), "contents", None)
+
+
+def is_unknown_scalar(x: Any) -> bool:
+    """Tells whether something is a tensor with no dimensions, whose value Python cannot be given."""
+    contents = contents_of(x) if isinstance(x, TracedTensor) and not x.ndim else None
+    return contents is not None and not contents.value.is_known
 
 
 def attach(tensor: torch.Tensor, contents: Contents | None) -> None:

@@ -124,7 +124,7 @@ def embedding(table: Array, ids: Array, padding_idx: int = -1, by_frequency: boo
 
 
 @translation("embedding_renorm_")
-def limit_norms(table: Array, ids: Array, limit: float, order: float) -> Array:
+def limit_norms(table: Array, ids: Array, limit: float, order: float) -> Any:
     is_used = jnp.zeros(len(table), bool).at[positions(ids, len(table), may_be_negative=True)].set(True)
     norms = vector_norm(table, order, 1)
     return widened(table) * jnp.where(is_used & (norms > limit), limit / (norms + 1e-7), 1)[:, None]

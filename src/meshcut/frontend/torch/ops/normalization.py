@@ -1,4 +1,4 @@
-"""Translates softmax. PyTorch's decompositions of the other normalisations make good graphs as they are."""
+"""Translates softmax and weight norm. PyTorch's decompositions of the other normalisations make good graphs."""
 
 from typing import Any
 
@@ -30,3 +30,10 @@ def softmax_backward(gradient: Array, y: Array, dim: int, dtype: Any) -> Any:
 @translation("_log_softmax_backward_data")
 def log_softmax_backward(gradient: Array, y: Array, dim: int, dtype: Any) -> Any:
     return widened(gradient) - jnp.exp(widened(y)) * widened(gradient).sum(axes(y, dim), keepdims=True)
+
+
+@translation("_weight_norm_interface_backward")
+def weight_norm_backward(gradient: Array, direction: Array, size: Array, norms: Array, dim: int) -> tuple[Any, Any]:
+    gradient, direction, norms = widened(gradient), widened(direction), norms.reshape(size.shape)
+    along = (gradient * direction).sum([each for each in range(direction.ndim) if each != dim], keepdims=True) / norms
+    return size / norms * (gradient - direction * along / norms), along
