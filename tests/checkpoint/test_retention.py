@@ -9,6 +9,7 @@ from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS, thin
 from meshcut.errors import BadInput
 from tests.checkpoint.support import assert_holds_step, small_schema, write_step
 from tests.checkpoint.test_log import entry_path, run_with_steps
+from tests.runtime.commands import train
 
 SCHEMA = small_schema()
 
@@ -84,3 +85,27 @@ def test_an_entry_does_not_grow_with_the_steps_that_are_kept_for_good(tmp_path):
             log.begin_generation("leader")
     assert {*range(2, 301, 2)} < {commit.step for commit in log.commits}
     assert entry_path(tmp_path, log.extent.length - 1).stat().st_size < 1000
+
+
+@pytest.mark.parametrize(("saves", "older"), [(4, 0), (5, 1), (7, 3), (20, 4)])
+def test_older_commits_leave_room_for_two_open_saves(tmp_path, saves, older):
+    log, _ = run_with_steps(tmp_path, 0, keep=2)
+    for step in range(1, 20):
+        log.commit(step, [1] * SCHEMA.mesh.size, older=4, room=saves - len(log.commits) - 1)
+        assert len(log.commits) + 2 <= saves
+    assert len(log.commits) == 2 + older
+
+
+@pytest.mark.processes
+@pytest.mark.needs("unshare", "mount", "mounts")
+def test_a_disk_that_holds_four_saves_is_enough_for_the_default(tmp_path):
+    (tmp_path / "job.py").write_text(
+        "import jax.numpy as jnp, numpy as np, meshcut\n"
+        "def build(mesh):\n"
+        "    return meshcut.Job(mesh, lambda key: jnp.zeros(2**20), np.float32, lambda w, x: (w + x, {}))\n"
+    )
+    (shards := tmp_path / "run/shards").mkdir(parents=True)
+    small = "unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o size=19m none "$0" && exec "$@"', str(shards)
+    flags = {"job": tmp_path / "job.py", "mesh": "data=1", "steps": 3000, "prefix": small}
+    with train(tmp_path / "run", "--commit-every", 300, **flags) as run:
+        assert run.result()["committed_step"] == 3000 and not run.events("save_failed")

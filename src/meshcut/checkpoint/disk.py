@@ -50,6 +50,11 @@ class Disk:
         """Returns the file's length in bytes."""
         return os.stat(path).st_size
 
+    def free_bytes(self, path: Path) -> int | None:
+        """Returns how much more the file system of this path can take, or None if it does not say."""
+        status = os.statvfs(path)
+        return status.f_bavail * status.f_frsize if status.f_blocks else None
+
     def read_through(self, read: Callable[[], T]) -> T:
         """Calls a function that reads the disk by other means, so that a subclass or a timer sees that call too."""
         return read()

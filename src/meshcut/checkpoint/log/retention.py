@@ -20,6 +20,14 @@ Located = tuple[int, Save]
 """The index of a commit's entry, and its save."""
 
 
+def affordable(most: int, kept: int, room: int | None) -> int:
+    """Returns how many older commits to keep, given that `kept` are, and that the disks have `room` for more saves.
+
+    Older commits must never crowd out new ones, so they leave room for the two saves that may be open at once.
+    """
+    return most if room is None else max(min(most, kept + room - 1), 0)
+
+
 def thin(older: Iterable[Located], most: int, oldest_recent: Save, latest: Save) -> tuple[Located, ...]:
     """Returns at most `most` of the older commits, oldest first.
 
