@@ -28,6 +28,8 @@ from meshcut.rules.rounding import Arithmetic, arithmetic_of, examined_by, is_in
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Compute, Instruction, MakePartial, Program, Reshard
 
+# It showed at once that examples/moe.py could be off by 47% of its update. It is off because it makes results less
+# exact on purpose, and code larger. Turn it on to test a pass or a rule (journal/decisions.md).
 VARIABLE = "MESHCUT_DISTURB"
 _FLIPPED_BITS = {"float64": 2, "float32": 2, "bfloat16": 1, "float16": 1}
 

@@ -42,6 +42,9 @@ def check(
     seed: int = 0,
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
+    # It starts no worker; the time that saves was not measured. It is off because it leaves the transport and the
+    # native kernels unchecked. Turn it on for a mesh with more devices than this machine can hold as processes
+    # (journal/fuzzing.md uses both).
     virtual: bool = False,
     force_rewrites: bool = True,
     init_from: Sources = None,

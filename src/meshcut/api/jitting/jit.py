@@ -25,6 +25,8 @@ def jit(
     static_argnames: str | Iterable[str] | None = None,
     donate_argnums: int | Sequence[int] | None = None,
     donate_argnames: str | Iterable[str] | None = None,
+    # It lets an argument that is never read be donated; that gain was not measured. It is off as in `jax.jit`, since it
+    # deleted arrays that callers still held. Turn it on to reuse such memory (journal/compiler-review.md).
     keep_unused: bool = False,
     device: Any = None,
     backend: str | None = None,

@@ -20,6 +20,8 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
 from meshcut.units import describe_bytes
 
+# It tries a mesh of several ranks on one GPU, and has no measured gain. It is off because NCCL then sends through
+# sockets. Turn it on only to test a job or a fault (journal/gpu-workers.md).
 SHARING_VARIABLE = "MESHCUT_SHARE_GPUS"
 """Set to 1, it lets a machine run more workers than it has GPUs. That is slow, and meant for trying things out."""
 

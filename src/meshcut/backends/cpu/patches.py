@@ -38,6 +38,8 @@ def watch_allocations() -> bool:
 
 
 def _apply(patch: Callable[[str], None], consequence: str, library: str = XLA_LIBRARY) -> bool:
+    # Going without the patches gains no speed: returning memory after each step cost 3 to 7% of it. So that is off.
+    # Choose it only if a new jaxlib misbehaves with them (journal/worker-memory.md, journal/backend-interface.md).
     if os.environ.get("MESHCUT_PATCH_XLA") == "0":
         return False
     try:

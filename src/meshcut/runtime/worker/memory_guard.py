@@ -134,4 +134,7 @@ def _is_a_guess(bundle: Bundle) -> bool:
 
     That has never been measured, and what NCCL pins on the host depends on how the machines are wired.
     """
+    # So the check of a GPU worker's host memory is off. It would end a run that leaks before the kernel kills it; that
+    # gain was not measured. Turn it on by setting the variable, once a short run has shown the usual figure
+    # (journal/bugs/gpu_workers_host_memory_is_not_checked.md).
     return bool(bundle.target.accelerator) and not bundle.has_stand_ins and "MESHCUT_IDLE_MIB" not in os.environ
