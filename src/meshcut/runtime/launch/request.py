@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import UNSET, UnsetType
 
@@ -62,8 +62,8 @@ class Training:
     """Keyword arguments for `compiler.Options`, such as the memory cap, the target, or a plan to replay."""
     commit_every: int | UnsetType | None = UNSET
     """The steps between commits. None, the default, chooses the interval from the measured cost of saving."""
-    keep: int | UnsetType | None = UNSET
-    """How many commits to keep, by default 2. None keeps all."""
+    keep: int | Literal["auto"] | UnsetType | None = UNSET
+    """How many commits to keep, or None for all. "auto", the default, keeps 2, and up to 4 older ones."""
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     # "continue" lets a run go on through a NaN; it has no gain to measure. It is off because such a run usually learns
@@ -95,6 +95,8 @@ class Training:
     # later than the promised 10 s. Raise it only if an abort names it (journal/gpu-workers.md).
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
+    keep_every: int | UnsetType | None = UNSET
+    """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
 
     @property
     def job_file(self) -> str | None:
@@ -126,9 +128,13 @@ class Training:
 
     def __post_init__(self) -> None:
         storage.refuse_url(self.run_dir)
-        least = {"steps": 0, "commit_every": 1, "keep": 1, "eval_every": 1, "from_step": 0}
+        least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
-            if (value := getattr(self, name)) not in (None, UNSET) and value < minimum:
+            if (
+                (value := getattr(self, name)) not in (None, UNSET)
+                and (name, value) != ("keep", "auto")
+                and value < minimum
+            ):
                 raise BadInput(f"--{name.replace('_', '-')} is {value}. It must be at least {minimum}.")
         if not -(2**63) <= self.seed < 2**63:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")
@@ -171,6 +177,8 @@ class Cluster:
     """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
     failure_domain: str | None = None
     """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
+    drain_wait_s: float = Timing().drain_s
+    """With etcd, how long this machine waits after SIGTERM for another that can take its copies."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
 
@@ -198,6 +206,8 @@ class Cluster:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
+        if not self.drain_wait_s >= 0:
+            raise BadInput(f"--drain-wait is {self.drain_wait_s:g}. Give it in seconds, 0 or more.")
         if self.workers is not None and self.workers < 0:
             raise BadInput(f"--workers is {self.workers}. It cannot be negative.")
         if self.ports and self.workers and self.ports[1] - self.ports[0] + 1 < self.workers + SPARE_PORTS:
