@@ -76,7 +76,7 @@ def test_export_and_status_of_a_run_that_is_then_damaged(tmp_path):
     run_dir, out = tmp_path / "run", tmp_path / "out.safetensors"
     assert "No step has been committed" in meshcut("export", run_dir, out, exit_code=2)
     assert "There is no run" in meshcut("status", run_dir, exit_code=2)
-    with train(run_dir, "--commit-every", 10, steps=30) as run:
+    with train(run_dir, "--commit-every", 10, "--keep", 2, steps=30) as run:
         digest = run.result()["state_digest"]
     assert f"step 30, digest {digest}" in meshcut("status", run_dir)
     meshcut("export", run_dir, out)
