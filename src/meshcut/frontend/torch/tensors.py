@@ -16,6 +16,10 @@ class TracedTensor(torch.Tensor):
 
     __torch_function__ = private.no_torch_function
 
+    def __new__(cls, data: torch.Tensor, requires_grad: bool = True, **_: Any) -> Any:
+        """Makes a parameter. One that is traced has this class, and Accelerate calls `type(parameter)(data, ...)`."""
+        return torch.nn.Parameter(data, requires_grad)
+
     @classmethod
     def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
         raise BadInput(
