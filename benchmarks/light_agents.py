@@ -1,0 +1,276 @@
+"""Agents that are light enough for hundreds to share a process, and that a coordinator cannot tell from real ones.
+
+Each has the real state machine, and the real number of TLS connections. Its workers, batch loader and disk are played:
+a step ends at the next tick of the host's clock, so all machines report it in one burst, as a real mesh does.
+"""
+
+import asyncio
+import contextlib
+import functools
+import math
+import os
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from multiprocessing.connection import Connection
+from typing import NamedTuple
+
+import msgspec
+
+from meshcut import rpc
+from meshcut.checkpoint import Placement
+from meshcut.checkpoint.replication import peers
+from meshcut.rpc.redundant import CONNECTIONS
+from meshcut.runtime.config import EventLines, FetchProgram, PackedProgram, Welcome
+from meshcut.runtime.protocol import Agent, Timing
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.services.admission import greet
+from meshcut.runtime.services.event_loop import EventLoop, connections
+from meshcut.runtime.services.healing import fetch_commits
+from meshcut.runtime.telemetry.events import encode_event
+
+TIMING = Timing()
+TICK_S = 0.25
+"""It is longer than a real agent's, to save processor time, and still divides the period of the heartbeats."""
+BATCHES_AHEAD = 8
+ENDPOINT_BYTES = 64
+
+
+class Shape(NamedTuple):
+    """What all the agents of a run have in common."""
+
+    leader: rpc.Address
+    secret: rpc.Secret
+    slots: int
+    step_s: float
+
+
+def partial_digest(rank: int, step: int) -> int:
+    """Returns what a played worker adds to the digest of a step's state."""
+    return (rank + 1) * (step + 1)
+
+
+class Workers:
+    """Plays one machine's workers and its batch loader, in step with each other."""
+
+    def __init__(self, agent: "LightAgent") -> None:
+        self.children: dict[int, s.Role] = {}
+        self._agent = agent
+        self._ranks: dict[int, int] = {}
+        self._lease: m.Lease | None = None
+        self._finished = self._saved = self._beats = 0
+        self._step: asyncio.TimerHandle | None = None
+
+    def beat(self) -> None:
+        self._beats += 1
+        for child in list(self.children):
+            self._say(child, m.Heartbeat(self._beats, time.monotonic()))
+
+    def receive(self, child: int, message: m.ToWorker | m.ToLoader) -> None:
+        match message:
+            case m.Load() if self.children[child] is s.Role.WORKER:
+                self._say(child, m.Ready(secrets.token_bytes(ENDPOINT_BYTES)))
+            case m.MakeBatches(generation, ranks, first, last):
+                hashes = {step: _batch_hashes(step, ranks, message.checked_ranks) for step in range(first, last + 1)}
+                self._say(child, m.BatchesReady(generation, last, hashes=hashes))
+            case m.Join(rank, start, lease):
+                self._ranks[child], self._finished, self._saved = rank, start.step, start.step
+                self._say(child, m.HasState(lease.generation))
+                self._follow(lease)
+            case m.Lease() if self._ranks:
+                self._follow(message)
+            case m.Abort(generation, fault) if child in self._ranks:
+                fields = {"rank": self._ranks.pop(child), "step": self._finished + 1, "generation": generation}
+                self._agent.record("abort", fields | {"reason": fault.reason, "suspect": fault.suspect})
+                self.stop()
+                self._say(child, m.Ready(secrets.token_bytes(ENDPOINT_BYTES)))
+
+    def stop(self) -> None:
+        if self._step:
+            self._step.cancel()
+        self._step = self._lease = None
+
+    def _follow(self, lease: m.Lease) -> None:
+        if lease.run_until > self._finished and not (self._lease and self._lease.run_until > self._finished):
+            self._agent.report("stepping", lease.generation)
+        self._lease = lease
+        if self._finished in lease.saves and self._finished > self._saved:
+            self._saved = step = self._finished
+            for child, rank in self._ranks.items():
+                report = m.SaveReport(step, {rank: 2**63 + rank}, partial_digest=partial_digest(rank, step))
+                self._say(child, m.Saved(lease.generation, msgspec.structs.replace(report, replicas={rank: {0: step}})))
+        if self._finished < lease.run_until and not self._step:
+            step_s = self._agent.shape.step_s
+            ends_at = math.ceil(time.monotonic() / step_s + 0.5) * step_s
+            self._step = asyncio.get_running_loop().call_at(ends_at, self._end_step)
+
+    def _end_step(self) -> None:
+        self._step, self._finished, lease = None, self._finished + 1, self._lease
+        for child, rank in list(self._ranks.items()):
+            metrics = None if rank else m.StepMetrics(self._finished, {"step": self._finished})
+            self._say(child, m.StepDone(lease.generation, self._finished, metrics, own_s=self._agent.shape.step_s))
+        if self._lease:
+            self._follow(self._lease)
+
+    def _say(self, child: int, message: m.FromChild) -> None:
+        self._agent.feed(s.ChildSaid(child, message))
+
+
+def _batch_hashes(step: int, ranks: tuple[int, ...], checked_ranks: tuple[int, ...]):
+    subject = ("batch", "tokens")
+    return {(subject, rank): 2**63 + step * rank for rank in (*ranks, *checked_ranks)}
+
+
+@functools.lru_cache(maxsize=2)
+def _ranks_kept(placement: Placement) -> dict[str, set[int]]:
+    kept = defaultdict(set)
+    for machine in placement.machines:
+        for holder in placement.holders(machine.ranks[0]):
+            kept[holder.name].update(machine.ranks)
+    return kept
+
+
+class LightAgent(EventLoop):
+    """Carries out the effects of a real `Agent`. `report` takes the kind of a measurement and its value."""
+
+    def __init__(self, machine: str, shape: Shape, report: Callable[[str, float], None]) -> None:
+        super().__init__(Agent(f"{machine}/{secrets.token_hex(6)}", machine, shape.slots, TIMING).handle)
+        self.shape, self.report = shape, report
+        self._machine = machine
+        self._workers = Workers(self)
+        self._leader = rpc.RedundantChannel()
+        self._program = ""
+        self._fetching: asyncio.Task | None = None
+        self._copies: rpc.Server | None = None
+        self._kept: frozenset[int] = frozenset()
+        self._lines: list[bytes] = []
+        self._unanswered: list[float] = []
+        """When each status was sent that no assignment has followed yet."""
+        self._answered_up_to = -math.inf
+        for _ in range(CONNECTIONS):
+            self.spawn(self._keep_connected())
+        self.spawn(self._keep_time())
+
+    def perform(self, effect: s.Effect) -> None:
+        match effect:
+            case s.ToChild(child, message):
+                self._workers.receive(child, message)
+            case s.ToCoordinator(_, message):
+                self._unanswered.append(time.monotonic())
+                self._leader.send(message)
+            case s.Spawn(child, role):
+                self._workers.children[child] = role
+                self.feed(s.ChildStarted(child, os.getpid()))
+            case s.Probe(child):
+                self.feed(s.Probed(child, True, 0.0))
+            case s.Record(event, fields):
+                self.record(event, fields)
+            case s.FetchProgram() if self._fetching is None or self._fetching.done():
+                self._fetching = self.spawn(self._fetch())
+            case s.Replicate(placement, save):
+                self._kept = self._kept or frozenset(_ranks_kept(placement)[self._machine])
+                self.feed(s.Replicated(save, None, 0.0))
+            case s.Heal(_, generation):
+                self._kept = frozenset()
+                self.spawn(self._heal(generation))
+
+    def record(self, event: str, fields: dict) -> None:
+        """Sends an event to the leader's history, with the next tick."""
+        self._lines.append(encode_event(event, fields))
+
+    def freeze(self, hangs_up: bool) -> None:
+        """Stops for good: as a killed process does if it `hangs_up`, and otherwise as a paused machine does."""
+        self.done.cancel()
+        self._workers.stop()
+        if hangs_up:
+            self._leader.close()
+            self._copies.close()
+
+    async def _keep_time(self) -> None:
+        await asyncio.sleep(secrets.randbelow(500) / 1000)
+        while not self.done.done():
+            self._workers.beat()
+            for _ in range(round(TIMING.heartbeat_s / TICK_S)):
+                self.feed(s.Tick())
+                if self._lines and self._leader.channels:
+                    self._leader.channels[0].send(EventLines(self._lines))
+                    self._lines = []
+                await asyncio.sleep(TICK_S)
+
+    async def _keep_connected(self) -> None:
+        async for channel in connections(self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator):
+            if self.done.done():
+                return
+            with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+                await greet(channel, TIMING.silence_s)
+                await self._listen(channel)
+
+    async def _listen(self, channel: rpc.Channel) -> None:
+        self._leader.heard(channel)
+        if len(self._leader.channels) == 1:
+            self.feed(s.CoordinatorReached(0))
+        async for message in channel:
+            self._leader.heard(channel)
+            if isinstance(message, m.Assignment) and not self.done.done():
+                self._program = message.program
+                self._time_answer(message)
+            self.feed(s.CoordinatorSaid(0, message))
+        self._leader.channels.remove(channel)
+        if not self._leader.channels:
+            self._unanswered = []
+            self.feed(s.CoordinatorLost(0))
+
+    def _time_answer(self, assignment: m.Assignment) -> None:
+        """Reports how long the oldest status has waited that was due an answer. All processes here share one clock."""
+        earlier = [at for at in self._unanswered if at <= assignment.sent_at]
+        if due := [at for at in earlier if at - self._answered_up_to > TIMING.heartbeat_s / 2]:
+            self.report("answered", assignment.sent_at - due[0])
+            self.report("received", time.monotonic() - due[0])
+        self._answered_up_to, self._unanswered = max([self._answered_up_to, *earlier]), self._unanswered[len(earlier) :]
+
+    async def _fetch(self) -> None:
+        with contextlib.suppress(rpc.ChannelClosed):
+            with contextlib.closing(await rpc.connect(self.shape.leader, self.shape.secret, PackedProgram)) as channel:
+                channel.send(FetchProgram())
+                while not (await channel.receive()).is_last:
+                    pass
+            anywhere = rpc.Address(rpc.LOOPBACK, 0)
+            self._copies = self._copies or await rpc.listen(anywhere, self.shape.secret, peers.Request, self._show)
+            self.feed(s.ProgramFetched(self._program, BATCHES_AHEAD, 2**62, self._copies.address))
+
+    async def _show(self, channel: rpc.Channel) -> None:
+        async for _ in channel:
+            if not self.done.done():
+                channel.send(peers.Shown(self._kept, self._machine))
+
+    async def _heal(self, generation: int) -> None:
+        while True:
+            with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+                await fetch_commits(self.shape.leader, self.shape.secret, TIMING)
+                return self.feed(s.Healed(generation, None, None))
+            await asyncio.sleep(TIMING.heartbeat_s)
+
+
+def host_agents(shape: Shape, orders: Connection) -> None:
+    """Runs agents in this process. An order is "start", "kill" or "pause" with a machine's name, or "collect"."""
+    agents: dict[str, LightAgent] = {}
+    measurements: list[tuple[float, str, float]] = []
+
+    def report(kind: str, value: float) -> None:
+        measurements.append((time.time(), kind, value))
+
+    def obey() -> None:
+        match orders.recv():
+            case "start", machine:
+                agents[machine] = LightAgent(machine, shape, report)
+            case "collect", _:
+                orders.send(measurements)
+                measurements.clear()
+            case fault, machine:
+                agents[machine].freeze(hangs_up=fault == "kill")
+
+    loop = asyncio.new_event_loop()
+    loop.add_reader(orders.fileno(), obey)
+    loop.run_forever()
