@@ -116,7 +116,7 @@ def free_address(host: str) -> rpc.Address:
 def command(folder: Path, core: int, *arguments: object) -> Iterator[None]:
     environment = os.environ | {"MESHCUT_REHEARSAL": "1", "XDG_CACHE_HOME": str(folder / "cache")}
     line = ["taskset", "-c", str(core), MESHCUT, *map(str, arguments), "--secret-file", "secret"]
-    with subprocess.Popen(line, cwd=folder, env=environment, stdout=subprocess.DEVNULL, process_group=0) as process:
+    with subprocess.Popen(line, cwd=folder, env=environment, stdout=subprocess.DEVNULL) as process:
         try:
             yield
         finally:

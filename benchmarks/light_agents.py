@@ -29,13 +29,13 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import EventLoop, connections
 from meshcut.runtime.services.healing import fetch_commits
+from meshcut.runtime.services.starts import PackedStart, StartReceiver
 from meshcut.runtime.telemetry.events import encode_event
 
 TIMING = Timing()
 TICK_S = 0.25
 """It is longer than a real agent's, to save processor time, and still divides the period of the heartbeats."""
 BATCHES_AHEAD = 8
-ENDPOINT_BYTES = 64
 
 
 class Shape(NamedTuple):
@@ -57,7 +57,7 @@ class Workers:
 
     def __init__(self, agent: "LightAgent") -> None:
         self.children: dict[int, s.Role] = {}
-        self._agent = agent
+        self._agent, self._id = agent, secrets.token_hex(18)
         self._ranks: dict[int, int] = {}
         self._lease: m.Lease | None = None
         self._finished = self._saved = self._beats = 0
@@ -71,7 +71,7 @@ class Workers:
     def receive(self, child: int, message: m.ToWorker | m.ToLoader) -> None:
         match message:
             case m.Load() if self.children[child] is s.Role.WORKER:
-                self._say(child, m.Ready(secrets.token_bytes(ENDPOINT_BYTES)))
+                self._say(child, m.Ready(self._endpoint()))
             case m.MakeBatches(generation, ranks, first, last):
                 hashes = {step: _batch_hashes(step, ranks, message.checked_ranks) for step in range(first, last + 1)}
                 self._say(child, m.BatchesReady(generation, last, hashes=hashes))
@@ -85,7 +85,7 @@ class Workers:
                 fields = {"rank": self._ranks.pop(child), "step": self._finished + 1, "generation": generation}
                 self._agent.record("abort", fields | {"reason": fault.reason, "suspect": fault.suspect})
                 self.stop()
-                self._say(child, m.Ready(secrets.token_bytes(ENDPOINT_BYTES)))
+                self._say(child, m.Ready(self._endpoint()))
 
     def stop(self) -> None:
         if self._step:
@@ -113,6 +113,11 @@ class Workers:
             self._say(child, m.StepDone(lease.generation, self._finished, metrics, own_s=self._agent.shape.step_s))
         if self._lease:
             self._follow(self._lease)
+
+    def _endpoint(self) -> bytes:
+        """Returns an address that is as long as a native worker's, and as hard to compress."""
+        port, local_name = secrets.randbelow(2**16), f"meshcut-{secrets.token_hex(16)}"
+        return msgspec.msgpack.encode({"machine": self._id, "host": "10.0.0.1", "port": port, "local_name": local_name})
 
     def _say(self, child: int, message: m.FromChild) -> None:
         self._agent.feed(s.ChildSaid(child, message))
@@ -200,7 +205,9 @@ class LightAgent(EventLoop):
                 await asyncio.sleep(TICK_S)
 
     async def _keep_connected(self) -> None:
-        async for channel in connections(self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator):
+        async for channel in connections(
+            self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator | PackedStart
+        ):
             if self.done.done():
                 return
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
@@ -211,8 +218,11 @@ class LightAgent(EventLoop):
         self._leader.heard(channel)
         if len(self._leader.channels) == 1:
             self.feed(s.CoordinatorReached(0))
-        async for message in channel:
+        starts = StartReceiver()
+        async for part in channel:
             self._leader.heard(channel)
+            if not (message := starts.restore(part)):
+                continue
             if isinstance(message, m.Assignment) and not self.done.done():
                 self._program = message.program
                 self._time_answer(message)

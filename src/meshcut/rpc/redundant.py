@@ -36,15 +36,20 @@ class RedundantChannel:
     def heard(self, channel: Channel) -> None:
         """Notes that news has come on this connection, which makes it the best."""
         self.add(channel)
-        self.channels.sort(key=lambda each: each is not channel)
+        if channel is not self.channels[0]:
+            self.channels.sort(key=lambda each: each is not channel)
         self._heard_at = time.monotonic()
 
-    def send(self, message: Any) -> None:
-        """Queues a message on the best connection, or on all if that one has lately been in trouble."""
+    def routes(self) -> list[Channel]:
+        """Returns the connections for the next message: the best, or all if that one has lately been in trouble."""
         now = time.monotonic()
         if len(self.channels) > 1 and self.channels[0].is_retransmitting:
             self._copy_until = now + COPY_FOR_S
-        for channel in self.channels if now < self._copy_until else self.channels[:1]:
+        return self.channels if now < self._copy_until else self.channels[:1]
+
+    def send(self, message: Any) -> None:
+        """Queues a message on each of the `routes`."""
+        for channel in self.routes():
             channel.send(message)
 
     async def receive(self, channel: Channel, silence_s: float) -> Any:
