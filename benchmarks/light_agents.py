@@ -141,7 +141,8 @@ class LightAgent(EventLoop):
     """Carries out the effects of a real `Agent`. `report` takes the kind of a measurement and its value."""
 
     def __init__(self, machine: str, shape: Shape, report: Callable[[str, float], None]) -> None:
-        super().__init__(Agent(f"{machine}/{secrets.token_hex(6)}", machine, shape.slots, TIMING).handle)
+        name = f"{machine}/{secrets.token_hex(6)}"
+        super().__init__(Agent(name, machine, shape.slots, TIMING, failure_domain=machine).handle)
         self.shape, self.report = shape, report
         self._machine = machine
         self._workers = Workers(self)
@@ -248,7 +249,9 @@ class LightAgent(EventLoop):
                     pass
             anywhere = rpc.Address(rpc.LOOPBACK, 0)
             self._copies = self._copies or await rpc.listen(anywhere, self.shape.secret, peers.Request, self._show)
-            self.feed(s.ProgramFetched(self._program, BATCHES_AHEAD, 2**62, self._copies.address))
+            self.feed(
+                s.ProgramFetched(self._program, BATCHES_AHEAD, 2**62, self._copies.address, directory=self._machine)
+            )
 
     async def _show(self, channel: rpc.Channel) -> None:
         async for _ in channel:

@@ -21,7 +21,7 @@ from meshcut.checkpoint import (
     read_saved,
 )
 from meshcut.checkpoint.replication import peers
-from meshcut.checkpoint.replication.recount import ask_all, recount
+from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
@@ -41,6 +41,7 @@ class Machines:
         self.log = start_run(self.log_dir, SCHEMA)
         self.shards = [Shards(root / f"m{index}") for index in range(4)]
         self.services = [await self.serve(index) for index in range(4)]
+        self.census = Census(SECRET)
         self.place(copies)
         return self
 
@@ -61,7 +62,8 @@ class Machines:
     async def recount(self):
         placement, commit = self.log.placement, self.log.latest
         request = peers.ShowCopies(commit.save, tuple(commit.shards.values()))
-        return await asyncio.to_thread(recount, placement, request, ask_all(SECRET, placement, request, lambda: True))
+        answers = self.census.ask_all(placement, request, lambda: True)
+        return await asyncio.to_thread(recount, placement, request, answers)
 
     async def heal(self, index):
         with self.services[index].connect() as pool:
@@ -130,6 +132,17 @@ async def test_neither_a_silent_machine_nor_a_short_file_counts_as_a_copy(machin
     machines.services[2].close()
     rank, reason, is_certain = await machines.recount()
     assert (rank, is_certain) == (2, False) and "m2 does not answer" in reason
+
+
+@on_machines
+async def test_a_recount_dials_only_the_machines_whose_connections_have_ended(machines, _):
+    await machines.commit(1)
+    assert await machines.recount() is None
+    machines.services[2].close()
+    machines.services[2] = await CopyService.start(machines.shards[2], SECRET, "m2", machines.services[2].address)
+    with mock.patch.object(rpc, "connect", wraps=rpc.connect) as connect:
+        assert [await machines.recount() for _ in range(3)] == [None] * 3
+    assert [call.args[0] for call in connect.call_args_list] == [machines.services[2].address]
 
 
 @on_machines

@@ -46,6 +46,17 @@ class SimulatedPeers(peers.Peers):
     def ask_all(self, placement: Placement, request: peers.ShowCopies) -> Iterator[Answer]:
         return ((machine, self.show(machine, request)) for machine in placement.machines)
 
+    def show(self, machine: Machine, request: peers.ShowCopies) -> peers.Shown | str:
+        """Returns the copies that a machine shows, or why it has given no answer."""
+        try:
+            with self.talk(machine) as channel:
+                channel.send(request)
+                return peers.expect(channel.receive(), peers.Shown)
+        except BadCopy as fault:
+            return f"the copy on {machine.name} {fault}"
+        except rpc.ChannelClosed as fault:
+            return str(fault)
+
     @contextlib.contextmanager
     def talk(self, machine: Machine):
         if machine.address not in self._failures:

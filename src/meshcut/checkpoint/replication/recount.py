@@ -4,15 +4,19 @@ Only a positive answer counts: the machine has just found the shard's header and
 directory that hold no other copy that was counted. Silence is not a copy.
 """
 
+import asyncio
+import contextlib
 import queue
-import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+import msgspec
+
+from meshcut import rpc
+from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.records import Machine, Placement
-from meshcut.checkpoint.replication.peers import Peers, ShowCopies, Shown
+from meshcut.checkpoint.replication.peers import SILENCE_S, Reply, ShowCopies, Shown, expect
 from meshcut.checkpoint.shards.shard_file import NO_FILE
-from meshcut.rpc import Secret
 
 CHECK_WANTED_EVERY_S = 0.05
 
@@ -29,26 +33,65 @@ class Shortfall(NamedTuple):
     """Whether every machine has answered. Otherwise the copies may yet be shown."""
 
 
-def ask_all(
-    secret: Secret, placement: Placement, request: ShowCopies, is_wanted: Callable[[], bool]
-) -> Iterator[Answer]:
-    """Asks all machines at once, and yields their answers as they come, for as long as `is_wanted()`."""
-    answers: queue.SimpleQueue[Answer] = queue.SimpleQueue()
+class Census:
+    """Asks all machines for their copies, on connections that last from commit to commit.
 
-    def ask(machine: Machine) -> None:
-        others = Peers(secret)
-        answers.put((machine, others.show(machine, request)))
-        others.close()
+    They belong to the event loop on which it is made. `ask_all` blocks, and is for another thread.
+    """
 
-    for machine in placement.machines:
-        threading.Thread(target=ask, args=[machine], daemon=True).start()
-    awaited = len(placement.machines)
-    while awaited and is_wanted():
+    def __init__(self, secret: rpc.Secret) -> None:
+        self._secret = secret
+        self._loop = asyncio.get_running_loop()
+        self._idle: dict[rpc.Address, rpc.Channel] = {}
+        """The connections on which no answer is outstanding, so that a late one is never taken for a fresh one."""
+        self._asking: set[asyncio.Task[None]] = set()
+
+    def ask_all(self, placement: Placement, request: ShowCopies, is_wanted: Callable[[], bool]) -> Iterator[Answer]:
+        """Asks all machines at once, and yields their answers as they come, for as long as `is_wanted()`."""
+        answers: queue.SimpleQueue[Answer] = queue.SimpleQueue()
+        question = msgspec.Raw(msgspec.msgpack.encode(request))
+        asyncio.run_coroutine_threadsafe(self._begin(placement, question, answers), self._loop)
+        awaited = len(placement.machines)
+        while awaited and is_wanted():
+            try:
+                yield answers.get(timeout=CHECK_WANTED_EVERY_S)
+            except queue.Empty:
+                continue
+            awaited -= 1
+
+    async def _begin(self, placement: Placement, question: msgspec.Raw, answers: queue.SimpleQueue[Answer]) -> None:
+        async def ask(machine: Machine) -> None:
+            answers.put((machine, await self._ask(machine, question)))
+
+        for address in self._idle.keys() - {machine.address for machine in placement.machines}:
+            self._idle.pop(address).close()
+        for machine in placement.machines:
+            self._asking.add(task := asyncio.create_task(ask(machine)))
+            task.add_done_callback(self._asking.discard)
+            await asyncio.sleep(0)  # Leases must not wait for hundreds of handshakes.
+
+    async def _ask(self, machine: Machine, question: msgspec.Raw) -> Shown | str:
+        """Returns the copies that a machine shows, or why it has given no answer."""
         try:
-            yield answers.get(timeout=CHECK_WANTED_EVERY_S)
-        except queue.Empty:
-            continue
-        awaited -= 1
+            if kept := self._idle.pop(machine.address, None):
+                with contextlib.suppress(rpc.ChannelClosed):  # Its agent may have restarted since the last commit.
+                    return await self._ask_on(kept, machine, question)
+            channel = await rpc.connect(machine.address, self._secret, Reply, SILENCE_S)
+            return await self._ask_on(channel, machine, question)
+        except BadCopy as fault:
+            return f"the copy on {machine.name} {fault}"
+        except (rpc.ChannelClosed, TimeoutError) as error:
+            return f"{machine.name} does not answer ({str(error) or 'timed out'})"
+
+    async def _ask_on(self, channel: rpc.Channel, machine: Machine, question: msgspec.Raw) -> Shown:
+        with contextlib.ExitStack() as unless_kept:
+            unless_kept.callback(channel.close)
+            channel.send(question)
+            async with asyncio.timeout(SILENCE_S):
+                shown: Shown = expect(await channel.receive(), Shown)
+            if self._idle.setdefault(machine.address, channel) is channel:
+                unless_kept.pop_all()
+            return shown
 
 
 def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]) -> Shortfall | None:
@@ -60,7 +103,7 @@ def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]
     for machine, answer in answers:
         heard[machine.name] = answer
         if isinstance(answer, Shown) and machine.domain:
-            for rank in answer.ranks & lacking.keys():
+            for rank in [rank for rank in answer.ranks if rank in lacking]:
                 if all(other.domain != machine.domain and at != answer.directory for other, at in lacking[rank]):
                     lacking[rank].append((machine, answer.directory))
                 if len(lacking[rank]) == placement.copies:
