@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 TICK_S = 0.1
 ADJUST_WINDOWS_EVERY_S = 0.5
+ADJUST_WINDOWS_SHARE = 0.02
+"""With hundreds of connections it is done less often, so that it takes at most this share of a core."""
 MIRROR_EVERY_S = 0.1
 MIRROR_PART_BYTES = 1 << 17
 """A standby answers only whole messages, so even a slow link must deliver each in a few seconds."""
@@ -91,9 +93,12 @@ class EventLoop:
     async def _limit_bytes_in_flight(self) -> None:
         """Keeps shards and programs from filling a slow link's queue, in which heartbeats would have to wait."""
         windows = tcp.SendWindows(tcp.remote_connections, tcp.SERVICE_SHARE, tcp.tune_for_control)
+        cost_s = 0.0
         while True:
-            await asyncio.sleep(ADJUST_WINDOWS_EVERY_S)
+            await asyncio.sleep(max(ADJUST_WINDOWS_EVERY_S, cost_s / ADJUST_WINDOWS_SHARE))
+            began_s = time.thread_time()
             windows.adjust()
+            cost_s = time.thread_time() - began_s
 
     async def _pass_on(self, stop: asyncio.Event) -> None:
         await stop.wait()
