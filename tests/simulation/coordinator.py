@@ -10,6 +10,7 @@ from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S, answer, check_copies
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, sleep
+from tests.simulation.work import Meter
 
 if TYPE_CHECKING:
     from tests.simulation.agent import Connection
@@ -23,6 +24,7 @@ class CoordinatorProcess(Process):
         super().__init__(machine.clock)
         self.machine, self.world = machine, machine.world
         self.core = Coordinator(self.clock.read(), self.world.coordinator_config(index))
+        self.meter = Meter(self, self._handle, self._perform)
         self.accepted: list[Connection] = []
         self._routes: dict[str, Connection] = {}
         self._serials: dict[str, int] = {}
@@ -38,7 +40,16 @@ class CoordinatorProcess(Process):
         self.later(self.world.setup.tick_s, self.tick)
 
     def feed(self, event) -> None:
-        for effect in self.core.handle(self.clock.read(), event):
+        if self.world.setup.is_metered:
+            self.meter.submit(event)
+        else:
+            self._perform(self._handle(event))
+
+    def _handle(self, event) -> list[s.Effect]:
+        return self.core.handle(self.clock.read(), event)
+
+    def _perform(self, effects: list[s.Effect]) -> None:
+        for effect in effects:
             match effect:
                 case s.ToAgent(name, message) if route := self._routes.get(name):
                     self.world.network.send(self, route.agent, route, message)

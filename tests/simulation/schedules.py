@@ -297,6 +297,19 @@ def play_cut_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(setup, schedule, seed, history)
 
 
+def draw_crowded(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, on 8 to 32 working machines, where the leader no longer acts on each status by itself."""
+    setup, schedule = draw(seed)
+    needed = -(-setup.ranks // setup.slots)
+    added = Random(f"crowded {seed}").choice((8, 8, 12, 32)) - needed
+    return replace(setup, ranks=setup.ranks + added * setup.slots, hosts=setup.hosts + added), schedule
+
+
+def play_crowded_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_crowded` draws."""
+    return play(*draw_crowded(seed), seed, history)
+
+
 def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Like `play_seed`, with stuck disks and hung saving threads among the faults, and a short stall limit."""
     setup, schedule = draw(seed, STALL_MENU)

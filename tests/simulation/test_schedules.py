@@ -16,6 +16,7 @@ from tests.simulation.schedules import (
     LOST_DISK_MENU,
     MENU,
     play_at_every_write,
+    play_crowded_seed,
     play_disk_seed,
     play_flags_seed,
     play_seed,
@@ -45,6 +46,12 @@ def test_read_only_dead_and_lost_disks_among_other_faults_break_no_promise():
 def test_no_schedule_with_a_standby_that_has_other_flags_breaks_a_promise():
     for seed in range(150):
         play_flags_seed(seed)
+
+
+@pytest.mark.parametrize("share", range(2))
+def test_no_schedule_breaks_a_promise_where_statuses_share_a_review(share):
+    for seed in range(share * 40, (share + 1) * 40):
+        play_crowded_seed(seed)
 
 
 def test_a_seed_replays_exactly_in_another_process():

@@ -59,6 +59,8 @@ class Setup:
     stall_limit_s: float = m.STALL_LIMIT_S
     step_deadline_s: float = m.STEP_DEADLINE_S
     links: ExpectedLinks | None = None
+    is_metered: bool = False
+    """Whether the coordinators' work takes time, as work.py counts it."""
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
