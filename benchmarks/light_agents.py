@@ -26,6 +26,7 @@ from meshcut.runtime.config import EventLines, FetchProgram, PackedProgram, Welc
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import EventLoop, connections
 from meshcut.runtime.services.healing import fetch_commits
@@ -123,9 +124,11 @@ class Workers:
         self._agent.feed(s.ChildSaid(child, message))
 
 
-def _batch_hashes(step: int, ranks: tuple[int, ...], checked_ranks: tuple[int, ...]):
-    subject = ("batch", "tokens")
-    return {(subject, rank): 2**63 + step * rank for rank in (*ranks, *checked_ranks)}
+def _batch_hashes(step: int, ranks: tuple[int, ...], checked_ranks: tuple[int, ...]) -> BatchHashes:
+    def rows_of(ranks: tuple[int, ...]) -> dict:
+        return {(("batch", "tokens"), rank): 2**63 + step * rank for rank in ranks}
+
+    return BatchHashes(rows_of(ranks), rows_of(checked_ranks))
 
 
 @functools.lru_cache(maxsize=2)

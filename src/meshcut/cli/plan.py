@@ -26,7 +26,7 @@ def plan(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Compile a job without running it, and say whether it fits and what it sends."""
-    from meshcut.api.planning import plan_job
+    from meshcut.api.arguments import plan_job
     from meshcut.compiler.dump import dump_stages
     from meshcut.report.plan import Plan
     from meshcut.report.planning_progress import planning_progress
