@@ -30,17 +30,19 @@ class StartSender:
         self._packed = PackedStart(0, b"")
         self._informed: weakref.WeakSet[rpc.Channel] = weakref.WeakSet()
 
-    def send(self, channel: rpc.Channel, message: Message) -> None:
+    def send(self, agent: rpc.RedundantChannel, message: FromCoordinator) -> None:
         """Sends any message to an agent."""
-        if isinstance(message, Assignment) and message.start:
-            if message.generation != self._packed.generation:
-                self._packed = PackedStart(message.generation, zlib.compress(msgspec.msgpack.encode(message.start), 1))
-                self._informed.clear()
+        if not (isinstance(message, Assignment) and message.start):
+            agent.send(message)
+            return
+        if message.generation != self._packed.generation:
+            self._packed = PackedStart(message.generation, zlib.compress(msgspec.msgpack.encode(message.start), 1))
+            self._informed.clear()
+        for channel in agent.routes():
             if channel not in self._informed:
                 self._informed.add(channel)
                 channel.send(self._packed)
-            message = replace(message, start=None)
-        channel.send(message)
+            channel.send(replace(message, start=None))
 
 
 class StartReceiver:

@@ -1,0 +1,42 @@
+"""A generation's start crosses each connection once, and every assignment that needs it arrives with it."""
+
+from unittest import mock
+
+from msgspec.structs import replace
+
+from meshcut.rpc import frames
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
+
+
+class Connection:
+    def __init__(self):
+        self.bytes, self.received, self._receiver = 0, [], StartReceiver()
+
+    def send(self, message):
+        self.bytes += len(frame := frames.encode(message))
+        restored = self._receiver.restore(frames.decode(frame[frames.LENGTH.size :], m.FromCoordinator | PackedStart))
+        self.received += [restored] if restored else []
+
+
+def assignment(generation):
+    start = m.Start(0, None, None, tuple(b"%d:%d" % (generation, rank * 7919) for rank in range(4096)))
+    return m.Assignment(generation, 1, 9.0, 0.0, "program", (0,), m.Grant(2, (), 0, 0), start)
+
+
+def test_a_start_is_sent_once_on_each_connection_and_only_with_its_own_generation():
+    sender, old, new = StartSender(), Connection(), Connection()
+
+    def send(connection, message):
+        before = connection.bytes
+        sender.send(mock.Mock(routes=lambda: [connection], send=connection.send), message)
+        assert connection.received.pop() == message and not connection.received
+        return connection.bytes - before
+
+    assert send(old, assignment(1)) > 10_000
+    assert send(old, assignment(1)) < 1000
+    assert send(new, assignment(1)) > 10_000
+    send(old, replace(assignment(1), grant=None, start=None))
+    send(old, replace(assignment(2), start=None))
+    send(old, m.StandingBy())
+    assert send(old, assignment(3)) > 10_000
