@@ -1,14 +1,16 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, fields
 from numbers import Real
-from typing import Any
+from typing import Any, Protocol
 
 import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
 _REQUIRED = ("init", "batch", "step")
@@ -18,6 +20,16 @@ AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 
 Read = Callable[[str, str, jax.ShapeDtypeStruct], jax.Array]
 """Takes the path of some weights, an array's name there and the type to load it as, and returns the traced array."""
+
+
+class Original(Protocol):
+    """The program from which a job was translated. It is given the calls of a run in their order."""
+
+    name: str
+    """What a report calls it."""
+
+    def __call__(self, function: str, state: Any, batch: Any) -> Mapping[str, Any]:
+        """Runs "step" or "evaluate", and returns the arrays that it knows, by leaf name or as "metrics/NAME"."""
 
 
 @dataclass(frozen=True)
@@ -59,6 +71,10 @@ class Job:
     """Weights that a new run starts from, as with `--init-from`. For a leaf that both name, the flag counts."""
     init_reading: Callable[[jax.Array, Read], Any] | None = None
     """`init` for a front end that computes the state from stored arrays. `init` must equal it when those are zeros."""
+    original: Callable[[], AbstractContextManager["Original"]] | None = None
+    """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
+    model_folder: Callable[[], ModelFolder] | None = None
+    """Describes the folder that `meshcut export --huggingface` writes."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

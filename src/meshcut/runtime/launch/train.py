@@ -37,6 +37,7 @@ from meshcut.runtime.launch.run_record import (
     claim_directory,
     confirm_outcome,
     is_overtaken,
+    keep_export_description,
     open_run_log,
     record_run,
     verify_commit,
@@ -331,6 +332,7 @@ def _record(
     while (log := record_run(training, cluster, prepared)) is None:
         prepared = prepare_run(training, cluster, source, reporter.note)
     claim_directory(training, cluster, log)
+    keep_export_description(training, prepared, reporter.note)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)
