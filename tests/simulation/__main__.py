@@ -20,13 +20,23 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from tests.simulation.schedules import STALL_MENU, draw, draw_lasting, play_lasting_seed, play_seed, play_stall_seed
+from tests.simulation.schedules import (
+    STALL_MENU,
+    draw,
+    draw_drains,
+    draw_lasting,
+    play_drain_seed,
+    play_lasting_seed,
+    play_seed,
+    play_stall_seed,
+)
 
 BATCH = 50
 KINDS = {
     "usual": (draw, play_seed),
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
     "lasting": (draw_lasting, play_lasting_seed),
+    "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
 
@@ -106,7 +116,8 @@ if __name__ == "__main__":
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.set_defaults(kind="usual")
-    for name, added in ("stalls", "stuck disks and hung saving threads"), ("lasting", "faults that are never undone"):
+    additions = {"stalls": "stuck disks and hung saving threads", "lasting": "faults that are never undone"}
+    for name, added in (additions | {"drains": "drains, rolling replacements and lost racks"}).items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()
     chosen = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
