@@ -20,7 +20,13 @@ class Batches:
         rows = np.zeros((self.size, 1), np.int32)
         for first in range(0, 2 * COUNT, self.size):
             rows[:, 0] = np.arange(first, first + self.size)
-            yield {"inputs": rows, "targets": rows, "epoch": 0, "table": np.zeros(100)}
+            yield {
+                "inputs": rows,
+                "targets": rows,
+                "names": list(map(str, rows[:, 0])),
+                "epoch": 0,
+                "table": np.zeros(100),
+            }
 
 
 @pytest.fixture(params=["tokens", "examples", "stream"])
@@ -76,3 +82,10 @@ def test_a_stream_whose_place_is_inside_a_batch_is_not_started_again_for_each_st
     _, places = train([Stream(Batches(4))], range(5))
     train([Stream(batches := Batches(7))], range(5, 30), places)
     assert batches.starts == 1
+
+
+def test_the_lists_of_a_joined_batch_stay_in_line_with_its_arrays():
+    _, places = train([Stream(Batches(4))], range(5))
+    with placing(handed_over(places, {(stream := Stream(Batches(7))).key()})):
+        batch = stream(6)
+    assert batch["names"] == list(map(str, batch["inputs"][:, 0])) == list(map(str, range(27, 34)))

@@ -43,6 +43,8 @@ class Source(abc.ABC):
     is_sequential = False
     """Whether it can reach a batch only by making those before it."""
     batch_size: int
+    _working_state: tuple[str, ...] = ()
+    """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):

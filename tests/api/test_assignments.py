@@ -12,7 +12,7 @@ from meshcut.job.child import Surroundings
 
 CONFIG = """
 import argparse, collections, dataclasses, enum, functools, logging, pathlib, re, threading, typing
-import jax, jax.numpy as jnp, numpy as np, optax
+import flax.linen as nn, jax, jax.numpy as jnp, numpy as np, optax, meshcut
 from jax.numpy import tanh
 from jax.sharding import PartitionSpec
 
@@ -43,7 +43,7 @@ def schedule(step, peak=1): return peak
 
 def warm_up(steps=10): return steps
 
-MODEL, KIND = Model(), Kind.A
+MODEL, KIND, LAYER, STREAM = Model(), Kind.A, nn.Dense(2), meshcut.data.Stream([np.zeros(2)] * 3)
 """
 ASSIGNMENTS = [
     "RATE = 0.05",
@@ -68,6 +68,8 @@ ASSIGNMENTS = [
     "tanh = jnp.sin",
     "MODEL.width = 2",
     "KIND = Kind.B",
+    "LAYER = nn.Dense(3)",
+    "STREAM = meshcut.data.Stream([np.ones(2)] * 3)",
     "Defaults.depth = 2",
     "Defaults.layer = warm_up",
     "loss = jax.jit(warm_up)",
@@ -103,7 +105,9 @@ def test_any_assignment_changes_the_hash_of_its_global(imported, assignment):
 
 @pytest.mark.processes
 def test_a_module_that_has_only_been_used_is_accepted_and_one_that_is_assigned_to_is_not(imported):
+    importlib.import_module("flax.linen").Dense(1)  # Flax numbers its modules.
     config = imported(CONFIG)
+    config.LAYER.init(config.KEY, config.ON_DEVICE), config.STREAM(1), config.OPTIMIZER.init(1.0)
     config.loss(1.0), config.schedule(1), config.Model(2), config.Kind(2), config.log.info("a"), str(config.FOLDER)
     with warnings.catch_warnings(action="error"):
         refuse(config)

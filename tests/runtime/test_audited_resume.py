@@ -15,6 +15,7 @@ from meshcut.checkpoint import open_log
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.launch.allocation import SubmittedRun
 from meshcut.runtime.os.addresses import open_listener
+from meshcut.runtime.telemetry.status import run_status
 from tests.runtime.commands import Command, eventually, train
 
 pytestmark = pytest.mark.processes
@@ -80,7 +81,7 @@ def test_a_late_mismatch_names_the_steps_and_a_commit_from_which_the_run_can_be_
     (tmp_path / "hold").unlink()
     message = run.refusal(exit_code=1)
     assert "batch(20) to batch(21), which steps 21 to 22" in message and "--from-step 40" in message
-    assert kept(tmp_path) == [40, 60]
+    assert kept(tmp_path) == [40, 60] and run_status(tmp_path / "run").unaudited_from == 40
     repaired = start(60, "--from-step=40")
     assert repaired.result()["metrics"] == {"sum": sum(range(60))} and kept(tmp_path) == [60]
     assert "All 40 earlier batches are as they were" in repaired.errors

@@ -9,11 +9,13 @@ import time
 import psutil
 import pytest
 
+from meshcut.checkpoint import open_log
 from meshcut.runtime import read_events
 from meshcut.runtime.launch.slurm import ask_slurm, job_name, job_state, queued_jobs
 from meshcut.runtime.launch.slurm_job import SETTLE_S
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
+from tests.runtime.test_audited_resume import JOB as AUDITED_JOB
 from tests.support.needs import needs_slurm
 from tests.support.slurm import TrialSlurm
 from tests.support.stranger import STRANGER, as_stranger
@@ -180,6 +182,23 @@ def test_a_job_commits_when_it_must_yield_and_resumes_later(slurm, tmp_path, hur
     slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
     assert job.result()["state_digest"] == digest
     assert job.events("resume")[0]["step"] == commit["step"]
+
+
+def test_an_audit_that_outlasts_its_allocation_goes_on_in_the_next(slurm, tmp_path):
+    (file := tmp_path / "job.py").write_text(AUDITED_JOB)
+    flags = "--mesh", "d=2", "--workers-per-machine", 1
+    meshcut_json("train", file, *flags, "--steps", 40, "--run-dir", tmp_path / "run")
+    (tmp_path / "hold").touch()
+    job = Submitted(slurm, tmp_path / "run", *flags, steps=50, job=file)
+    eventually(lambda: (log := open_log(job.run_dir)).latest.step == 50 and log.audit.checked > 1)
+    slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=2")
+    eventually(lambda: "CANCELLED AT" in job.output and job.state != "SIGNALING")
+    job.await_requeue()
+    checked, requeued_at = open_log(job.run_dir).audit.checked, time.time()
+    (tmp_path / "hold").unlink()
+    slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
+    assert job.result()["committed_step"] == 50 and not open_log(job.run_dir).audit.is_open
+    assert [event["checked"] for event in job.events("data_check", requeued_at)] == [checked, 50]
 
 
 def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_path, hurry):

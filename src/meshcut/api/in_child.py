@@ -60,22 +60,28 @@ class JobFile:
         """Has the child call a function that loads the job. It refuses if the caller has assigned to its modules."""
         return child.call(functools.partial(_vetted, self.path, function), {**callbacks, "vet": self._vet})
 
-    def _vet(self, files: list[str]) -> list[str]:
+    def _vet(self, files: list[str]) -> list[str] | BadInput:
+        """Returns a refusal for the child to raise, so that it cleans up as after any other."""
         from meshcut.job.assignments import refuse_assignments
 
-        return refuse_assignments(files, self.surroundings)
+        try:
+            return refuse_assignments(files, self.surroundings)
+        except BadInput as refusal:
+            return refusal
 
 
 class Vetting:
     """Has the caller compare its own copies of the job's modules, once the child knows which those are."""
 
     def __init__(self) -> None:
-        self.code: JobCode | None = None
+        self.is_done = False
 
     def __call__(self, code: JobCode) -> JobCode:
         files = [file.path for file in (code.job_file, *code.modules.values())]
-        self.code = msgspec.structs.replace(code, withheld=tuple(ask_caller("vet", files)))
-        return self.code
+        self.is_done = True
+        if isinstance(answer := ask_caller("vet", files), BadInput):
+            raise answer
+        return msgspec.structs.replace(code, withheld=tuple(answer))
 
 
 def _vetted(path: str, function: Callable[[Vetting], T]) -> T:
@@ -84,7 +90,7 @@ def _vetted(path: str, function: Callable[[Vetting], T]) -> T:
     vetting = Vetting()
 
     def vet_unless_done() -> None:
-        if vetting.code is None and os.path.isfile(path) and os.access(path, os.R_OK):
+        if not vetting.is_done and os.path.isfile(path) and os.access(path, os.R_OK):
             vetting(JobCode.capture(path, Path(path).read_bytes()))
 
     with keeping_source():

@@ -17,7 +17,8 @@ import sys
 import warnings
 import weakref
 from collections.abc import Collection, Iterable
-from functools import partial
+from dataclasses import fields, is_dataclass
+from functools import cached_property, partial
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any
@@ -118,11 +119,11 @@ def _import(name: str, file: str) -> ModuleType:
 
 
 def _hash_globals(module: ModuleType) -> Globals:
-    """Leaves out Python's own names, and the submodules that importing has added to a package."""
+    """Leaves out Python's and pytest's own names, and the submodules that importing has added to a package."""
     hashes: Globals = {}
     for key, value in list(vars(module).items()):
         is_submodule = isinstance(value, ModuleType) and f"{module.__name__}.{key}" in sys.modules
-        if not key.startswith("__") and not is_submodule:
+        if key.isidentifier() and not key.startswith("__") and not is_submodule:
             try:
                 hashes[key] = _ValueHasher().hash(value)
             except RecursionError:
@@ -183,10 +184,13 @@ class _ValueHasher:
         if (callable(value) or isinstance(value, classmethod)) and hasattr(value, "__wrapped__"):
             return [value.__wrapped__]  # As by `jax.jit` or `functools.cache`.
         reduce = copyreg.dispatch_table.get(type(value))
-        reduced = reduce(value) if reduce else value.__reduce_ex__(4)
+        reduced: Any = reduce(value) if reduce else value.__reduce_ex__(4)
         if isinstance(reduced, str):
             return [reduced]
-        return [*reduced[:3], *(list(items or ()) for items in reduced[3:5])]
+        state = reduced[2] if len(reduced) > 2 else None
+        if isinstance(state, dict):
+            state = {key: each for key, each in state.items() if not _is_filled_by_use(type(value), key)}
+        return [*reduced[:2], state, *(list(items or ()) for items in reduced[3:5])]
 
 
 def _array_parts(value: Any) -> Iterable[Any]:
@@ -207,6 +211,13 @@ def _is_from_a_library(value: Any) -> bool:
     """Tells whether a function or a class is the very one that an installed module has under its name."""
     module = sys.modules.get(getattr(value, "__module__", None) or "")
     return not is_users_module(module) and getattr(module, getattr(value, "__qualname__", ""), None) is value
+
+
+def _is_filled_by_use(kind: type, key: Any) -> bool:
+    """Tells whether a class declares that an attribute is no setting, but a cache or a count of its own."""
+    if is_dataclass(kind) and str(key).startswith("_") and key not in {each.name for each in fields(kind)}:
+        return True
+    return key in getattr(kind, "_working_state", ()) or isinstance(getattr(kind, str(key), None), cached_property)
 
 
 def _is_pythons(key: str, value: Any) -> bool:

@@ -225,6 +225,7 @@ class _Caller(logging.Handler):
         super().__init__()
         self.connection = connection
         self.is_in_call = False
+        self.asking = threading.Lock()
         self._pid, self._sending = os.getpid(), threading.RLock()
         self._show_warning = warnings.showwarning
 
@@ -256,8 +257,9 @@ _caller: _Caller | None = None
 def ask_caller(name: str, *arguments: object) -> Any:
     """Returns what one of the call's callbacks makes of these arguments."""
     assert _caller
-    _caller.send("ask", name, arguments)
-    has_returned, result = pickle.loads(_caller.connection.recv_bytes())
+    with _caller.asking:
+        _caller.send("ask", name, arguments)
+        has_returned, result = pickle.loads(_caller.connection.recv_bytes())
     if not has_returned:
         raise _CallerFailed
     return result

@@ -88,19 +88,28 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
         require("stale-machine" in outcome.errors and '"1"' in outcome.errors, "unclear refusal", outcome.errors)
     expect(train(steps), 0, "train failed")
 
+    lone_step, has_gone_on = rng.randint(1, steps), False
     changes = [
         ("data", lambda: write_inputs(marks=altered(rng.randint(1, steps), len(MARKS)))),
-        ("data", lambda: write_inputs(marks=altered(*[rng.randint(1, steps)] * 2))),
+        ("late" if 1 < lone_step < steps else "data", lambda: write_inputs(marks=altered(lone_step, lone_step))),
         ("data", lambda: write_inputs(shift=100)),
         ("data", lambda: ("--set", "shift=1")),
         ("program", lambda: write_inputs(factor=500)),
         ("program", lambda: ("--set", "factor=7")),
     ]
     rng.shuffle(changes)
-    for name, change in changes:
+    for kind, change in changes:
         write_inputs()
+        if has_gone_on:
+            expect(train(steps, "--from-step", steps), 0, "advice does not work")
+        name, has_gone_on = ("data", True) if kind == "late" else (kind, False)
         flags, other = change(), rng.choice(sorted({"data", "program", "mesh", "plan", "seed"} - {name}))
         outcome = train(steps + 1, *flags, "--allow-change", other)
+        if has_gone_on:  # Only the audit sees a change between the first batch and the last.
+            expect(outcome, 1, "a change went unnoticed")
+            is_clear = f"step {lone_step} trained" in outcome.errors and f"--from-step {steps}" in outcome.errors
+            require(is_clear, "unclear refusal", outcome.errors)
+            continue
         expect(outcome, 2, "a change went unnoticed")
         require(f"  {name}: " in outcome.errors, "unclear refusal", outcome.errors)
     expect(train(steps + 1, *flags, "--allow-change", name), 0, "advice does not work")

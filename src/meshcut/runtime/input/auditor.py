@@ -7,6 +7,7 @@ import contextlib
 import os
 import socket
 import time
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -64,6 +65,8 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs an auditor in a process that the fork server has just made."""
     outlive_stop_signals()
     os.nice(NICENESS)
+    with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
+        Path("/proc/self/oom_score_adj").write_text("1000")
     channel = BlockingChannel(sock, MakeAgain)
     orders, auditor = RequestQueue[MakeAgain](channel), Auditor(setup)
     with contextlib.suppress(ChannelClosed):

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.checkpoint.records import Audit
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.launch import slurm
@@ -58,6 +59,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     state_digest: str | None
     kept_steps: list[int]
     """The committed steps that are not retired, and whose log entries are intact."""
+    unaudited_from: int | None
+    """If an audit has yet to pass, the kept commit after which the steps may have had other data."""
     log_problem: str | None
     step: int | None
     step_time: float | None
@@ -94,7 +97,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
     refuse_if_exposed(run_dir, may_be_missing=True)
     events = read_events(run_dir)
-    run, commits, started_at, problem = _read_log(run_dir, etcd)
+    run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
     live, was_submitted = checkpoint.is_live(run_dir), (run_dir / slurm.SCRIPT_NAME).exists()
     if not (events or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
@@ -111,6 +114,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],
+        unaudited_from=min(audit.steps_held, default=None) if audit else None,
         log_problem=problem,
         step=steps[-1].step if steps else None,
         step_time=steps[-1].time if steps else None,
@@ -152,6 +156,7 @@ class _FromLog(NamedTuple):
     commits: list[checkpoint.Commit]
     started_at: float | None
     problem: str | None
+    audit: Audit | None = None
 
 
 def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
@@ -160,7 +165,7 @@ def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     for skip_damaged in (False, True):
         try:
             log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return _FromLog(log.run, log.commits, log.started_at, problem)
+            return _FromLog(log.run, log.commits, log.started_at, problem, log.audit)
         except checkpoint.Damaged as damage:
             problem = problem or str(damage)
         except checkpoint.LogUnavailable as error:
