@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import errno
-import signal
 import socket
-import sys
 import time
 from pathlib import Path
 from typing import Annotated
@@ -16,6 +14,7 @@ from meshcut import checkpoint, rpc
 from meshcut.api import exporting
 from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
+from meshcut.cli.options import exit_by_exception_on_signals
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc.tcp import listen_on_first
@@ -26,9 +25,13 @@ PORT_PATIENCE_S = 70.0
 
 def export(
     run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory. The run may still be going.")],
-    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax the directory.")],
+    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax or --huggingface the folder.")],
     step: Annotated[int | None, typer.Option(help="A step that is still kept. By default the latest.")] = None,
     orbax: Annotated[bool, typer.Option("--orbax", help="Write an Orbax checkpoint, not safetensors.")] = False,
+    huggingface: Annotated[
+        bool, typer.Option("--huggingface", help="Write a PyTorch job's model as a folder for from_pretrained.")
+    ] = False,
+    dtype: Annotated[str | None, typer.Option(metavar="NAME", help="Round floats to this, such as bfloat16.")] = None,
     secret_file: Annotated[Path | None, typer.Option(help="The job's secret, for a run on local disks.")] = None,
     servers: Annotated[
         str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve --listen` runs, if anywhere.")
@@ -38,14 +41,14 @@ def export(
     etcd_tls: EtcdTls = None,
 ) -> None:
     """Write a committed step as whole arrays, by leaf name."""
-    for number in (signal.SIGTERM, signal.SIGHUP):  # An exception lets the export delete what it has written.
-        if signal.getsignal(number) is signal.SIG_DFL:
-            signal.signal(number, lambda received, _: sys.exit(128 + received))
+    exit_by_exception_on_signals()
     exported_step = exporting.export(
         run_dir,
         out,
         step,
         orbax=orbax,
+        huggingface=huggingface,
+        dtype=dtype,
         etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
         secret=rpc.Secret.read(secret_file) if secret_file else None,
         servers=[rpc.Address.parse(server) for server in servers.split(",") if server],

@@ -22,7 +22,11 @@ from meshcut.sharding import Box
 
 WINDOW_BYTES = 1 << 25
 """The most array data that an export holds at a time."""
-_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json"}
+FOLDER_FILE = "model.msgpack"
+"""The file in a run's directory that describes its Hugging Face folder."""
+_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json", FOLDER_FILE}
+FLOAT_DTYPES = ("float32", "bfloat16", "float16", "float64")
+"""The dtypes to which an export can convert floats."""
 
 
 def export_destination(out: Path) -> Path:
@@ -88,8 +92,19 @@ def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]
         yield box, window
 
 
-def export_safetensors(reader: Reader, path: Path) -> None:
-    """Writes the commit to `path`. The file appears only once every byte of it has been verified.
+def converted(window: np.ndarray, dtype: str, leaf: str) -> np.ndarray:
+    """Returns a part of a leaf rounded to a dtype. It raises BadInput if a value would become infinite."""
+    if window.dtype == dtype:
+        return window
+    with np.errstate(over="ignore"):
+        result = window.astype(dtype)
+    if (is_infinite := np.isinf(result)).any() and (lost := window[is_infinite & np.isfinite(window)]).size:
+        raise BadInput(f"{leaf} has the value {lost[0]}, which {dtype} cannot hold. Choose a wider --dtype.")
+    return result
+
+
+def export_safetensors(reader: Reader, path: Path, dtype: str | None = None) -> None:
+    """Writes the commit to `path`, with floats as any `dtype`. It appears only once every byte is verified.
 
     Equal states give identical files, whatever mesh saved them.
     """
@@ -100,13 +115,15 @@ def export_safetensors(reader: Reader, path: Path) -> None:
             f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
             "Export with --orbax, or rename the leaf in the job."
         )
-    leaves = sorted(reader.schema.leaves, key=lambda leaf: -leaf.itemsize)  # This keeps every array aligned.
+    dtypes = {leaf.name: dtype if dtype and "float" in leaf.dtype else leaf.dtype for leaf in reader.schema.leaves}
+    # This order keeps every array aligned.
+    leaves = sorted(reader.schema.leaves, key=lambda leaf: -np.dtype(dtypes[leaf.name]).itemsize)
     metadata = {"format": "pt", "step": str(reader.commit.step)}  # Transformers 4 refuses metadata without a format.
     for leaf in leaves:
-        if leaf.dtype not in safetensors_header.DTYPE_CODES:
+        if dtypes[leaf.name] not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype
 
-    header = safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
+    header = safetensors_header.encode_header(((leaf.name, dtypes[leaf.name], leaf.shape) for leaf in leaves), metadata)
     if len(header) - safetensors_header.LENGTH.size > safetensors_header.MAX_HEADER_BYTES:
         raise BadInput("The state has more leaves, or longer names, than safetensors can read. Export with --orbax.")
 
@@ -114,7 +131,7 @@ def export_safetensors(reader: Reader, path: Path) -> None:
         yield header
         for leaf in leaves:
             for _, window in windows(reader, leaf):
-                yield boxes.raw_bytes(window)
+                yield boxes.raw_bytes(converted(window, dtypes[leaf.name], leaf.name))
 
     try:
         with draft_of(path) as draft:
