@@ -131,7 +131,15 @@ def cut_copies(world: Racks, spare: Machine) -> None:
     world.network.conditions = [Condition(*pair, cut=True) for pair in pairs]
 
 
+def die_at_work(world: Racks, host: Machine) -> None:
+    if any(worker.machine is host for worker in world.running_workers()):
+        host.power_off()
+        world.operator.later(0.5, host.power_on)
+    world.operator.later(0.1, die_at_work, world, host)
+
+
 FLAWS = {
+    "dies whenever it works": die_at_work,
     "no data": lambda world, host: setattr(host, "has_data", False),
     "another corpus": lambda world, host: setattr(host, "corpus", 5),
     "a full disk": lambda world, host: setattr(host.disk, "full", 1),

@@ -6,14 +6,15 @@ import textwrap
 
 import pytest
 
-from meshcut.checkpoint import CommitLog, Retained, Shards
+from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from tests.simulation import coordinator, faults
+from tests.simulation.copies import Copies, SimulatedPeers
 from tests.simulation.oracle import Violation
-from tests.simulation.schedules import play_at_every_write, play_flags_seed, play_seed
+from tests.simulation.schedules import play_at_every_write, play_drain_seed, play_flags_seed, play_seed
 
 MOST_SEEDS = 2000
 """As many as CI plays."""
@@ -107,3 +108,29 @@ def test_the_simulator_catches_a_leader_that_keeps_fewer_commits_than_the_log_sa
     with pytest.raises(Violation, match="retires"):
         for seed in range(MOST_SEEDS):
             play_flags_seed(seed)
+
+
+DRAIN_BUGS = {
+    "an agent trusts its heirs without asking": (
+        SimulatedPeers,
+        "pull",
+        "self._machine.agent.copies.have_pulled(other, request)",
+        "True",
+    ),
+    "an heir does not sync the copy that it has": (CopyService, "_take", "self._shards.sync(pull.save)", "pass"),
+    "only the latest commit is handed over": (
+        Copies,
+        "_hand_over",
+        "for commit, _ in kept]",
+        "for commit, _ in kept[:1]]",
+    ),
+    "machines count for domains of their own": (Membership, "machines", "domain_of[member]", "member.status.machine"),
+}
+
+
+@pytest.mark.parametrize("name", DRAIN_BUGS)
+def test_the_simulator_catches_among_drains_and_lost_racks(name, monkeypatch):
+    plant(monkeypatch, *DRAIN_BUGS[name])
+    with pytest.raises(Violation, match="durability"):
+        for seed in range(MOST_SEEDS):
+            play_drain_seed(seed)

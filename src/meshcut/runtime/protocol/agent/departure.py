@@ -11,6 +11,7 @@ short, however long it takes. When the whole run is stopping no machine will joi
 
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.wait_notice import PATIENCE_S
 
 RETRY_S = 1.0
 
@@ -31,7 +32,7 @@ class Departure:
         self._retry_at: float | None = 0.0
         """It is None while an attempt is under way."""
         self._problem = "the leader has named no machine to take its copies"
-        self._has_said_it_waits = False
+        self._said: set[str] = set()
 
     def advance(self, now: float, leader: int | None, wait_s: float, is_disk_stuck: bool) -> None:
         """Starts an attempt if one is due, or gives up. Call it once no commit can put new copies on this machine."""
@@ -50,11 +51,11 @@ class Departure:
             self.give_up("its disk does not answer")
         elif is_late and self._retry_at is not None:
             self.give_up(self._problem)
-        elif self._attempt and self._retry_at is not None and not self._has_said_it_waits:
-            self._has_said_it_waits = True
-            self._say(
-                "handing_over", f"waits up to {wait_s:g} s for a machine that can take its copies: {self._problem}"
-            )
+        elif self._retry_at is None:
+            if now - self._began_at >= PATIENCE_S and not self._said:
+                self._say_once("is copying its shards to the machines that stay, and leaves when that is done")
+        elif self._attempt or now - self._began_at >= PATIENCE_S:
+            self._say_once(f"waits up to {wait_s:g} s for a machine that can take its copies", f": {self._problem}")
 
     def answered(self, now: float, answer: s.HandedOver) -> None:
         """Takes the result of an attempt, unless a later one has replaced it."""
@@ -70,6 +71,11 @@ class Departure:
         if not self.is_over:
             self.is_over = True
             self._say("left", f"leaves with copies that are needed, so its disk must be kept: {reason}", keep_disk=True)
+
+    def _say_once(self, news: str, detail: str = "") -> None:
+        if news not in self._said:
+            self._said.add(news)
+            self._say("handing_over", news + detail)
 
     def _say(self, event: str, news: str, **fields: object) -> None:
         self._effects.append(s.Record(event, {"host": self._machine, "reason": f"{self._machine} {news}", **fields}))
