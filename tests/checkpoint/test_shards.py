@@ -23,10 +23,10 @@ from meshcut.checkpoint import (
     digest,
 )
 from meshcut.checkpoint.formats import safetensors_header
-from meshcut.checkpoint.shards import boxes, schema, shard_file
+from meshcut.checkpoint.shards import schema, shard_file
 from meshcut.checkpoint.shards.shard_file import ReadAhead
 from meshcut.errors import BadInput
-from meshcut.sharding import Mesh, Sharding
+from meshcut.sharding import Mesh, Sharding, boxes
 from tests.checkpoint.support import (
     MESH,
     FragileDisk,

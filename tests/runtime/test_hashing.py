@@ -10,7 +10,7 @@ import pytest
 from meshcut.backends.executable import Leaf
 from meshcut.checkpoint import digest
 from meshcut.data import Rows
-from meshcut.runtime.input import hashing
+from meshcut.job import hashing
 from meshcut.runtime.input.block_files import block_of
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
 from meshcut.runtime.protocol.coordinator.generation import GenerationState

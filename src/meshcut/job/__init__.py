@@ -6,7 +6,8 @@ frozen.py             keeps the source that was run, so that editing the files c
 guarded_imports.py    keeps a stranger's modules from the job
 child.py              gives a job file a fresh process, when it is named from Python
 assignments.py        refuses such a call if the caller has assigned to one of the job's modules
-hashes.py             defines what a commit records of the job's data
+hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
+data_sample.py        shows whether two processes have built the same job
 audit.py              divides the earlier batches among machines at a resume, and judges what they find
 target_devices.py     shows the job's code the target's devices in place of this machine's
 user_code.py          finds the user's line behind an exception

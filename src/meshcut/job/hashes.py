@@ -1,6 +1,6 @@
 """Defines the hashes of a job's data, and the record of them that each commit holds.
 
-The hash of a leaf is the sum of its rows' hashes, so it does not depend on the mesh (see runtime/input/hashing.py).
+The hash of a leaf is the sum of its rows' hashes, so it does not depend on the mesh (see hashing.py).
 The hash of a batch is the sum of its leaves'. A `Chain` folds those of all the batches so far into one.
 """
 

@@ -13,12 +13,11 @@ import numpy as np
 
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.checkpoint.formats import safetensors_header
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import exposure, resolve_own_path
-from meshcut.sharding import Box
+from meshcut.sharding import Box, boxes
 
 WINDOW_BYTES = 1 << 25
 """The most array data that an export holds at a time."""

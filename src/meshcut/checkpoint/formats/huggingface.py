@@ -11,10 +11,10 @@ import numpy as np
 from meshcut.checkpoint.disk import Bytes, Disk, publish
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.export import FOLDER_FILE, WINDOW_BYTES, converted, draft_of, put_in_place
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+from meshcut.sharding import boxes
 
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""

@@ -12,10 +12,9 @@ import numpy as np
 from meshcut.checkpoint.disk import Bytes, Disk
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.retries import with_retries
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput
-from meshcut.sharding import Box
+from meshcut.sharding import Box, boxes
 
 _DTYPES = {code: dtype for dtype, code in safetensors_header.DTYPE_CODES.items()} | {
     "F8_E8M0": "float8_e8m0fnu",

@@ -18,10 +18,9 @@ import zstandard
 
 from meshcut.checkpoint.disk import Bytes, Disk
 from meshcut.checkpoint.retries import with_retries
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput
-from meshcut.sharding import Box
+from meshcut.sharding import Box, boxes
 
 LARGEST_WINDOW_BYTES = 1 << 21
 """The history that unpacking a chunk may keep. This is enough for Zstandard's levels up to 8, and Orbax uses 1 or 3."""

@@ -18,8 +18,7 @@ import tensorstore
 
 from meshcut.checkpoint.disk import Disk
 from meshcut.checkpoint.formats.zarr_chunks import Chunk, ChunkedArray, Extent, encode_table
-from meshcut.checkpoint.shards import boxes
-from meshcut.sharding import Box
+from meshcut.sharding import Box, boxes
 
 Stored = Extent | bytes
 _INDEX_ENTRY = struct.Struct("<QQ")

@@ -15,12 +15,9 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 import xxhash
 
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import Piece, Schema
-from meshcut.sharding import Box
+from meshcut.sharding.weighted_sums import weighted_sum
 
-MAX_WEIGHTS = 1 << 14
-"""The most weights that are held at once for the last dimension, and for the others. It bounds scratch memory."""
 _MODULUS = 1 << 64
 
 
@@ -47,25 +44,3 @@ def _of_piece(piece: Piece, array: np.ndarray) -> int:
         weight = xxhash.xxh3_64_intdigest(piece.leaf.name.encode(), seed=index) | 1
         total += weight * weighted_sum(words[..., index], piece.box or ((0, 1),))
     return total
-
-
-def weighted_sum(words: np.ndarray, box: Box) -> int:
-    """Returns the sum of the words, each multiplied by the weights of its indices in the whole leaf."""
-    total, (first, last) = 0, box[-1]
-    for start in range(first, last, MAX_WEIGHTS):
-        for rows in boxes.strips(box[:-1], MAX_WEIGHTS):
-            part = (*rows, (start, min(start + MAX_WEIGHTS, last)))
-            sums = boxes.view(words, box, part)
-            for dim in reversed(range(len(part))):
-                sums = np.einsum("...i,i->...", sums, _weights(dim, *part[dim]), dtype=np.uint64)
-            total += int(sums)
-    return total
-
-
-def _weights(dim: int, start: int, stop: int) -> np.ndarray:
-    """Returns an odd weight for each index, by SplitMix64. NumPy's generators would take too long to seed."""
-    weights = np.arange(start, stop, dtype=np.uint64) + ((dim + 1) << 48)
-    for multiplier, shift in ((0x9E3779B97F4A7C15, 30), (0xBF58476D1CE4E5B9, 27), (0x94D049BB133111EB, 31)):
-        weights *= multiplier
-        weights ^= weights >> shift
-    return weights | 1

@@ -12,12 +12,11 @@ import numpy as np
 from meshcut.checkpoint.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint
 from meshcut.checkpoint.retries import RETRY_DELAYS_S
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.schema import LeafLike, Piece, SavedLeaf
 from meshcut.checkpoint.shards.shard_file import ShardFile, Source
 from meshcut.errors import BadInput
 from meshcut.rpc import ChannelClosed
-from meshcut.sharding import Box, ceil_div
+from meshcut.sharding import Box, boxes, ceil_div
 
 OPEN_SHARDS = 8
 """The number of parsed shard headers that a reader without threads keeps."""

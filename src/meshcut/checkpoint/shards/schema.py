@@ -23,8 +23,7 @@ import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
 import msgspec
 import numpy as np
 
-from meshcut.checkpoint.shards import boxes
-from meshcut.sharding import Box, Mesh, Sharding, SubAxes, block_index, ceil_div, num_shards
+from meshcut.sharding import Box, Mesh, Sharding, SubAxes, block_index, boxes, ceil_div, num_shards
 
 MIN_PORTION_BYTES = 1 << 20
 """The smallest portion. Anything less is not worth another replica's file and sync."""

@@ -6,7 +6,7 @@ It writes the batches of the next few steps into a ring buffer in shared memory 
     job.batch(n) -> batch loader -> ring buffer -> workers
 
 Both ends copy blocks with `block_files`, as the callers and workers of a `LocalPool` do.
-The loader builds the job from frozen source, and hashes each batch so that it can be compared (`hashing`).
+The loader builds the job from frozen source, and hashes each batch so that it can be compared.
 For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`).
 After a resume, an `auditor` beside it makes the earlier batches again.
 """

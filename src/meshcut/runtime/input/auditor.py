@@ -14,11 +14,10 @@ from msgspec.structs import replace
 
 from meshcut.corpus import recording_sources
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job import as_target
+from meshcut.job import as_target, hashing
 from meshcut.job.hashes import find_change, hash_of_batch, totals_of
 from meshcut.rpc import BlockingChannel, ChannelClosed
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input import hashing
 from meshcut.runtime.input.loader import build_job, outlive_stop_signals, read_program
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.request_queue import RequestQueue

@@ -13,12 +13,11 @@ import msgspec
 
 from meshcut.corpus import recording_sources
 from meshcut.errors import MeshcutError
-from meshcut.job import as_target
+from meshcut.job import as_target, hashing
 from meshcut.job.audit import ChainAudit, describe_change
 from meshcut.job.frozen import JobCode
 from meshcut.job.hashes import DataRecord, hash_of_batch
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input import hashing
 from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S

@@ -20,13 +20,13 @@ from meshcut.backends.registry import worker_environment
 from meshcut.checkpoint.records import SlurmAllocation
 from meshcut.corpus import Source, recording_sources
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job import Job
+from meshcut.job import Job, hashing
+from meshcut.job.data_sample import DataSample
 from meshcut.job.frozen import JobCode
 from meshcut.job.user_code import user_code
 from meshcut.places import Places, handed_over
 from meshcut.runtime.config import JobSource, Program
-from meshcut.runtime.input import hashing, rehash
-from meshcut.runtime.input.data_sample import DataSample
+from meshcut.runtime.input import rehash
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes

@@ -16,13 +16,13 @@ from meshcut import checkpoint, compiler
 from meshcut.checkpoint.formats.weight_files import some
 from meshcut.checkpoint.formats.weight_names import name_in_state, outline
 from meshcut.checkpoint.formats.weights import WeightChoice
-from meshcut.checkpoint.shards import boxes
 from meshcut.errors import BadInput
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
+from meshcut.sharding import boxes
 from meshcut.target import Target
 from meshcut.weights import Weights, parse_sources, with_absolute_paths
 

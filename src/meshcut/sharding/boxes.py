@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.sharding import Box
+from meshcut.sharding.sharding import Box
 
 
 def whole(shape: Sequence[int]) -> Box:

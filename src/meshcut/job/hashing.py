@@ -1,4 +1,4 @@
-"""Hashes batches, so that machines, replays and resumes can compare them (see job/hashes.py).
+"""Hashes batches, so that machines, replays and resumes can compare them (see hashes.py).
 
 A plain array is hashed whole, so every machine vouches for all of it, including the rows that only others train on.
 Of a leaf that loads its rows on demand, a machine hashes those that it loads. Rows that no other machine loads are
@@ -13,12 +13,12 @@ import jax
 import numpy as np
 import xxhash
 
-from meshcut.checkpoint import digest
 from meshcut.corpus import Source, hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
 from meshcut.job.audit import describe_change
+from meshcut.job.data_sample import DataSample, sample_of
 from meshcut.job.hashes import (
     CORPUS,
     OTHER_LEAVES,
@@ -26,6 +26,7 @@ from meshcut.job.hashes import (
     Kind,
     Parts,
     Totals,
+    add,
     find_change,
     hash_of_batch,
     link,
@@ -33,8 +34,7 @@ from meshcut.job.hashes import (
 )
 from meshcut.job.user_code import user_code
 from meshcut.places import Places, placing
-from meshcut.runtime.input.data_sample import DataSample, sample_of
-from meshcut.runtime.input.remote_job import RemoteJob
+from meshcut.sharding.weighted_sums import weighted_sum
 
 MOST_SEPARATE_ARRAYS = 16
 """Any further plain arrays of a batch share one hash, which keeps the messages to the coordinator small."""
@@ -55,8 +55,8 @@ def hash_rows(name: str, rows: np.ndarray, first: int = 0) -> int:
     data = rows.reshape(len(rows), -1).view(np.uint8)
     words = data if data.shape[1] % 4 else data.view(np.uint32)
     # Each row also counts 1, since the digest of zeros is 0 whatever their shape.
-    total = digest.weighted_sum(words, ((first, first + len(rows)), (0, words.shape[1]))) + len(rows)
-    return digest.combine([total * (xxhash.xxh3_64_intdigest(f"{name} {rows.shape[1:]}".encode()) | 1)])
+    total = weighted_sum(words, ((first, first + len(rows)), (0, words.shape[1]))) + len(rows)
+    return add([total * (xxhash.xxh3_64_intdigest(f"{name} {rows.shape[1:]}".encode()) | 1)])
 
 
 def hash_loaded_rows(kind: Kind, name: str, rows: np.ndarray, first: int) -> Parts:
@@ -70,10 +70,7 @@ def hash_plain_arrays(kind: Kind, arrays: Mapping[str, Any]) -> Parts:
     groups = {name: [name] for name in plain[:MOST_SEPARATE_ARRAYS]}
     if rest := plain[MOST_SEPARATE_ARRAYS:]:
         groups.setdefault(OTHER_LEAVES, []).extend(rest)
-    return {
-        ((kind, group), 0): digest.combine(hash_rows(name, arrays[name]) for name in names)
-        for group, names in groups.items()
-    }
+    return {((kind, group), 0): add(hash_rows(name, arrays[name]) for name in names) for group, names in groups.items()}
 
 
 def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
@@ -91,12 +88,15 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
 
 
 def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> Parts:
-    """Returns the identity of a job's data, given the sources that were made while the job was built."""
+    """Returns the identity of a job's data, given the sources that were made while the job was built.
+
+    A stand-in for a job that another process serves has `hash_corpora`, which asks that process for its sources'.
+    """
     with recording_sources() as used:
         first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
-        corpora = job.hash_corpora() if isinstance(job, RemoteJob) else hash_corpora([*sources, *used])
-    return ({(CORPUS, 0): digest.combine(corpora)} if corpora else {}) | first
+        corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else hash_corpora([*sources, *used])
+    return ({(CORPUS, 0): add(corpora)} if corpora else {}) | first
 
 
 def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str | None:
