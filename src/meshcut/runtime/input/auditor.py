@@ -7,17 +7,17 @@ import contextlib
 import os
 import socket
 import time
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
 from meshcut.corpus import recording_sources
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job import as_target
+from meshcut.job import as_target, hashing
 from meshcut.job.hashes import find_change, hash_of_batch, totals_of
 from meshcut.rpc import BlockingChannel, ChannelClosed
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input import hashing
 from meshcut.runtime.input.loader import build_job, outlive_stop_signals, read_program
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.request_queue import RequestQueue
@@ -64,6 +64,8 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs an auditor in a process that the fork server has just made."""
     outlive_stop_signals()
     os.nice(NICENESS)
+    with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
+        Path("/proc/self/oom_score_adj").write_text("1000")
     channel = BlockingChannel(sock, MakeAgain)
     orders, auditor = RequestQueue[MakeAgain](channel), Auditor(setup)
     with contextlib.suppress(ChannelClosed):
