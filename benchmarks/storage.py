@@ -19,6 +19,7 @@ import numpy as np
 from meshcut import checkpoint as store
 from meshcut import rpc
 from meshcut.checkpoint.formats.export import export_safetensors
+from meshcut.checkpoint.formats.selection import Selection
 from meshcut.sharding import Mesh, Sharding
 from meshcut.target import Target
 
@@ -88,7 +89,7 @@ def shards_row(run_dir: Path, schema: store.Schema) -> store.CommitLog:
         print(f"{name}: {wall[index]:.3f} s, {cpu[index]:.3f} CPU-s")
     log.commit(1, checksums)
     with store.read_saved(run_dir) as reader:
-        print(f"export: {seconds(lambda: export_safetensors(reader, run_dir / 'out')):.3f} s")
+        print(f"export: {seconds(lambda: export_safetensors(Selection(reader), run_dir / 'out')):.3f} s")
     return log
 
 

@@ -3,7 +3,7 @@
     meshcut tokenize 'corpus/*.jsonl' tokens --tokenizer MODEL_DIR
     meshcut train examples/finetune.py --mesh data=4 --steps 20 --run-dir runs/tuned \\
         --set model=MODEL_DIR --set tokens=tokens --init-from params=MODEL_DIR
-    meshcut export runs/tuned tuned.safetensors --only ^params/
+    meshcut export runs/tuned tuned/model.safetensors --only ^params/ --rename ^params/=
 
 The leaves have the names that Transformers gives them. `init` is written as for training from scratch: it draws the
 master copy and rounds the parameters from it, and `--init-from` fills both.

@@ -28,14 +28,8 @@ class Weights(msgspec.Struct, frozen=True, omit_defaults=True):
     def __post_init__(self) -> None:
         force_setattr(self, "path", os.fspath(self.path))
         force_setattr(self, "prefix", self.prefix.strip("/"))
-        force_setattr(self, "rename", _renamings(self.rename))
-        force_setattr(self, "ignore", tuple(_each(self.ignore)))
-        for pattern, text in (*self.rename, *((pattern, "") for pattern in self.ignore)):
-            try:
-                re.sub(pattern, text, "")
-            except (re.error, IndexError) as error:
-                shown = f"{pattern}={text}" if text else pattern
-                raise BadInput(f"'{shown}' is not valid as a regular expression: {error}. Correct it.") from None
+        force_setattr(self, "rename", parse_renamings(self.rename))
+        force_setattr(self, "ignore", parse_patterns(self.ignore))
 
     def __str__(self) -> str:
         return f"{self.prefix}={self.path}" if self.prefix else self.path
@@ -62,7 +56,7 @@ Patterns = str | Iterable[str]
 def parse_sources(init_from: Sources, rename: Renamings = (), ignore: Patterns = ()) -> tuple[Weights, ...]:
     """Returns what `--init-from`, `--rename` and `--ignore-weights` say. The last two apply to every source."""
     sources = [each if isinstance(each, Weights) else Weights.parse(os.fspath(each)) for each in _each(init_from)]
-    renamings, patterns = _renamings(rename), tuple(_each(ignore))
+    renamings, patterns = parse_renamings(rename), parse_patterns(ignore)
     if (renamings or patterns) and not sources:
         raise BadInput("--rename and --ignore-weights apply to the names in the weights. Give --init-from too.")
     return tuple(
@@ -80,12 +74,33 @@ def _each(given: Any) -> Iterable[Any]:
     return () if given is None else [given] if isinstance(given, str | os.PathLike | Weights) else given
 
 
-def _renamings(given: Renamings) -> tuple[tuple[str, str], ...]:
+def parse_patterns(given: Patterns) -> tuple[str, ...]:
+    """Returns one or several regular expressions, after checking them."""
+    return tuple(_valid(pattern, "")[0] for pattern in _each(given))
+
+
+def parse_renamings(given: Renamings) -> tuple[tuple[str, str], ...]:
     """Splits each "REGEX=TEXT" at its last equals sign, since a regular expression may have one."""
     pairs = []
     for each in given.items() if isinstance(given, Mapping) else _each(given):
         pattern, _, text = each.rpartition("=") if isinstance(each, str) else (each[0], "", each[1])
         if not pattern:
             raise BadInput(f"--rename '{each}' is not REGEX=TEXT. Write it like '^transformer\\.h\\.=layers.'")
-        pairs.append((pattern, text))
+        pairs.append(_valid(pattern, text))
     return tuple(pairs)
+
+
+def renamed(name: str, renamings: Iterable[tuple[str, str]]) -> str:
+    """Applies each renaming in turn."""
+    for pattern, text in renamings:
+        name = re.sub(pattern, text, name)
+    return name
+
+
+def _valid(pattern: str, text: str) -> tuple[str, str]:
+    try:
+        re.sub(pattern, text, "")
+    except (re.error, IndexError) as error:
+        shown = f"{pattern}={text}" if text else pattern
+        raise BadInput(f"'{shown}' is not valid as a regular expression: {error}. Correct it.") from None
+    return pattern, text

@@ -19,8 +19,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+import meshcut
 from meshcut import checkpoint
-from meshcut.checkpoint.formats import export, safetensors_arrays, weight_files
+from meshcut.checkpoint.formats import export, safetensors_arrays, selection, weight_files
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
@@ -32,7 +33,7 @@ from tests.support.weights import arrays_at, describe_weights
 def exported(run_dir, schema, write=export.export_safetensors):
     save_step(start_run(run_dir, schema), checkpoint.Shards(run_dir), 1)
     with checkpoint.read_saved(run_dir) as reader:
-        write(reader, run_dir / "out")
+        write(selection.Selection(reader), run_dir / "out")
     return run_dir / "out"
 
 
@@ -63,18 +64,18 @@ def test_a_damaged_commit_leaves_no_export(tmp_path, write):
     commit = save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 1)
     flip_byte(checkpoint.Shards(tmp_path).path(commit.save, 3), -1)
     with checkpoint.read_saved(tmp_path) as reader, pytest.raises(checkpoint.Damaged):
-        write(reader, tmp_path / "out")
+        write(selection.Selection(reader), tmp_path / "out")
     assert sorted(path.name for path in tmp_path.iterdir()) == ["log", "shards"]
 
 
 def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
-    monkeypatch.setattr(export, "WINDOW_BYTES", 1 << 20)
+    monkeypatch.setattr(selection, "WINDOW_BYTES", 1 << 20)
     schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (2, 1500, 2000), "float32", "data", None, "model")])
     save_step(start_run(tmp_path, schema), checkpoint.Shards(tmp_path), 1)
     block = np.empty(schema.leaves[0].block_shape, "float32")
     tracemalloc.start()
     with checkpoint.read_saved(tmp_path) as reader:
-        export.export_safetensors(reader, tmp_path / "out")
+        export.export_safetensors(selection.Selection(reader), tmp_path / "out")
     assert tracemalloc.get_traced_memory()[1] < 3 << 20
     tracemalloc.reset_peak()
     checkpoint.read_block(arrays_at(tmp_path / "out")[schema.leaves[0].name], schema.leaves[0], 3, block)
@@ -89,7 +90,7 @@ def test_any_export_starts_a_run_of_any_sharding(tmp_path_factory, pair, strip_b
     old, new = pair
     with (
         mock.patch.object(safetensors_arrays, "STRIP_BYTES", strip_bytes),
-        mock.patch.object(export, "WINDOW_BYTES", 200),
+        mock.patch.object(selection, "WINDOW_BYTES", 200),
     ):
         assert_blocks_load(exported(tmp_path_factory.mktemp("run"), old), new, state_at(old, 1))
 
@@ -189,7 +190,7 @@ def test_a_dtype_that_orbax_lacks_is_refused_by_its_leafs_name(tmp_path):
 
 def test_orbax_restores_an_export(tmp_path, monkeypatch):
     ocp = pytest.importorskip("orbax.checkpoint")
-    monkeypatch.setattr(export, "WINDOW_BYTES", 60)
+    monkeypatch.setattr(selection, "WINDOW_BYTES", 60)
     path, state = exported(tmp_path, small_schema(), export_orbax), state_at(small_schema(), 1)
     tree = {"params": {"w": state["params/w"], "b": state["params/b"]}, "count": state["count"]}
     for target in (None, jax.tree.map(jnp.zeros_like, tree)):
@@ -285,7 +286,7 @@ def test_an_export_that_orbax_could_not_read_is_refused(tmp_path, name, out):
     schema = checkpoint.Schema.of(MESH, [leaf(MESH, name, (3,), "float32")])
     assert safetensors.numpy.load_file(exported(tmp_path / "run", schema)).keys() == {name}
     with checkpoint.read_saved(tmp_path / "run") as reader, pytest.raises(BadInput, match="Orbax c"):
-        export_orbax(reader, tmp_path / out)
+        export_orbax(selection.Selection(reader), tmp_path / out)
     assert os.listdir(tmp_path) == ["run"]
 
 
@@ -344,3 +345,32 @@ def test_weights_are_converted_only_if_the_leaf_can_hold_them(tmp_path, source, 
     assert_blocks_load(weights_of(tmp_path / "good", good, write), schema, {"w": np.array(fitting, dtype)})
     with pytest.raises(BadInput, match=f"w has the value .* {dtype} cannot hold"):
         describe_weights(weights_of(tmp_path / "bad", bad, write), schema.leaves)
+
+
+@pytest.mark.parametrize("orbax", [False, True])
+def test_an_export_writes_only_the_chosen_leaves_renamed_and_rounded(tmp_path, orbax):
+    exported(tmp_path / "run", schema := small_schema())
+    choices = {"only": ["/w$", "count"], "rename": "^params/=model.", "dtype": "bfloat16"}
+    meshcut.export(tmp_path / "run", tmp_path / "out", orbax=orbax, **choices)
+    leaves = [leaf(MESH, "model.w", (9, 7), "bfloat16"), schema.by_name["count"]]
+    assert {name: array.dtype for name, array in arrays_at(tmp_path / "out").items()} == {
+        x.name: x.dtype for x in leaves
+    }
+    state = state_at(schema, 1)
+    wanted = {"model.w": state["params/w"].astype("bfloat16"), "count": state["count"]}
+    assert_blocks_load(tmp_path / "out", checkpoint.Schema.of(MESH, leaves), wanted)
+
+
+@pytest.mark.parametrize(
+    ("choices", "cause"),
+    [
+        ({"only": ["params", "parms"]}, "'parms' matches no leaf"),
+        ({"only": "("}, "not valid"),
+        ({"rename": "/.$="}, "both"),
+    ],
+)
+def test_an_export_of_a_choice_that_makes_no_sense_is_refused(tmp_path, choices, cause):
+    exported(tmp_path / "run", small_schema())
+    with pytest.raises(BadInput, match=cause):
+        meshcut.export(tmp_path / "run", tmp_path / "out", **choices)
+    assert not (tmp_path / "out").exists()

@@ -32,6 +32,8 @@ def export(
         bool, typer.Option("--huggingface", help="Write a PyTorch job's model as a folder for from_pretrained.")
     ] = False,
     dtype: Annotated[str | None, typer.Option(metavar="NAME", help="Round floats to this, such as bfloat16.")] = None,
+    only: Annotated[list[str] | None, typer.Option(metavar="REGEX", help="Write only the leaves that match.")] = None,
+    rename: Annotated[list[str] | None, typer.Option(metavar="REGEX=TEXT", help="Change the leaves' names.")] = None,
     secret_file: Annotated[Path | None, typer.Option(help="The job's secret, for a run on local disks.")] = None,
     servers: Annotated[
         str, typer.Option("--from", metavar="HOST:PORT,...", help="Where `meshcut serve --listen` runs, if anywhere.")
@@ -49,6 +51,8 @@ def export(
         orbax=orbax,
         huggingface=huggingface,
         dtype=dtype,
+        only=only or (),
+        rename=rename or (),
         etcd=etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file),
         secret=rpc.Secret.read(secret_file) if secret_file else None,
         servers=[rpc.Address.parse(server) for server in servers.split(",") if server],

@@ -9,24 +9,16 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.checkpoint.formats import safetensors_header
+from meshcut.checkpoint.formats.selection import Selection
 from meshcut.checkpoint.shards import boxes
-from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import exposure, resolve_own_path
-from meshcut.sharding import Box
 
-WINDOW_BYTES = 1 << 25
-"""The most array data that an export holds at a time."""
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""
 _RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json", FOLDER_FILE}
-FLOAT_DTYPES = ("float32", "bfloat16", "float16", "float64")
-"""The dtypes to which an export can convert floats."""
 
 
 def export_destination(out: Path) -> Path:
@@ -84,54 +76,33 @@ def put_in_place(draft: Path, path: Path) -> None:
     sync_ancestors(Disk(), path.parent)  # The user may have made those directories a moment ago.
 
 
-def windows(reader: Reader, leaf: SavedLeaf) -> Iterator[tuple[Box, np.ndarray]]:
-    """Yields a leaf in row-major order, as boxes of at most `WINDOW_BYTES` with their data."""
-    for box in boxes.strips(boxes.whole(leaf.shape), WINDOW_BYTES // leaf.itemsize):
-        window = np.empty(boxes.extents(box), leaf.dtype)
-        reader.read(leaf.name, box, window)
-        yield box, window
-
-
-def converted(window: np.ndarray, dtype: str, leaf: str) -> np.ndarray:
-    """Returns a part of a leaf rounded to a dtype. It raises BadInput if a value would become infinite."""
-    if window.dtype == dtype:
-        return window
-    with np.errstate(over="ignore"):
-        result = window.astype(dtype)
-    if (is_infinite := np.isinf(result)).any() and (lost := window[is_infinite & np.isfinite(window)]).size:
-        raise BadInput(f"{leaf} has the value {lost[0]}, which {dtype} cannot hold. Choose a wider --dtype.")
-    return result
-
-
-def export_safetensors(reader: Reader, path: Path, dtype: str | None = None) -> None:
-    """Writes the commit to `path`, with floats as any `dtype`. It appears only once every byte is verified.
+def export_safetensors(selection: Selection, path: Path) -> None:
+    """Writes the leaves to `path`. The file appears only once every byte is verified.
 
     Equal states give identical files, whatever mesh saved them.
     """
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
-    if safetensors_header.METADATA_KEY in reader.schema.by_name:
+    if any(leaf.name == safetensors_header.METADATA_KEY for leaf in selection.leaves):
         raise BadInput(
             f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
             "Export with --orbax, or rename the leaf in the job."
         )
-    dtypes = {leaf.name: dtype if dtype and "float" in leaf.dtype else leaf.dtype for leaf in reader.schema.leaves}
-    # This order keeps every array aligned.
-    leaves = sorted(reader.schema.leaves, key=lambda leaf: -np.dtype(dtypes[leaf.name]).itemsize)
-    metadata = {"format": "pt", "step": str(reader.commit.step)}  # Transformers 4 refuses metadata without a format.
+    leaves = sorted(selection.leaves, key=lambda leaf: -leaf.itemsize)  # This keeps every array aligned.
+    metadata = {"format": "pt", "step": str(selection.step)}  # Transformers 4 refuses metadata without a format.
     for leaf in leaves:
-        if dtypes[leaf.name] not in safetensors_header.DTYPE_CODES:
+        if leaf.dtype not in safetensors_header.DTYPE_CODES:
             metadata[safetensors_header.dtype_key(leaf.name)] = leaf.dtype
 
-    header = safetensors_header.encode_header(((leaf.name, dtypes[leaf.name], leaf.shape) for leaf in leaves), metadata)
+    header = safetensors_header.encode_header(((leaf.name, leaf.dtype, leaf.shape) for leaf in leaves), metadata)
     if len(header) - safetensors_header.LENGTH.size > safetensors_header.MAX_HEADER_BYTES:
         raise BadInput("The state has more leaves, or longer names, than safetensors can read. Export with --orbax.")
 
     def content() -> Iterator[Bytes]:
         yield header
         for leaf in leaves:
-            for _, window in windows(reader, leaf):
-                yield boxes.raw_bytes(converted(window, dtypes[leaf.name], leaf.name))
+            for _, window in selection.windows(leaf):
+                yield boxes.raw_bytes(window)
 
     try:
         with draft_of(path) as draft:

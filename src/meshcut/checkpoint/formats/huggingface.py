@@ -10,7 +10,8 @@ import numpy as np
 
 from meshcut.checkpoint.disk import Bytes, Disk, publish
 from meshcut.checkpoint.formats import safetensors_header
-from meshcut.checkpoint.formats.export import FOLDER_FILE, WINDOW_BYTES, converted, draft_of, put_in_place
+from meshcut.checkpoint.formats.export import FOLDER_FILE, draft_of, put_in_place
+from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.errors import BadInput, MeshcutError

@@ -18,8 +18,7 @@ import orbax.checkpoint as ocp
 import tensorstore
 from orbax.checkpoint import type_handlers
 
-from meshcut.checkpoint.formats.export import windows
-from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.formats.selection import Selection
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput
 from meshcut.sharding import Box
@@ -36,15 +35,15 @@ def can_hold(dtype: str) -> bool:
     return True
 
 
-def save_commit(reader: Reader, directory: Path) -> None:
+def save_commit(selection: Selection, directory: Path) -> None:
     """Writes a commit as nested dictionaries, with one level for each part of a leaf's name."""
     tree: dict[str, Any] = {}
-    for leaf in reader.schema.leaves:
+    for leaf in selection.leaves:
         *parents, key = (leaf.name or "value").split("/")
         node = tree
         for parent in parents:
             node = node.setdefault(parent, {})
-        node[key] = _StreamedLeaf(reader, leaf)
+        node[key] = _StreamedLeaf(selection, leaf)
     # Naming only this process keeps Orbax from waiting for the others, if the caller has started `jax.distributed`.
     alone = ocp.options.MultiprocessingOptions(jax.process_index(), {jax.process_index()}, "meshcut-export")
     registry = type_handlers.create_type_handler_registry((_StreamedLeaf, _StreamingHandler()))
@@ -53,10 +52,10 @@ def save_commit(reader: Reader, directory: Path) -> None:
             use_ocdbt=False, use_zarr3=True, type_handler_registry=registry, multiprocessing_options=alone
         )
         with ocp.Checkpointer(handler, multiprocessing_options=alone) as checkpointer:
-            checkpointer.save(directory, tree, custom_metadata={"step": reader.commit.step})
+            checkpointer.save(directory, tree, custom_metadata={"step": selection.step})
 
 
-def check_readable(reader: Reader, directory: Path) -> None:
+def check_readable(selection: Selection, directory: Path) -> None:
     """Raises BadInput unless Orbax finds every leaf of the commit in the checkpoint, with its shape and dtype.
 
     Which names Orbax can restore is not documented, and changes between its versions, so this asks it.
@@ -67,7 +66,7 @@ def check_readable(reader: Reader, directory: Path) -> None:
     except Exception as error:  # Orbax raises errors of many types for a checkpoint that it cannot parse.
         problem = str(error).partition(" [")[0][:300]
         raise BadInput(f"Orbax could not read this export back: {problem}. {advice}") from None
-    for leaf in reader.schema.leaves:
+    for leaf in selection.leaves:
         if found.get(leaf.name or "value") != (leaf.shape, leaf.dtype):
             raise BadInput(f"Orbax could not read the leaf {leaf.name!r} back. {advice}")
 
@@ -82,7 +81,7 @@ def open_arrays(directory: Path) -> dict[str, tensorstore.TensorStore]:
 
 @dataclass(frozen=True)
 class _StreamedLeaf:
-    reader: Reader
+    selection: Selection
     leaf: SavedLeaf
 
 
@@ -92,7 +91,7 @@ class _StreamingHandler(type_handlers.NumpyHandler):
     async def serialize(self, values: Sequence[Any], infos: Sequence[Any], args: Any = None) -> list:
         for value, info in zip(values, infos, strict=True):
             await info.await_path_creation()
-            await _write_zarr(value.leaf, windows(value.reader, value.leaf), info.path)
+            await _write_zarr(value.leaf, value.selection.windows(value.leaf), info.path)
         return []
 
     def memory_size(self, values: Sequence[Any]) -> list[tuple[int, int]]:

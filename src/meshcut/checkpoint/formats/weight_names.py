@@ -8,7 +8,7 @@ from functools import partial
 
 from meshcut.checkpoint.formats.weight_files import Listing, some
 from meshcut.errors import BadInput
-from meshcut.weights import Weights
+from meshcut.weights import Weights, renamed
 
 _SEPARATORS = (r"[./]", r"[./:|_-]")
 _BOXES = ("value", "raw_value")
@@ -17,9 +17,7 @@ _BOXES = ("value", "raw_value")
 
 def name_in_state(source: Weights, name: str) -> str:
     """Returns the name of the leaf that an array is meant for, after renaming and with the prefix."""
-    for pattern, text in source.rename:
-        name = re.sub(pattern, text, name)
-    return "/".join(filter(None, [source.prefix, name]))
+    return "/".join(filter(None, [source.prefix, renamed(name, source.rename)]))
 
 
 def is_ignored(source: Weights, name: str) -> bool:
