@@ -64,6 +64,8 @@ class Setup:
     drain_s: float = 0.0
     """The agents' --drain-wait. Unless a machine is to be replaced, a user who stops its agent starts it again."""
     links: ExpectedLinks | None = None
+    is_metered: bool = False
+    """Whether the coordinators' work takes time, as work.py counts it."""
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 

@@ -12,9 +12,9 @@ from pathlib import Path
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
 from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.selection import Selection
-from meshcut.checkpoint.shards import boxes
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import exposure, resolve_own_path
+from meshcut.sharding import boxes
 
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""

@@ -6,11 +6,10 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut.checkpoint.shards import boxes
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput
-from meshcut.sharding import Box
+from meshcut.sharding import Box, boxes
 from meshcut.weights import Patterns, Renamings, parse_patterns, parse_renamings, renamed
 
 WINDOW_BYTES = 1 << 25
@@ -56,7 +55,7 @@ def converted(window: np.ndarray, dtype: str, leaf: str) -> np.ndarray:
     """Returns a part of a leaf rounded to a dtype. It raises BadInput if a value would become infinite."""
     if window.dtype == dtype:
         return window
-    with np.errstate(over="ignore"):
+    with np.errstate(all="ignore"):
         result = window.astype(dtype)
     if (is_infinite := np.isinf(result)).any() and (lost := window[is_infinite & np.isfinite(window)]).size:
         raise BadInput(f"{leaf} has the value {lost[0]}, which {dtype} cannot hold. Choose a wider --dtype.")
