@@ -34,8 +34,11 @@ UP_TO_SIGN = {
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),
 }
 """The vectors of these factorizations have no defined sign, so something that does not depend on it is compared."""
-ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median")
+ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median", "sort", "argsort", "msort")
 """PyTorch does not say which of several equal elements these return, so their samples are made free of ties."""
+
+NAN_GRADIENT = ("prod", "masked.prod")
+"""For a tensor that it cannot look at, autograd leaves a NaN factor out of its own gradient. Eager PyTorch divides."""
 
 
 @cache
@@ -50,7 +53,7 @@ def samples(info, dtype, most=None):
     """Returns an operator's samples, or `most` that are spread over them."""
     torch.manual_seed(0)
     found = list(info.sample_inputs("cpu", dtype)) if dtype in info.supported_dtypes("cpu") else []
-    return found if not most or len(found) <= most else [found[at * len(found) // most] for at in range(most)]
+    return found if not most or len(found) <= most else [found[(2 * at + 1) * len(found) // (2 * most)] for at in range(most)]
 
 
 def as_function(info, sample, dtype):
@@ -76,7 +79,7 @@ def as_function(info, sample, dtype):
         return results, torch.autograd.grad(outputs, variables, weights, materialize_grads=True)
 
     inputs = [each.detach().resolve_conj().clone(memory_format=torch.contiguous_format) for each in tensors]
-    if info.name in ANY_TIE and inputs[0].numel():
+    if info.name in ANY_TIE and not sample.kwargs.get("stable") and inputs[0].numel():
         if inputs[0].numel() > (2 if dtype == torch.bool else 127 if dtype.itemsize < 4 else 1 << 20):
             return None
         inputs[0] = (
@@ -85,6 +88,8 @@ def as_function(info, sample, dtype):
             .to(dtype)
             .where(inputs[0] == inputs[0], inputs[0])
         )
+    if info.name in NAN_GRADIENT and inputs[0].isnan().any():
+        wanted[0] = False
     for count in range(len(wanted), -1, -1):  # Some arguments, such as a loss's weights, may not have a gradient.
         wanted[count:] = [False] * (len(wanted) - count)
         try:
@@ -187,19 +192,6 @@ def _run_and_forget(job):
     interpreter._KERNELS.clear()
     jax.clear_caches()
     return found
-
-
-def core_operators():
-    """Returns the operators of Core ATen whose results' shapes do not depend on data."""
-    names = (each.removeprefix("aten::") for each in torch._C._dispatch_get_all_op_names() if each.startswith("aten::"))
-    ops = [
-        getattr(getattr(torch.ops.aten, name.partition(".")[0]), name.partition(".")[2] or "default") for name in names
-    ]
-    return [
-        op
-        for op in ops
-        if torch.Tag.core in op.tags and op.name() not in ("aten::nonzero", "aten::_local_scalar_dense")
-    ]
 
 
 def main():

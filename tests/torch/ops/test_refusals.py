@@ -90,7 +90,7 @@ FAILING = {
     "cholesky": lambda x, n: torch.linalg.cholesky(torch.diag(4.0 - n)),
     "assert": asserts,
     "raise": raises,
-    "a distribution": lambda x, n: torch.distributions.Normal(0.0, 4.0 - n).mean,
+    "a distribution": lambda x, n: torch.distributions.Normal(0.0, 4.0 - n, validate_args=True).mean,
 }
 
 

@@ -18,7 +18,7 @@ import jax.numpy as jnp
 import numpy as np
 import torch
 
-from meshcut.frontend.torch import kernels, private, refusals, registry, tensors, values, views
+from meshcut.frontend.torch import kernels, private, refusals, registry, tensors, unflattening, values, views
 from meshcut.frontend.torch import ops as ops
 from meshcut.frontend.torch.dtypes import WIDE, array_of, cast, tensor_of, to_numpy, to_torch
 from meshcut.frontend.torch.kernels import Kernel, Same
@@ -74,6 +74,9 @@ class Interpreter(private.DispatchMode):
     def dispatch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
         kind = _kind(op)
         if kind is _Kind.COMPUTES:
+            if op in unflattening.MATMULS and unflattening.applies(args, kwargs):
+                with self.resumed():
+                    return unflattening.matmul(*args)
             return self.compute(op, args, kwargs)
         if kind is _Kind.COMPOSITE:
             with self.resumed():

@@ -7,11 +7,14 @@ from typing import Any, TypeVar
 
 import jax
 import jax.numpy as jnp
+import torch
 
 from meshcut.frontend.torch import private
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
+LIBRARY = torch.library.Library("meshcut", "DEF")
+"""Holds the operators that the front end calls in place of some of PyTorch's."""
 TRANSLATIONS: dict[str, Callable[..., Any]] = {}
 """Each translation by its operator's full name, such as "aten::add", or "aten::max.dim" for one overload."""
 DECOMPOSITIONS: dict[str, Callable[..., Any]] = {}

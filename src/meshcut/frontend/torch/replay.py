@@ -11,11 +11,13 @@ backward pass, the barriers of checkpointing, random numbers, and the errors tha
 """
 
 import itertools
+import sys
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import cache, reduce
 from typing import Any, Self
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -63,6 +65,7 @@ class Replay(Interpreter):
         with ExitStack() as stack:
             stack.enter_context(self._random.seeded())
             stack.enter_context(private.as_compiling())
+            stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(Functions(self)))
@@ -76,6 +79,12 @@ class Replay(Interpreter):
         # Code that caught the refusal has taken a path that it would not take in eager PyTorch.
         if refusal and refusal is not error and (error is None or isinstance(error, Exception)):
             raise refusal from None
+
+    def _showing_known_masks(self) -> AbstractContextManager[Any]:
+        """Lets Transformers look at a mask that is known. It then asks for causal attention, and builds no mask."""
+        if "transformers" not in sys.modules:
+            return nullcontext()
+        return mock.patch("transformers.masking_utils.is_tracing", lambda x=None: x is None or not self.is_known(x))
 
     def begin_step(self, key: Any) -> None:
         """Starts a step that draws from `key`, with an empty log and no checks."""

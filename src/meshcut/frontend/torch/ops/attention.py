@@ -12,15 +12,14 @@ import torch
 
 from meshcut.frontend.torch.dtypes import widened, working
 from meshcut.frontend.torch.ops.helpers import Array, iota
-from meshcut.frontend.torch.registry import translation
+from meshcut.frontend.torch.registry import LIBRARY, translation
 
 Tensor = torch.Tensor
-_library = torch.library.Library("meshcut", "DEF")
-_library.define(
+LIBRARY.define(
     "attention(Tensor q, Tensor k, Tensor v, Tensor? mask, Tensor? kept, bool causal, float scale, float rate)"
     " -> (Tensor, Tensor)"
 )
-_library.define(
+LIBRARY.define(
     "attention_backward(Tensor gradient, Tensor q, Tensor k, Tensor v, Tensor weights, Tensor? kept, float scale,"
     " float rate) -> (Tensor, Tensor, Tensor, Tensor)"
 )
@@ -89,8 +88,8 @@ def _backward_shapes(gradient: Tensor, q: Tensor, k: Tensor, v: Tensor, *_: Any)
     return torch.empty_like(q), torch.empty_like(k), torch.empty_like(v), _weights_like(q, k)
 
 
-_library.impl("attention", _attention_shapes, "Meta")
-_library.impl("attention_backward", _backward_shapes, "Meta")
+LIBRARY.impl("attention", _attention_shapes, "Meta")
+LIBRARY.impl("attention_backward", _backward_shapes, "Meta")
 
 
 def _repeated(x: Array, heads: int) -> Array:
@@ -119,10 +118,9 @@ def attention(
         scores = jnp.where(iota(scores.shape, -2) >= iota(scores.shape, -1), scores, -jnp.inf)
     if mask is not None:
         scores = jnp.where(mask, scores, -jnp.inf) if mask.dtype == bool else scores + mask.astype(scores.dtype)
-    top = scores.max(-1, keepdims=True, initial=-jnp.inf)
-    weights = jnp.exp(scores - (top if mask is None else jnp.where(top == -jnp.inf, 0, top)))
-    total = weights.sum(-1, keepdims=True)
-    weights /= total if mask is None else jnp.where(total == 0, 1, total)
+    # Both bounds act only on a row that is all masked. Comparisons would be decisions, which are never recomputed.
+    weights = jnp.exp(scores - scores.max(-1, keepdims=True, initial=jnp.finfo(scores.dtype).min))
+    weights /= jnp.maximum(weights.sum(-1, keepdims=True), 0.5)
     return jnp.einsum("...qk,...kd->...qd", _dropped(weights, kept, rate).astype(v.dtype), v), weights
 
 

@@ -18,11 +18,21 @@ def matmul(x: Array, y: Array, out_dtype: Any = None) -> Array:
 
 @translation("addmm baddbmm addmv addbmm")
 def add_matmul(bias: Array, x: Array, y: Array, beta: Any = 1, alpha: Any = 1) -> Array:
-    """Adds the bias before it rounds, as PyTorch does. With a `beta` of 0, even a NaN in the bias is ignored."""
     product = jnp.matmul(x, y, preferred_element_type=working(x.dtype))
-    product = product.sum(0) if product.ndim > expected().ndim else product
+    return _with_bias(product.sum(0) if product.ndim > expected().ndim else product, bias, beta, alpha)
+
+
+def _with_bias(product: Array, bias: Array, beta: Any = 1, alpha: Any = 1) -> Array:
+    """Adds the bias before the product is rounded, as PyTorch does. A `beta` of 0 ignores even a NaN in the bias."""
     product = product if alpha == 1 else product * cast(alpha, product.dtype)
     return product if beta == 0 else product + (widened(bias) if beta == 1 else cast(beta, product.dtype) * bias)
+
+
+@translation("meshcut::contract")
+def contract(x: Array, y: Array, of_x: list[int], of_y: list[int], bias: Array | None) -> Array:
+    dtype = x.dtype if bias is None else working(x.dtype)
+    product = lax.dot_general(x, y, ((of_x, of_y), ((), ())), preferred_element_type=dtype)
+    return product if bias is None else _with_bias(product, bias)
 
 
 def _sizes(offsets: Array) -> Array:

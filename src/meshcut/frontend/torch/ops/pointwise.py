@@ -18,19 +18,24 @@ from meshcut.frontend.torch.dtypes import cast, category, default_float, is_inex
 from meshcut.frontend.torch.ops.helpers import Array, unsupported_if
 from meshcut.frontend.torch.registry import Function, expected, require, translation
 
+_ONE_ROUNDING = "abs add div eq ge gt le lt maximum minimum mul ne neg relu sub threshold_backward".split()  # noqa: SIM905
+"""Each of these is one operation of XLA's, which rounds as PyTorch does, so tensors need not be widened for it."""
+
 
 def pointwise(names: str, arity: int = 1, is_float: bool = False) -> Callable[[Function], Function]:
     """Registers a function of `arity` promoted operands. With `is_float`, integers become floats first."""
+    rounds_once = names.split()[0].partition(".")[0] in _ONE_ROUNDING
 
     def register(function: Function) -> Function:
         def translate(*args: Any, **kwargs: Any) -> Any:
             dtype = promoted(*args[:arity])
             dtype = default_float() if is_float and not is_inexact(dtype) else dtype
             is_comparison = expected().dtype == bool  # It rounds a Python number to the tensor's dtype.
+            is_plain = rounds_once and not kwargs and all(getattr(x, "dtype", None) == dtype for x in args[:arity])
 
             def operand(x: Any) -> Any:
                 is_rounded = is_comparison or not is_inexact(dtype)
-                return None if x is None else cast(cast(x, dtype) if is_rounded else x, working(dtype))
+                return x if is_plain else cast(cast(x, dtype) if is_rounded else x, working(dtype))
 
             return function(*map(operand, args[:arity]), *args[arity:], **kwargs)
 
@@ -163,7 +168,7 @@ def power(x: Any, y: Any) -> Any:
     dtype = working(promoted(x, y))
     x = cast(x, dtype)
     if not isinstance(y, Array | complex) and y in range(-2 if is_inexact(dtype) else 0, 4):
-        return lax.integer_pow(x, int(y)) if dtype != np.bool_ else x | (not y)
+        return x if y == 1 else lax.integer_pow(x, int(y)) if dtype != np.bool_ else x | (not y)
     if not isinstance(y, Array) and y in (0.5, -0.5):
         return jnp.sqrt(x) if y > 0 else lax.rsqrt(x)
     x, y = jnp.broadcast_arrays(x, cast(y, dtype))
@@ -191,9 +196,14 @@ def clamp(x: Array, min: Any = None, max: Any = None) -> Array:
     return x if max is None else jnp.minimum(x, cast(max, dtype))
 
 
+@pointwise("lerp.Scalar lerp_.Scalar lerp.Scalar_out", 2)
+def lerp_by_number(start: Array, end: Array, weight: float) -> Array:
+    """Goes from the nearer end, as PyTorch does, so that both ends are exact."""
+    return start + weight * (end - start) if abs(weight) < 0.5 else end + (weight - 1) * (end - start)
+
+
 @pointwise("lerp", 3)
 def lerp(start: Array, end: Array, weight: Array) -> Array:
-    """Goes from the nearer end, as PyTorch does, so that both ends are exact."""
     is_near_start = jnp.abs(weight) < 0.5
     return jnp.where(is_near_start, start, end) + jnp.where(is_near_start, weight, weight - 1) * (end - start)
 

@@ -12,7 +12,7 @@ from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, is_inexact, widened, working
 from meshcut.frontend.torch.ops.helpers import Array, unsupported_if
-from meshcut.frontend.torch.registry import expected, random_key, require, translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, entry, expected, random_key, require, translation
 
 
 def _draw(sampler: Callable[..., Array]) -> Array:
@@ -119,6 +119,9 @@ def gamma(shape: Array, *_: Any, **__: Any) -> Array:
 def dirichlet(shape: Array, *_: Any, **__: Any) -> Array:
     drawn = jax.random.dirichlet(random_key(), widened(shape), dtype=working(shape.dtype))
     return jnp.clip(drawn, _tiny(shape), 1 - float(jnp.finfo(shape.dtype).epsneg))
+
+
+entry(SHAPE_RULES, "binomial _sample_dirichlet")(lambda x, *_, **__: torch.empty_like(x))
 
 
 def _tiny(x: Array) -> float:
