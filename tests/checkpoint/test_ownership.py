@@ -19,6 +19,7 @@ from meshcut.checkpoint import (
     Shards,
     etcd_settings,
     open_log,
+    ownership,
 )
 from meshcut.checkpoint.formats.export import draft_of
 from meshcut.runtime.telemetry.events import EventTail, append_lines, encode_event
@@ -144,3 +145,16 @@ def test_a_directory_whose_log_is_in_etcd_may_be_moved_but_its_copy_is_known(tmp
     assert (etcd_settings.copied_from(original), etcd_settings.copied_from(copy)) == (None, str(original))
     original.rename(tmp_path / "archive")
     assert (etcd_settings.copied_from(tmp_path / "archive"), etcd_settings.copied_from(copy)) == (None, str(original))
+
+
+def test_a_label_that_the_run_itself_adds_during_the_check_is_not_another_runs(tmp_path, monkeypatch):
+    """An agent records its start while the coordinator beside it claims their empty disk."""
+
+    def looks_just_too_early(disk, run_dir, run_id):
+        (run_dir / "shards").mkdir(exist_ok=True)
+        (run_dir / "shards" / ".run-abc").touch()
+        return False
+
+    monkeypatch.setattr(ownership, "_has_label", looks_just_too_early)
+    assert not ownership.is_another_runs(tmp_path, "abc")
+    assert ownership.is_another_runs(tmp_path, "def")

@@ -35,7 +35,8 @@ def is_another_runs(run_dir: str | Path, run_id: str) -> bool:
     """Returns whether the directory is known to have another run's label. With no `run_id` it never is."""
     disk = Disk()
     with contextlib.suppress(OSError):
-        return bool(run_id) and not _has_label(disk, Path(run_dir), run_id) and bool(labels(disk, Path(run_dir)))
+        if run_id and not _has_label(disk, Path(run_dir), run_id):
+            return bool(labels(disk, Path(run_dir)) - {run_id})  # Another process may just have added our label.
     return False
 
 
