@@ -18,7 +18,7 @@ def build(mesh, size="8B"):
         sizes = {"hidden_size": c.width, "intermediate_size": c.hidden, "num_hidden_layers": c.layers}
         heads = {"num_attention_heads": c.heads, "num_key_value_heads": c.kv_heads}
         model = LlamaForCausalLM(LlamaConfig(vocab_size=c.vocab, use_cache=False, **sizes, **heads))
-        model.gradient_checkpointing_enable()
+        model.activation_checkpointing_enable()
         return model, torch.optim.AdamW(model.parameters(), lr=3e-4)
 
     def step(model, optimizer, ids):

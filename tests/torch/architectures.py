@@ -63,7 +63,7 @@ def denoising_loss(model, batch):
 
 def llama():
     model = hf.LlamaForCausalLM(hf.LlamaConfig(**DECODER, tie_word_embeddings=True))
-    model.gradient_checkpointing_enable()
+    model.activation_checkpointing_enable()
     return model
 
 
