@@ -14,7 +14,7 @@ from meshcut.errors import BadInput
 
 @given(st.integers(1, 300), st.text(max_size=3, alphabet="abc"))
 def test_the_shuffle_is_a_permutation(count, key):
-    assert sorted(data._shuffled(index, count, key) for index in range(count)) == list(range(count))
+    assert sorted(data.shuffled(index, count, key) for index in range(count)) == list(range(count))
 
 
 def test_each_pass_over_token_files_takes_every_sequence_once_in_a_new_order(tmp_path):

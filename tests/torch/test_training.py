@@ -364,3 +364,50 @@ def test_evaluation_is_in_eval_mode_and_leaves_training_as_it_was():
     state = initial_state(job)
     want = (batch(0)["x"] @ state["params/0.weight"].T).mean(0)
     np.testing.assert_allclose(job.evaluate(state, job.eval_batch(0))["mean"], want, rtol=1e-4)
+
+
+def test_each_pass_over_a_shuffled_dataset_takes_every_example_once():
+    job = meshcut.torch.job({"data": 1}, making(), step, torch.arange(20), batch_size=20, shuffle=True)
+    first, second = (np.asarray(job.batch(n)[""]).tolist() for n in range(2))
+    assert first != second and sorted(first) == sorted(second) == list(range(20))
+
+
+def test_the_users_own_generators_draw_anew_in_each_step():
+    def make():
+        model, optimizer = making()()
+        model.generators = [torch.Generator().manual_seed(seed) for seed in (1, 1, 2)]
+        return model, optimizer
+
+    def draws(model, optimizer, batch):
+        return {"drawn": torch.stack([torch.rand((), generator=each) for each in (*model.generators, None)])}
+
+    job = meshcut.torch.job({"data": 1}, make, draws, batch)
+    drawn = np.array([each["drawn"] for each in translated(job, initial_state(job), 3).metrics])
+    assert (drawn[:, 0] == drawn[:, 1]).all() and len(np.unique(drawn)) == 9
+
+
+def test_a_variable_that_the_batch_or_the_schedule_sets_is_refused():
+    shared = {"step": 0, "scheduler": None}
+
+    def tells(n):
+        shared["step"] = n
+        return batch(n)
+
+    def schedule(optimizer):
+        shared["scheduler"] = lr_scheduler.StepLR(optimizer, 2)
+        return shared["scheduler"]
+
+    def listens(model, optimizer, batch):
+        return step(model, optimizer, batch) | {"step": shared["step"]}
+
+    with pytest.raises(BadInput, match=r"`batch` changes `shared\[step\]`"):
+        initial_state(meshcut.torch.job({"data": 1}, making(), listens, tells))
+    with pytest.raises(BadInput, match=r"`schedule` changes `shared\[scheduler\]`"):
+        initial_state(meshcut.torch.job({"data": 1}, making(), listens, batch, schedule))
+
+
+def test_an_error_that_eager_pytorch_would_raise_puts_a_nan_in_the_state():
+    job = meshcut.torch.job({"data": 1}, making(), step, lambda n: batch(n) | {"y": np.full(10, n)})
+    for steps, is_nan in ((3, False), (4, True)):
+        state = translated(job, initial_state(job), steps).tensors
+        assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/")) == is_nan

@@ -4,11 +4,9 @@ The user's batch is any nest of dicts, tuples, dataclasses and `BatchEncoding`s.
 arrays by leaf name, and is put together again, with tensors, for the step.
 """
 
-import contextlib
 import copy
 import dataclasses
-import random
-from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Mapping, MutableMapping
 from functools import cached_property
 from typing import Any
 
@@ -16,12 +14,12 @@ import jax
 import numpy as np
 import torch
 
-from meshcut.data import Examples, Rows
+from meshcut.data import Rows
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.job.user_code import user_code
 
-_LEAVES = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
+ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
 
 
 def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -> Any:
@@ -91,7 +89,7 @@ class Batches:
     @cached_property
     def arrays(self) -> dict[str, Any]:
         """The leaves of batch 0 that are arrays or numbers."""
-        return {name: leaf for name, leaf in leaves_of(self.first).items() if isinstance(leaf, _LEAVES)}
+        return {name: leaf for name, leaf in leaves_of(self.first).items() if isinstance(leaf, ARRAYS)}
 
     @cached_property
     def _form(self) -> dict[str, Any]:
@@ -133,75 +131,4 @@ class Batches:
 
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
     """Returns what the program depends on: the dtype of each array, and everything else as it is."""
-    return {name: dtype_in_step(leaf) if isinstance(leaf, _LEAVES) else leaf for name, leaf in leaves.items()}
-
-
-def as_batch_function(source: Any, batch_size: int | None, name: str) -> Callable[[int], Any]:
-    """Returns a batch function as it is, and makes one of a map-style dataset."""
-    if isinstance(source, torch.utils.data.DataLoader | torch.utils.data.IterableDataset):
-        raise BadInput(
-            f"`{name}` is a {type(source).__name__}, which cannot go to the batch of a given step after a failure. "
-            "Give a map-style dataset with batch_size=, or wrap this in meshcut.data.Stream."
-        )
-    if callable(source):
-        return source  # type: ignore[no-any-return]
-    if not (hasattr(source, "__getitem__") and hasattr(source, "__len__")):
-        raise BadInput(f"`{name}` is a {type(source).__name__}. Make it a function of the step's number, or a dataset.")
-    if not batch_size:
-        raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
-    with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
-        return _DatasetBatches(source, batch_size)
-
-
-class _DatasetBatches:
-    """The batches of a map-style dataset, in its own order. Each machine reads only the examples that it needs."""
-
-    def __init__(self, dataset: Any, batch_size: int) -> None:
-        self._examples = _SeededExamples(dataset)
-        self._batches = Examples(self._examples, batch_size)
-
-    def __call__(self, step: int) -> Any:
-        columns = self._batches(step)
-        return map_leaves(lambda name, _: columns.get(name), self._examples.nest(0))
-
-
-class _SeededExamples:
-    """A dataset's examples as flat dicts. Random augmentations are seeded by the index, so a replay is the same."""
-
-    def __init__(self, dataset: Any) -> None:
-        self._dataset = dataset
-
-    def __len__(self) -> int:
-        return len(self._dataset)
-
-    def nest(self, index: int) -> Any:
-        with _seeded(index):
-            return _with_arrays(self._dataset[index])
-
-    def __getitem__(self, index: int) -> dict[str, np.ndarray]:
-        leaves = leaves_of(self.nest(index)).items()
-        arrays = {name: leaf for name, leaf in leaves if isinstance(leaf, _LEAVES)}
-        return {name: array_of(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
-
-
-def _with_arrays(example: Any) -> Any:
-    """Makes an array of each list of numbers, which is how tokenizers return ids."""
-    if isinstance(example, Mapping):
-        return {key: _with_arrays(value) for key, value in example.items()}
-    if isinstance(example, list) and example and all(isinstance(each, int | float) for each in example):
-        return np.asarray(example)
-    return example
-
-
-@contextlib.contextmanager
-def _seeded(seed: int) -> Iterator[None]:
-    states = random.getstate(), np.random.get_state(), torch.get_rng_state()
-    random.seed(seed)
-    np.random.seed(seed % 2**32)
-    torch.default_generator.manual_seed(seed)
-    try:
-        yield
-    finally:
-        random.setstate(states[0])
-        np.random.set_state(states[1])
-        torch.set_rng_state(states[2])
+    return {name: dtype_in_step(leaf) if isinstance(leaf, ARRAYS) else leaf for name, leaf in leaves.items()}

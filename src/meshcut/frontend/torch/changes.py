@@ -9,14 +9,17 @@ from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any
 
+import numpy as np
 import torch
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_unchanged
 from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.session import Session
 from meshcut.frontend.torch.values import Origin
 
 _CLOCKS = ("time", "monotonic", "perf_counter", "process_time")
@@ -75,6 +78,23 @@ def _line_that_changes(has_changed: Callable[[], bool], take_step: Callable[[], 
     finally:
         sys.settrace(previous)
     return found
+
+
+@contextlib.contextmanager
+def keeping_apart(session: Session, function: str) -> Iterator[None]:
+    """Runs a block on real tensors, and refuses it if it changes what the step can reach. Adding to a cache is fine."""
+    before = session.snapshot(with_generators=False)
+    with private.without_modes(), private.without_function_modes():
+        yield
+    for change in before.changes_until(session.snapshot(with_generators=False)):
+        is_added = change.before.key not in change.before.group.contents and change.after.path.endswith("]")
+        copied = change.after.outermost_copy  # Such as the settings that a tokenizer keeps from its last call.
+        if not is_added and (not copied or isinstance(copied.group.owner.thing, np.ndarray)):
+            raise BadInput(
+                f"The job's `{function}` changes `{change.after.path}`, which the step can reach. The step is compiled "
+                "once, in another process, and would never see that.\nPut what changes in the batch. A step can read "
+                'the rate that the schedule has set from optimizer.param_groups[0]["lr"].'
+            )
 
 
 @contextlib.contextmanager

@@ -23,7 +23,7 @@ from meshcut.frontend.torch.session import Code, Session, leaf_name
 @contextlib.contextmanager
 def eager_run(code: Code, program: Program, batches: Batches, eval_batches: Batches | None) -> Iterator["EagerRun"]:
     """Makes the real model, and yields its run. Afterwards the user's variables are as they were."""
-    with code.undone(), torch.random.fork_rng([]):
+    with code.undone(), torch.random.fork_rng([]), torch.compiler.set_stance("force_eager"):
         with devices.as_on_gpu():
             session = Session(code)
         yield EagerRun(session, program.dtypes, {"step": batches, "evaluate": eval_batches or batches})
@@ -48,6 +48,7 @@ class EagerRun:
             if not torch.equal(tensor, value):  # An expanded tensor could not be written.
                 tensor.data.copy_(value)
         batch = self._batches[function].assemble(convert)
+        self._session.restart_generators(self._session.snapshot())
         with devices.as_on_gpu(), _SameDraws(step_key(state) if function == "step" else evaluation_key(state)):
             returned = getattr(self._session, function)(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}

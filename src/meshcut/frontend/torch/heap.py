@@ -155,7 +155,7 @@ class Snapshot:
         for holder in holders_of(found.thing):
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
-            if _ATOMS.issuperset(map(type, contents.values())) and _ATOMS.issuperset(map(type, contents)):
+            if holder.followed is None and _ATOMS.issuperset(map(type, (*contents, *contents.values()))):
                 continue
             group.described = {}
             for key, value in contents.items():
@@ -174,6 +174,10 @@ class Snapshot:
             self.numbers[self._unique(place.path)] = place
             return Number
         return self._link(value, place.path, place)
+
+    def instances(self, kind: type) -> list[Any]:
+        """Returns the objects of a class that were reached."""
+        return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
     def changes_until(self, later: "Snapshot") -> Iterator[Change]:
         """Yields the places that differ in a later snapshot, nearest to the roots first."""

@@ -32,6 +32,7 @@ _OUTPUTS = (io.IOBase, logging.Logger, logging.Handler, threading.Thread)
 _BY_NAME = frozenset({"globals", "vars", "eval", "exec"})
 """A function that names one of these may reach any of its globals."""
 _CACHED = type(functools.cache(len))
+_CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 _TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 
@@ -65,7 +66,7 @@ def holders_of(thing: Any) -> Iterator[Holder]:
             yield _mapping("{path}.{key}", vars(thing), [name for name in vars(thing) if not name.startswith("__")])
     elif isinstance(thing, type):
         if _is_users_class(thing):
-            yield _attributes(thing, [name for name in vars(thing) if name not in ("_abc_impl", "__slotnames__")])
+            yield _of_class(thing)
             yield _fixed(dict(enumerate(thing.__bases__)))
     elif isinstance(thing, types.FunctionType):
         yield from _of_function(thing)
@@ -152,12 +153,20 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, weakref.ref):
         yield _fixed({"referent": thing()})
     elif isinstance(thing, torch.Generator):
-        with private.without_modes():
-            state = thing.get_state().numpy().tobytes()
-        yield Holder("{path}", {0: state}.copy, is_copy=True)
+        yield Holder("{path}", lambda: {0: _state_of(thing)}, lambda state: _set_state(thing, state[0]), followed=())
     elif not hasattr(thing, "__dict__"):
         with contextlib.suppress(Exception):  # Iterators and NumPy's generators show their state only to pickle.
             yield Holder("{path}", dict(enumerate(thing.__reduce_ex__(2)[1:3])).copy, is_copy=True)
+
+
+def _state_of(generator: torch.Generator) -> bytes:
+    with private.without_modes():
+        return generator.get_state().numpy().tobytes()
+
+
+def _set_state(generator: torch.Generator, state: bytes) -> None:
+    with private.without_modes():
+        generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
 
 
 @functools.cache
@@ -200,11 +209,7 @@ def _globals(variables: dict[str, Any], names: list[str]) -> Holder:
 
 
 def _attributes(thing: Any, names: list[str]) -> Holder:
-    is_class = isinstance(thing, type)
-
     def read() -> dict[str, Any]:
-        if is_class:
-            return {name: vars(thing)[name] for name in names if name in vars(thing)}
         return {name: getattr(thing, name) for name in names if hasattr(thing, name)}
 
     def write(contents: dict[str, Any]) -> None:
@@ -212,6 +217,20 @@ def _attributes(thing: Any, names: list[str]) -> Holder:
         for name, value in contents.items():
             if name not in held or held[name] is not value:
                 setattr(thing, name, value)
+
+    return Holder("{path}.{key}", read, write)
+
+
+def _of_class(kind: type) -> Holder:
+    def read() -> dict[str, Any]:
+        return {name: value for name, value in vars(kind).items() if name not in _CACHES_OF_CLASSES}
+
+    def write(contents: dict[str, Any]) -> None:
+        for name in read().keys() - contents.keys():
+            delattr(kind, name)
+        for name, value in contents.items():
+            if name not in vars(kind) or vars(kind)[name] is not value:
+                setattr(kind, name, value)
 
     return Holder("{path}.{key}", read, write)
 

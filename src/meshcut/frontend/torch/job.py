@@ -9,7 +9,8 @@ import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import Batches, as_batch_function
+from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.datasets import as_batch_function
 from meshcut.frontend.torch.eager import eager_run
 from meshcut.frontend.torch.folder import describe_folder
 from meshcut.frontend.torch.program import Program
@@ -29,6 +30,7 @@ def job(
     schedule: Callable[[Any], Any] | None = None,
     *,
     batch_size: int | None = None,
+    shuffle: bool = False,
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,
     tokenizer: Any = None,
@@ -50,6 +52,7 @@ def job(
         batch: Makes a nest of arrays or tensors from the number of a step. It may also be a map-style dataset.
         schedule: Takes the optimizer and returns a scheduler.
         batch_size: How many examples of a dataset make a batch.
+        shuffle: Whether each pass over a dataset has a new order.
         evaluate: Takes the model and a batch, and returns metrics. It runs in eval mode, without gradients.
         eval_batch: The same as `batch`, for `evaluate`.
         tokenizer: What an export includes, in place of the tokenizer that was published with the model.
@@ -59,10 +62,10 @@ def job(
     for name, function in (("make", make), ("step", step), ("schedule", schedule), ("evaluate", evaluate)):
         if not callable(function) and (function is not None or name in ("make", "step")):
             raise BadInput(f"The job's `{name}` is a {type(function).__name__}. Make it a function.")
-    batches = Batches(as_batch_function(batch, batch_size, "batch"), "batch")
+    batches = Batches(as_batch_function(batch, batch_size, shuffle, "batch"), "batch")
     eval_batches = None
     if eval_batch is not None:
-        eval_batches = Batches(as_batch_function(eval_batch, batch_size, "eval_batch"), "eval_batch")
+        eval_batches = Batches(as_batch_function(eval_batch, batch_size, False, "eval_batch"), "eval_batch")
     it = _Translation(Code(make, step, schedule, evaluate), batches, eval_batches if evaluate else None, tokenizer)
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}

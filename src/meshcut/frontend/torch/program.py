@@ -14,6 +14,7 @@ import numpy as np
 
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import stored_behind
 from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, recording
@@ -42,6 +43,7 @@ class Program:
                     self._merge(recorder, first, later)
                     if self._merged.selects:  # The steps differ, and a third shows whether that is all.
                         _require_same(later, recorder.later_step(batches))
+                    recorder.require_batches_apart(batches)
                     self._evaluated = recorder.evaluate(eval_batches) if eval_batches else Recorded({})
                     break
         self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
@@ -114,10 +116,14 @@ class Program:
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
 
     def evaluate(self, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
-        """Returns the metrics of an evaluation."""
-        return _narrowed(self._emit(self._evaluated.metrics, state, batch, evaluation_key(state)))
+        """Returns the metrics of an evaluation. Its floats are NaN if eager PyTorch would have raised an error."""
+        results = self._emit(dict(enumerate(self._evaluated.values)), state, batch, evaluation_key(state))
+        arrays, count = list(results.values()), len(self._evaluated.metrics)
+        metrics = _narrowed(dict(zip(self._evaluated.metrics, arrays[:count], strict=True)))
+        is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
+        return {name: jnp.where(is_sound, x, jnp.nan) if is_inexact(x.dtype) else x for name, x in metrics.items()}
 
-    def _emit(self, results: Mapping[str, Value], state: Any, batch: Any, key: Any) -> dict[str, Any]:
+    def _emit(self, results: Mapping[Any, Value], state: Any, batch: Any, key: Any) -> dict[Any, Any]:
         def array_for(call: Call) -> Any:
             (source, name), dtype = self._sources[call], call.arrays[0].dtype
             if source == "state":

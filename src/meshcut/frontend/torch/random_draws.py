@@ -20,6 +20,12 @@ _UNIFORM = (torch.ops.aten.rand.default, torch.ops.aten.rand_like.default)
 _COMPARISONS = {getattr(torch.ops.aten, name).Scalar: getattr(operator, name) for name in ("lt", "le", "gt", "ge")}
 
 
+def restart(generator: torch.Generator, stream: int) -> None:
+    """Readies a generator that lives from step to step, so that its draws are new in each step, and its own."""
+    with private.without_modes(), private.without_function_modes():
+        torch.empty((1 << 17) + stream % (1 << 20), dtype=torch.int64).random_(generator=generator.manual_seed(_SEED))
+
+
 class Draws:
     """The draws of one step, or of the making of a model."""
 

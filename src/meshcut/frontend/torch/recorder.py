@@ -97,7 +97,10 @@ class Recorder:
             return None
         if not isinstance(self.session.optimizer, torch.optim.Optimizer):
             raise BadInput("A schedule needs make() to return a single optimizer. Give it one group for each rate.")
-        schedule = Schedule(self.session.code.schedule, self.session.optimizer)
+        settings = settings_of(self.session.optimizer).items()
+        apply_settings(self.session.optimizer, {name: x.item() for name, x in settings if isinstance(x, torch.Tensor)})
+        with changes.keeping_apart(self.session, "schedule"):
+            schedule = Schedule(self.session.code.schedule, self.session.optimizer)
         apply_settings(self.session.optimizer, schedule.first)
         return schedule
 
@@ -157,6 +160,7 @@ class Recorder:
         self._replay.begin_step(self._key.call.arrays[0])
         self._replay.key, self._start = self._key, values.next_serial()
         self._bind_state()
+        self.session.restart_generators(self._snapshot)
         return batches.assemble(convert)
 
     @contextlib.contextmanager
@@ -212,7 +216,13 @@ class Recorder:
         """Records the evaluation. Nothing else can be recorded after it."""
         batch = self._begin(batches)
         with tracing_python_math(self.session.code.namespaces):
-            return self._finished(Recorded({}, self._metrics(self.session.evaluate(batch), "evaluate")))
+            metrics = self._metrics(self.session.evaluate(batch), "evaluate")
+        return self._finished(Recorded({}, metrics, self._checks()))
+
+    def require_batches_apart(self, batches: Batches) -> None:
+        """Refuses a batch function that tells the step something through a variable, and not through the batch."""
+        with changes.keeping_apart(self.session, "batch"), contextlib.suppress(Exception):  # The run will report it.
+            batches(1)
 
     def results(self, first: Recorded, later: Recorded) -> tuple[dict[str, Value], dict[str, Value]]:
         """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""

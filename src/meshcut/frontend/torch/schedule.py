@@ -24,6 +24,7 @@ _REMEMBERED_STEPS = 4096
 """A recovery goes back to the latest commit, and so mostly finds its steps among these."""
 _WITHOUT_MEMORY = (lr_scheduler.LambdaLR, lr_scheduler.OneCycleLR, lr_scheduler.CyclicLR)
 """The schedulers whose values depend on `last_epoch` alone, so that they can jump to any step."""
+_SET_BY_SCHEDULERS = ("param_groups", "step", "_opt_called")
 
 Settings = dict[str, Any]
 """The optimizer's settings, by names such as "0/lr" and "0/betas/1", which begin with the number of a group."""
@@ -110,7 +111,7 @@ class Schedule:
             ) from None
 
     def _find_varying(self) -> list[str]:
-        varying = {name for name in self.first if name.endswith("/lr")}
+        varying = {name for name, value in self.first.items() if name.endswith("/lr") and value is not None}
         with warnings.catch_warnings(action="ignore"):
             for _ in range(PROBED_STEPS):
                 try:
@@ -118,7 +119,14 @@ class Schedule:
                 except Exception:  # A short schedule has ended. A run that gets here will report that.
                     break
                 varying.update(self._changed(settings_of(self._optimizer)))
-        return [name for name, value in self.first.items() if name in varying and isinstance(value, Real)]
+        odd = [name for name in varying if isinstance(self.first[name], bool) or not isinstance(self.first[name], Real)]
+        own, original = vars(self._optimizer), vars(self._original)
+        odd += [name for name in own.keys() - _SET_BY_SCHEDULERS if original.get(name) is not own[name]]
+        if odd:
+            raise BadInput(
+                f'The schedule changes the optimizer\'s "{min(odd)}". Only the numbers in its param_groups may change.'
+            )
+        return [name for name in self.first if name in varying]
 
     def _changed(self, settings: Settings) -> list[str]:
         return [name for name, value in self.first.items() if value is not settings[name] and value != settings[name]]

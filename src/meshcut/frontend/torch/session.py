@@ -10,6 +10,7 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch import random_draws
 from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -57,8 +58,15 @@ class Session:
                 "nn.ModuleDict."
             )
         self.code, self.model, self.optimizer = code, made[0], made[1]
+        self._seeds: dict[torch.Generator, int] = {}
         found = leaves_of(self.optimizer).values()
         self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
+
+    def restart_generators(self, snapshot: Snapshot) -> None:
+        """Readies the user's own generators for a step. Two that had the same seed still draw the same."""
+        for generator in snapshot.instances(torch.Generator):
+            if generator is not torch.default_generator:
+                random_draws.restart(generator, self._seeds.setdefault(generator, hash((generator.initial_seed(),))))
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
@@ -86,18 +94,18 @@ class Session:
                 names.setdefault(id(each), name)
         return names
 
-    def snapshot(self) -> Snapshot:
-        """Returns all the state that the next step can reach."""
+    def snapshot(self, with_generators: bool = True) -> Snapshot:
+        """Returns all the state that the next step can reach, with that of Python's and NumPy's own generators."""
         storages: dict[int, str] = {}
 
         def identify(tensor: torch.Tensor, path: str) -> Any:
             if not isinstance(tensor, TracedTensor):
-                return id(tensor)
+                return id(tensor), None if tensor.is_inference() else tensor._version
             owner = storages.setdefault(storage_id(tensor), path)
             return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
 
         roots = {"model": self.model, "optimizer": self.optimizer, "step": self.code.step}
-        roots |= {"evaluate": self.code.evaluate, **_generators()}
+        roots |= {"evaluate": self.code.evaluate, **(_generators() if with_generators else {})}
         roots["PyTorch's settings"] = {"grad_enabled": torch.is_grad_enabled(), "dtype": torch.get_default_dtype()}
         with torch._C.DisableTorchFunction():
             return Snapshot(roots, self.names(), identify)

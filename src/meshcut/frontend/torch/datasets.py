@@ -1,0 +1,88 @@
+"""Makes a batch function of a map-style dataset. Each machine reads only the examples that it needs."""
+
+import contextlib
+import random
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+
+from meshcut.corpus import hash_dataset
+from meshcut.data import Examples, shuffled
+from meshcut.errors import BadInput
+from meshcut.frontend.torch.batches import ARRAYS, leaves_of, map_leaves
+from meshcut.frontend.torch.dtypes import array_of
+from meshcut.job.user_code import user_code
+
+_HASHED_EXAMPLES = 64
+
+
+def as_batch_function(source: Any, batch_size: int | None, shuffle: bool, name: str) -> Callable[[int], Any]:
+    """Returns a batch function as it is, and makes one of a map-style dataset."""
+    if isinstance(source, torch.utils.data.DataLoader | torch.utils.data.IterableDataset):
+        raise BadInput(
+            f"`{name}` is a {type(source).__name__}, which cannot go to the batch of a given step after a failure. "
+            "Give a map-style dataset with batch_size=, or wrap this in meshcut.data.Stream."
+        )
+    if callable(source):
+        return source  # type: ignore[no-any-return]
+    if not (hasattr(source, "__getitem__") and hasattr(source, "__len__")):
+        raise BadInput(f"`{name}` is a {type(source).__name__}. Make it a function of the step's number, or a dataset.")
+    if not batch_size:
+        raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
+    with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
+        return _Batches(source, batch_size, shuffle)
+
+
+class _Batches(Examples):
+    """The batches of a dataset. Random augmentations are seeded by the example's position, so a replay is the same."""
+
+    def __init__(self, dataset: Any, batch_size: int, shuffle: bool) -> None:
+        if not len(dataset):
+            raise BadInput("The dataset has no examples. Check where it reads them from.")
+        self._dataset, self._shuffle = dataset, shuffle
+        self._form = self._read(0, seed=0)
+        super().__init__(dataset, batch_size)
+
+    def hash_corpus(self) -> int:
+        """Returns a hash of some examples. PyTorch's are not arrays, and may be random."""
+        count = len(self._dataset)
+        return hash_dataset([count, *map(self._example, range(0, count, max(count // _HASHED_EXAMPLES, 1)))])
+
+    def __call__(self, step: int) -> Any:
+        columns = super().__call__(step)
+        return map_leaves(lambda name, _: columns.get(name), self._form)
+
+    def _example(self, position: int) -> dict[str, Any]:
+        passes, index = divmod(position, count := len(self._dataset))
+        leaves = leaves_of(self._read(shuffled(index, count, str(passes)) if self._shuffle else index, position))
+        arrays = {name: leaf for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
+        return {name: array_of(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
+
+    def _read(self, index: int, seed: int) -> Any:
+        with _seeded(seed):
+            return _with_arrays(self._dataset[index])
+
+
+def _with_arrays(example: Any) -> Any:
+    """Makes an array of each list of numbers, which is how tokenizers return ids."""
+    if isinstance(example, Mapping):
+        return {key: _with_arrays(value) for key, value in example.items()}
+    if isinstance(example, list) and example and all(isinstance(each, int | float) for each in example):
+        return np.asarray(example)
+    return example
+
+
+@contextlib.contextmanager
+def _seeded(seed: int) -> Iterator[None]:
+    states = random.getstate(), np.random.get_state(), torch.get_rng_state()
+    random.seed(seed)
+    np.random.seed(seed % 2**32)
+    torch.default_generator.manual_seed(seed)
+    try:
+        yield
+    finally:
+        random.setstate(states[0])
+        np.random.set_state(states[1])
+        torch.set_rng_state(states[2])
