@@ -17,10 +17,17 @@ An independent review tried these on the 61 cases of `tests/passes/test_meetings
 | **`where(p != p, nan, p)` after each product** | pass | pass | 0.42 to 0.44 | Chosen, in 4ae18302 |
 
 We also considered guarding only the products that can reach a sum. That is another analysis to get wrong, and XLA moves operations after it has run.
+At first only `mul`, `div`, `square` and `integer_pow` were guarded. An independent test then found seven more ways to write a product, such as `a ** 2.0` and
+`log2(a)`. So the list was turned round: every elementwise function that rounds is guarded unless it is a sum or a cast, and so are the operations that multiply along an axis.
+The figures below are for the first list.
 Complex products are guarded part by part, so that `inf + nan j` keeps its infinity.
 
 The review also removed the storing of twins, which are the two sides of `f(h) == f(max(h))`. We kept it: XLA has other ways to treat the sides
 differently, such as folding constants on one of them, and twins are rare enough to cost nothing.
+
+**Divisions are left to XLA.** It turns `a / broadcast(s)` into `a * broadcast(1 / s)`, and we saw it do so on only one side of `a / s - b / s`, which then missed zero in 239 of
+1,920 places. `jax.jit` misses it too, so this is outside the promise to match one device. Making the divisor depend on the dividend would force true divisions, but then
+`round(x / scale)` would differ from `jax.jit`, which is the reference, in every quantised model. We did not build that. docs/numerics.md states the limit.
 
 ## What it costs
 

@@ -505,6 +505,12 @@ OF_PARTS = {
     "whole numbers": lambda t: jnp.floor(t)[1:] * 1.3 - jnp.floor(t)[:-1] * 1.3,
     "integers": lambda t: t[1:] * t.astype(int)[1:] - t[:-1] * t.astype(int)[:-1],
     "complex numbers": lambda t: jnp.abs(t[1:] * (1.3 + 0.7j) - t[:-1] * (1.3 + 0.7j)),
+    "float powers": lambda t: t[1:] ** 2.0 - t[:-1] ** 2.0,
+    "logarithms": lambda t: (jnp.log10(t[1:]) - jnp.log10(t[:-1])) * 1e6,
+    "products along an axis": lambda t: jnp.stack([t[1:], t[1:]]).prod(0) - jnp.stack([t[:-1], t[:-1]]).prod(0),
+    "einsums that sum nothing": lambda t: (
+        jnp.einsum("ij,j->ij", t[1:], SCALES) - jnp.einsum("ij,j->ij", t[:-1], SCALES)
+    ),
     "cubes": lambda t: t[1:] ** 3 - t[:-1] ** 3,
 }
 

@@ -9,6 +9,7 @@ of float operands is an outcome. The tables below list the exceptions. passes/de
 """
 
 import enum
+import math
 from functools import cache
 from typing import Any
 
@@ -17,7 +18,7 @@ import numpy as np
 from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import Op, Value
-from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE
+from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE, ROUND_TERMS
 from meshcut.rules.registry import RULES, has_built_in_rule
 from meshcut.sharding import ReduceOp
 
@@ -55,6 +56,7 @@ _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
 _SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
 """Each of these has an infinite slope, or no value, at 0 or 1."""
 _MATMULS = {"conv_general_dilated", "dot_general", "ragged_dot_general"}
+_SUMS = ("add", "add_any", "sub")
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
 """These choose pivots, signs or an order for their vectors."""
@@ -130,6 +132,22 @@ def is_cut(op: Op) -> bool:
 def is_product(op: Op) -> bool:
     """Returns whether XLA may fuse an operation into a sum that reads it, and so leave its result unrounded."""
     return name_of(op) in ("div", "integer_pow", "mul", "square")
+
+
+def may_end_in_product(op: Op) -> bool:
+    """Returns whether the last step of an operation may be a multiplication, in whatever way XLA writes it out.
+
+    That holds for any elementwise function that rounds, other than a sum or a cast: `log2(x)` is `log(x) * c`.
+    """
+    name = name_of(op)
+    if name == "dot_general":
+        (contracted, _), _ = op.params["dimension_numbers"]
+        stage_dim = op.params["per_stage"].stage_dims[0] if op.name == "per_stage" else None
+        shape = [size for dim, size in enumerate(op.operands[0].shape) if dim != stage_dim]
+        return math.prod(shape[dim] for dim in contracted) == 1
+    if is_elementwise(op):
+        return arithmetic_of(op) is not Arithmetic.EXACT and name not in (*_SUMS, *_CASTS, ROUND_TERMS)
+    return name in ("cumprod", "reduce", "reduce_prod", "scatter-mul") and arithmetic_of(op) is not Arithmetic.EXACT
 
 
 def zeros_kept_from(op: Op) -> list[Value]:
