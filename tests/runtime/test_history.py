@@ -3,13 +3,15 @@
 import fcntl
 import json
 import os
+import random
 import time
+from pathlib import Path
 
 import pytest
 
 from meshcut import checkpoint
 from meshcut.checkpoint import ownership
-from meshcut.runtime.telemetry import events
+from meshcut.runtime.telemetry import bookmark, events, summary
 from meshcut.runtime.telemetry.status import run_status
 from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.runtime.commands import eventually, files_of
@@ -91,6 +93,78 @@ def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
     status = run_status(tmp_path)
     assert status.goodput_kept == pytest.approx(kept[-1] / (kept[-1] + 40), abs=0.02)
     assert status.steps_missing_from_history == 100 - len(kept)
+
+
+def eventful_history(seed):
+    """Returns the lines of a run with replays, NaNs, slow machines, and aborts that arrive late."""
+    chance, step, lines = random.Random(seed), 0, []
+    for generation in range(1, 9):
+        host, fault = f"m{chance.randrange(3)}", {"step": step, "reason": f"fault {generation}"}
+        found = [("worker_started", {"rank": 0, "host": host}), ("resume", {"step": step})]
+        found += [("step", {"step": n, "metrics": {"n": n}}) for n in range(step + 1, step + chance.randrange(1, 90))]
+        others = [("nan", {"step": step + 3, "leaf": "w"}), ("slow", {"host": host, "reason": "it lags"})]
+        others += [("commit", {"slowest": {"rank": 0, "busy_s": generation, "fastest_busy_s": 1}}), ("failure", fault)]
+        others += [("abort", fault | {"generation": generation}), ("abort", fault | {"generation": generation - 1})]
+        found += chance.sample([*others, ("waiting", {"reason": "a machine"})], 5)
+        lines += [
+            events.encode_event(kind, fields | {"time": 1e9 + len(lines) + n}) for n, (kind, fields) in enumerate(found)
+        ]
+        step += chance.randrange(60)
+    return lines
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_bookmark_changes_nothing_that_status_says(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(summary, "BOOKMARK_EVERY_BYTES", 1)
+    monkeypatch.setattr(events, "BLOCK_BYTES", 500)
+    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 100)
+    lines = eventful_history(seed)
+    for start in range(0, len(lines), 50):
+        events.append_lines(tmp_path, b"".join(lines[start : start + 45]))
+        summary.move_bookmark(tmp_path)
+        events.append_lines(tmp_path, b"".join(lines[start + 45 : start + 50]))
+    with_bookmark = run_status(tmp_path)
+    (tmp_path / "events.summary").unlink()
+    assert with_bookmark == run_status(tmp_path) and with_bookmark.failures
+    recorded = {event["step"] for event in events.decode_events(lines) if event["event"] == "step"}
+    assert with_bookmark.steps_missing_from_history == len(set(range(1, 101)) - recorded)
+
+
+def write_steps(run_dir, steps):
+    lines = (events.encode_event("step", {"step": n, "metrics": {"pad": "x" * 1000}}) for n in steps)
+    events.append_lines(run_dir, b"".join(lines))
+
+
+@pytest.mark.parametrize("damage", ["cut short", "replaced", "garbled bookmark"])
+def test_a_bookmark_that_does_not_fit_the_history_is_ignored(tmp_path, damage):
+    write_steps(tmp_path, range(1, 2001))
+    summary.move_bookmark(tmp_path)
+    path = events.events_path(tmp_path)
+    assert bookmark.read_bookmark(path).offset == path.stat().st_size
+    if damage == "garbled bookmark":
+        (tmp_path / "events.summary").write_bytes(b"\x83zeros")
+    else:
+        os.truncate(path, 0)
+        write_steps(tmp_path, range(1, 1001) if damage == "cut short" else range(2001, 5001))
+    expected = {"cut short": range(1, 1001), "replaced": range(2001, 5001), "garbled bookmark": range(1, 2001)}
+    assert list(summary.summarize(tmp_path)[0].recorded_steps(10**6)) == [expected[damage]]
+
+
+def test_neither_status_nor_a_new_leader_reads_the_history_before_the_bookmark(tmp_path):
+    def bytes_read():
+        return int(Path("/proc/self/io").read_text().split()[1])
+
+    write_steps(tmp_path, range(1, 30_001))
+    events.append_lines(tmp_path, events.encode_event("commit", {"step": 30_000}))
+    with summary.keeping_summary(tmp_path, ""):
+        eventually((tmp_path / "events.summary").exists, 30)
+    write_steps(tmp_path, [30_001])
+    before, writer = bytes_read(), events.EventWriter(tmp_path)
+    writer.record_if_missing("commit", {"step": 30_000})
+    writer.close()
+    assert run_status(tmp_path).step == 30_001
+    assert bytes_read() - before < events.events_path(tmp_path).stat().st_size / 10
+    assert [event["event"] for event in events.read_events(tmp_path)].count("commit") == 1
 
 
 @pytest.mark.parametrize("first", ["run", "other"])

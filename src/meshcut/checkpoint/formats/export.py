@@ -24,7 +24,7 @@ WINDOW_BYTES = 1 << 25
 """The most array data that an export holds at a time."""
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""
-_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "etcd.json", FOLDER_FILE}
+_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "events.summary", "etcd.json", FOLDER_FILE}
 FLOAT_DTYPES = ("float32", "bfloat16", "float16", "float64")
 """The dtypes to which an export can convert floats."""
 

@@ -52,10 +52,11 @@ class Reporter:
 
     def forward_new_events(self) -> None:
         """Passes on the events that have been written since the last call."""
-        for event in decode_events(self._tail.read() if self._tail else []):
-            if event["time"] >= self._news_since:
-                self._count(event)
-                self._tell(event)
+        for lines in self._tail.blocks() if self._tail else ():
+            for event in decode_events(lines):
+                if event["time"] >= self._news_since:
+                    self._count(event)
+                    self._tell(event)
 
     def result(self, bundle: Bundle, outcome: Outcome, stopped_by: int | None) -> TrainResult:
         """Combines the plan's figures, the coordinator's outcome and what the events showed."""

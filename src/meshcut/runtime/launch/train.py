@@ -48,6 +48,7 @@ from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
 from meshcut.runtime.telemetry.events import Observer
+from meshcut.runtime.telemetry.summary import keeping_summary
 from meshcut.runtime.telemetry.timeline import read_timeline
 from meshcut.threads import in_background
 
@@ -176,6 +177,7 @@ def _launch(
                 return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
+    stack.enter_context(keeping_summary(training.run_dir, log.run_id))
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path)

@@ -18,7 +18,7 @@ from meshcut.rpc import tcp
 from meshcut.runtime.config import EventLines
 from meshcut.runtime.os.supervisor import Done
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
-from meshcut.runtime.telemetry.events import EventTail
+from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail
 
 logger = logging.getLogger(__name__)
 
@@ -129,9 +129,10 @@ async def mirror_events(tail: EventTail, channel: rpc.Channel, wanted: Callable[
     """Sends the wanted lines of this machine's events.jsonl, old and new, to a coordinator that cannot see its disk."""
     with contextlib.suppress(rpc.ChannelClosed):
         while not channel.closed:
-            lines = await asyncio.to_thread(lambda: list(filter(wanted, tail.read())))
+            offset, lines = tail.offset, await asyncio.to_thread(lambda: list(filter(wanted, tail.read_block())))
             placed = zip(itertools.accumulate(map(len, lines)), lines, strict=True)
             for _, part in itertools.groupby(placed, key=lambda each: each[0] // MIRROR_PART_BYTES):
                 channel.send(EventLines([line for _, line in part]))
                 await channel.drain()
-            await asyncio.sleep(MIRROR_EVERY_S)
+            if tail.offset - offset < BLOCK_BYTES // 2:  # It has caught up.
+                await asyncio.sleep(MIRROR_EVERY_S)
