@@ -4,6 +4,7 @@ import gc
 import os
 import socket
 import ssl
+import tracemalloc
 from unittest import mock
 
 import msgspec
@@ -248,6 +249,40 @@ def test_a_cancelled_receive_keeps_its_place():
             await asyncio.wait_for(channel.receive(), 0.05)
         far.sendall(frame[9:])
         assert await channel.receive() == Note("in two halves")
+
+    asyncio.run(main())
+
+
+def test_closed_connections_hold_no_buffers_while_they_linger():
+    async def main():
+        async with echo_server() as (address, _):
+            tracemalloc.start()
+            for _ in range(40):
+                with contextlib.closing(await rpc.connect(address, SECRET, Note)) as channel:
+                    await assert_echoes(channel, Note("once"))
+            gc.collect()
+            held, _ = tracemalloc.get_traced_memory()
+            tracemalloc.stop()
+            assert held < 4e6  # Each end of a connection has a buffer of 256 kB.
+
+    asyncio.run(main())
+
+
+def test_a_closed_connection_whose_peer_does_not_read_is_dropped(monkeypatch):
+    monkeypatch.setattr("meshcut.rpc.channel.LINGER_S", 0.05)
+
+    async def main():
+        listening = await rpc.listen(rpc.Address(), SECRET, Note, lambda _: asyncio.Event().wait())
+        with contextlib.closing(listening):
+            channel = await rpc.connect(listening.address, SECRET, Note)
+            channel.send(Note("unread", bytes(50_000_000)))
+            sock = channel._socket
+            channel.close()
+            del channel
+            gc.collect()
+            async with asyncio.timeout(20):
+                while sock.fileno() >= 0:
+                    await asyncio.sleep(0.01)
 
     asyncio.run(main())
 

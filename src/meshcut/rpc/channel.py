@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import weakref
 from typing import Any
 
 from meshcut.rpc import frames
@@ -28,6 +29,7 @@ class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, incoming: Any) -> None:
         self._reader = reader
         self._writer = writer
+        self._socket = writer.get_extra_info("socket")
         self._incoming = incoming
         self._body_bytes: int | None = None
         self._loop = asyncio.get_running_loop()
@@ -43,12 +45,12 @@ class Channel:
     @property
     def is_retransmitting(self) -> bool:
         """Whether a new message would wait behind one that was lost. Only a channel over TCP can say."""
-        return self.closed or tcp_info(self._writer.get_extra_info("socket")).timeouts > 0
+        return self.closed or tcp_info(self._socket).timeouts > 0
 
     @property
     def acked_bytes(self) -> int:
         """How much the peer's kernel has acknowledged, or 0 once the channel is closed. It must be over TCP."""
-        return 0 if self.closed else tcp_info(self._writer.get_extra_info("socket")).acked_bytes
+        return 0 if self.closed else tcp_info(self._socket).acked_bytes
 
     def send(self, message: Any) -> None:
         """Queues a message. It never waits, so one stuck peer cannot hold up others. Failures show in `receive`."""
@@ -82,12 +84,7 @@ class Channel:
         """Closes the channel. Messages that are already queued get `LINGER_S` to leave."""
         if not self.closed and not self._loop.is_closed():
             self._writer.close()
-            self._loop.call_later(LINGER_S, self._drop_unsent)
-
-    def _drop_unsent(self) -> None:
-        transport = self._writer.transport
-        if not self._reader.at_eof() and self._reader.exception() is None:
-            transport.abort()
+            self._loop.call_later(LINGER_S, _drop_unsent, self._socket, weakref.ref(self._writer.transport))
 
     def __aiter__(self) -> "Channel":
         return self
@@ -125,6 +122,12 @@ def connection_failure(address: Address, error: OSError) -> ChannelClosed:
     if isinstance(error, ssl.SSLCertVerificationError):
         return WrongSecret(f"{address} has a different secret")
     return ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}")
+
+
+def _drop_unsent(sock: socket.socket, transport: weakref.ref[asyncio.WriteTransport]) -> None:
+    """Aborts a connection that has not ended. The reference is weak, since each one that has would hold 256 kB."""
+    if sock.fileno() >= 0 and (unfinished := transport()):
+        unfinished.abort()
 
 
 def _host(name: Any) -> str:
