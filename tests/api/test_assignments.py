@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+import types
 import warnings
 
 import pytest
@@ -30,6 +31,18 @@ class Kind(enum.Enum):
 @dataclasses.dataclass(slots=True)
 class Model:
     width: int = 1
+
+@dataclasses.dataclass
+class Settings:
+    def __post_init__(self): self._rate = 1
+    rate = property(lambda self: self._rate, lambda self, value: setattr(self, "_rate", value))
+    @functools.cached_property
+    def scale(self): return 1
+
+@jax.custom_vjp
+def clip(x): return x
+clip.defvjp(lambda x: (x, None), lambda _, g: (g,))
+SETTINGS, SCHEDULE = Settings(), optax.warmup_cosine_decay_schedule(0, 1, 10, 100)
 
 class Defaults:
     depth = 1
@@ -68,6 +81,10 @@ ASSIGNMENTS = [
     "tanh = jnp.sin",
     "MODEL.width = 2",
     "KIND = Kind.B",
+    "SETTINGS.rate = 5",
+    "SETTINGS.scale = 5",
+    "SCHEDULE = optax.warmup_cosine_decay_schedule(0, 1, 10, 101)",
+    "clip.defvjp(lambda x: (x, None), lambda _, g: (2 * g,))",
     "LAYER = nn.Dense(3)",
     "STREAM = meshcut.data.Stream([np.ones(2)] * 3)",
     "Defaults.depth = 2",
@@ -92,7 +109,7 @@ def imported(tmp_path, monkeypatch):
 
 
 def refuse(module):
-    assignments.refuse_assignments([module.__file__], Surroundings.here())
+    assignments.refuse_assignments({module.__name__: module.__file__}, Surroundings.here())
 
 
 @pytest.mark.parametrize("assignment", ASSIGNMENTS)
@@ -108,6 +125,7 @@ def test_a_module_that_has_only_been_used_is_accepted_and_one_that_is_assigned_t
     importlib.import_module("flax.linen").Dense(1)  # Flax numbers its modules.
     config = imported(CONFIG)
     config.LAYER.init(config.KEY, config.ON_DEVICE), config.STREAM(1), config.OPTIMIZER.init(1.0)
+    config.SETTINGS.scale, config.SCHEDULE(20), config.jax.grad(config.clip)(1.0)
     config.loss(1.0), config.schedule(1), config.Model(2), config.Kind(2), config.log.info("a"), str(config.FOLDER)
     with warnings.catch_warnings(action="error"):
         refuse(config)
@@ -134,3 +152,15 @@ def test_a_value_that_no_two_imports_share_is_warned_of_and_refused_once_it_chan
     config.LABEL = 0
     with pytest.raises(BadInput):
         refuse(config)
+
+
+@pytest.mark.processes
+def test_a_global_that_was_deleted_and_a_module_that_was_replaced_are_refused(imported, monkeypatch):
+    config = imported("CLIP = 1")
+    del config.CLIP
+    with pytest.raises(BadInput, match=r"sweep_config.CLIP"):
+        refuse(config)
+    for other in (types.ModuleType("sweep_config"), types.SimpleNamespace(CLIP=2), assignments):
+        with monkeypatch.context() as patch, pytest.raises(BadInput, match="has been replaced"):
+            patch.setitem(sys.modules, "sweep_config", other)
+            refuse(config)

@@ -60,7 +60,7 @@ class JobFile:
         """Has the child call a function that loads the job. It refuses if the caller has assigned to its modules."""
         return child.call(functools.partial(_vetted, self.path, function), {**callbacks, "vet": self._vet})
 
-    def _vet(self, files: list[str]) -> list[str] | BadInput:
+    def _vet(self, files: dict[str, str]) -> list[str] | BadInput:
         """Returns a refusal for the child to raise, so that it cleans up as after any other."""
         from meshcut.job.assignments import refuse_assignments
 
@@ -77,7 +77,7 @@ class Vetting:
         self.is_done = False
 
     def __call__(self, code: JobCode) -> JobCode:
-        files = [file.path for file in (code.job_file, *code.modules.values())]
+        files = {name: file.path for name, file in {"": code.job_file, **code.modules}.items()}
         self.is_done = True
         if isinstance(answer := ask_caller("vet", files), BadInput):
             raise answer

@@ -16,8 +16,7 @@ import os
 import sys
 import warnings
 import weakref
-from collections.abc import Collection, Iterable
-from dataclasses import fields, is_dataclass
+from collections.abc import Iterable, Mapping
 from functools import cached_property, partial
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
@@ -28,7 +27,7 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings
-from meshcut.own_code import is_users_code, is_users_module, loaded_namespaces
+from meshcut.own_code import installed_path, is_users_code, is_users_module, loaded_namespaces
 
 Globals = dict[str, int]
 """A hash of each value of a module, by name."""
@@ -38,20 +37,27 @@ _accepted: weakref.WeakKeyDictionary[ModuleType, Globals] = weakref.WeakKeyDicti
 _SCALARS = (type(None), bool, int, float, complex, str, bytes)
 
 
-def refuse_assignments(job_files: Collection[str], surroundings: Surroundings) -> list[str]:
-    """Raises BadInput if the module of one of these files has a value here that importing it afresh does not give.
+def refuse_assignments(job_files: Mapping[str, str], surroundings: Surroundings) -> list[str]:
+    """Raises BadInput if one of the job's modules has a value here that importing it afresh does not give.
 
-    Returns the files of the user's other modules in this process, which it has not looked at.
+    `job_files` has their files by name. It returns those of the user's other modules here, which it has not looked at.
     """
-    loaded, wanted = _users_modules(), set(map(os.path.realpath, job_files))
+    loaded, wanted = _users_modules(), set(map(os.path.realpath, job_files.values()))
+    for name in job_files:
+        if name in sys.modules and loaded.get(name) not in wanted and not _was_imported_as(name):
+            raise BadInput(
+                f'sys.modules["{name}"] has been replaced in this process. A job file runs in a fresh process, and '
+                f"would import {job_files[name]}.\nChoose the module by `settings`, or pass a meshcut.Job."
+            )
     files = {name: file for name, file in loaded.items() if file in wanted}
     own = {name: _hash_globals(sys.modules[name]) for name in files}
     before = {name: _accepted.get(sys.modules[name], {}) for name in files}
-    if unseen := _differing(own, before):
+    if (unseen := _differing(own, before)) or any(sys.modules[name] not in _accepted for name in files):
         fresh = _import_afresh(files, surroundings)
-        # A script that is its own job has further globals, which it makes only when it is run as a script.
-        changed = [(name, key) for name, key in _differing(own, fresh) if name != "__main__" or key in fresh[name]]
-        if changed := [each for each in changed if each in unseen]:
+        changed = [each for each in _differing(own, fresh) if not before[each[0]] or each in unseen]
+        # A script that is its own job makes some globals only when it is run as one, and others after this call.
+        changed = [(name, key) for name, key in changed if name != "__main__" or key in fresh[name].keys() & own[name]]
+        if changed:
             again = _import_afresh(files, surroundings)
             for name, key in changed:
                 if fresh[name].get(key) == again[name].get(key) or before[name]:
@@ -66,9 +72,15 @@ def refuse_assignments(job_files: Collection[str], surroundings: Surroundings) -
 
 
 def _differing(own: dict[str, Globals], other: dict[str, Globals]) -> list[tuple[str, str]]:
-    return [
-        (name, key) for name, values in own.items() for key, value in values.items() if other[name].get(key) != value
-    ]
+    pairs = ((name, key) for name in own for key in own[name] | other[name])
+    return [(name, key) for name, key in pairs if own[name].get(key) != other[name].get(key)]
+
+
+def _was_imported_as(name: str) -> bool:
+    """Tells whether a module is one that `import` has found by this name, as another job's of the same name is."""
+    file = Path(getattr(sys.modules[name], "__file__", None) or "")
+    stem = file.parent.name if file.stem == "__init__" else file.name.partition(".")[0]
+    return getattr(sys.modules[name], "__name__", None) == name and stem == name.rpartition(".")[2]
 
 
 def _refusal(name: str, key: str, is_new: bool) -> BadInput:
@@ -177,20 +189,30 @@ class _ValueHasher:
             return value.__qualname__, own
         if isinstance(value, FunctionType):
             cells = [cell.cell_contents for cell in value.__closure__ or () if cell != CellType()]
+            if installed_path(value.__code__.co_filename):  # Optax's schedules convert theirs at their first call.
+                cells = [int(each) if type(each) is float and each.is_integer() else each for each in cells]
             code = value.__code__ if value.__name__ == "<lambda>" else os.path.basename(value.__code__.co_filename)
             return value.__qualname__, code, cells, value.__defaults__, value.__kwdefaults__, vars(value)
         if isinstance(value, property):
             return value.fget, value.fset
         if (callable(value) or isinstance(value, classmethod)) and hasattr(value, "__wrapped__"):
-            return [value.__wrapped__]  # As by `jax.jit` or `functools.cache`.
+            public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
+            return value.__wrapped__, public  # As by `jax.jit`, `jax.custom_vjp` or `functools.cache`.
         reduce = copyreg.dispatch_table.get(type(value))
         reduced: Any = reduce(value) if reduce else value.__reduce_ex__(4)
         if isinstance(reduced, str):
             return [reduced]
         state = reduced[2] if len(reduced) > 2 else None
         if isinstance(state, dict):
-            state = {key: each for key, each in state.items() if not _is_filled_by_use(type(value), key)}
+            state = {key: each for key, each in state.items() if not _is_filled_by_use(value, key, each)}
         return [*reduced[:2], state, *(list(items or ()) for items in reduced[3:5])]
+
+
+def _is_filled_by_use(owner: Any, key: Any, value: Any) -> bool:
+    """Tells whether an attribute is certainly no setting: a cache that holds what it should, or a serial number."""
+    if isinstance(cached := getattr(type(owner), str(key), None), cached_property):
+        return _ValueHasher().hash(cached.func(owner)) == _ValueHasher().hash(value)
+    return key in getattr(type(owner), "_working_state", ()) or type(value).__module__ == "flax.ids"
 
 
 def _array_parts(value: Any) -> Iterable[Any]:
@@ -211,13 +233,6 @@ def _is_from_a_library(value: Any) -> bool:
     """Tells whether a function or a class is the very one that an installed module has under its name."""
     module = sys.modules.get(getattr(value, "__module__", None) or "")
     return not is_users_module(module) and getattr(module, getattr(value, "__qualname__", ""), None) is value
-
-
-def _is_filled_by_use(kind: type, key: Any) -> bool:
-    """Tells whether a class declares that an attribute is no setting, but a cache or a count of its own."""
-    if is_dataclass(kind) and str(key).startswith("_") and key not in {each.name for each in fields(kind)}:
-        return True
-    return key in getattr(kind, "_working_state", ()) or isinstance(getattr(kind, str(key), None), cached_property)
 
 
 def _is_pythons(key: str, value: Any) -> bool:
