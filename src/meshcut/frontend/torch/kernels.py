@@ -200,6 +200,8 @@ def _fit(result: Any, like: Any) -> Any:
     if result is None or not math.prod(like.shape):
         return jnp.zeros(like.shape, like.dtype)
     result = cast(result, like.dtype)
+    if result.shape == like.shape:
+        return result
     if [size for size in result.shape if size != 1] == [size for size in like.shape if size != 1]:
         return jax.lax.reshape(result, like.shape)
     return jnp.broadcast_to(result, like.shape)

@@ -120,9 +120,11 @@ def attention(
     if mask is not None:
         scores = jnp.where(mask, scores, -jnp.inf) if mask.dtype == bool else scores + mask.astype(scores.dtype)
     top = scores.max(-1, keepdims=True, initial=-jnp.inf)
-    weights = jnp.exp(scores - (top if mask is None else jnp.where(top == -jnp.inf, 0, top)))
+    # A comparison here would be a decision (passes/decisions.py), and a checkpoint would then have to keep the weights.
+    limits = jnp.finfo(scores.dtype)
+    weights = jnp.exp(scores - (top if mask is None else jnp.maximum(top, limits.min)))
     total = weights.sum(-1, keepdims=True)
-    weights /= total if mask is None else jnp.where(total == 0, 1, total)
+    weights /= total if mask is None else jnp.maximum(total, limits.eps)
     return jnp.einsum("...qk,...kd->...qd", _dropped(weights, kept, rate).astype(v.dtype), v), weights
 
 
