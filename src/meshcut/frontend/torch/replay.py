@@ -62,8 +62,8 @@ class Replay(Interpreter):
     def __enter__(self) -> Self:
         with ExitStack() as stack:
             stack.enter_context(self._random.seeded())
-            stack.enter_context(torch.compiler.set_stance("force_eager"))
             stack.enter_context(private.as_compiling())
+            stack.enter_context(private.without_mkldnn())
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(Functions(self)))
             stack.enter_context(self.resumed())
@@ -144,6 +144,11 @@ class Replay(Interpreter):
         """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
         return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self._checks.items()}
 
+    def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None:
+        """Makes the step fail unless a tensor of one element has this truth value."""
+        holds = self.value((condition != 0).reshape(()) if outcome else (condition == 0).reshape(()))
+        self._record_check(message, holds)
+
     def refuse(self, refusal: refusals.Untraceable) -> BadInput:
         """Returns the error to raise for the current call. It is raised again at the end if it is caught."""
         error = refusal.at(self.origin.traceback or source_info_util.current().traceback)
@@ -214,10 +219,14 @@ class Replay(Interpreter):
     def _objection(self, contents: Contents) -> refusals.Untraceable | None:
         if contents.refusal:
             return refusals.Untraceable(contents.refusal, "")
+        if contents.stands_for and tensors.contents_of(contents.stands_for[0]) is not contents.stands_for[1]:
+            return refusals.view_at_unknown_index()
         trace = contents.value.call.trace
         return refusals.outlives_its_step() if trace is not None and trace != values.current_trace() else None
 
     def write(self, tensor: torch.Tensor, value: Value, view: Geometry | None = None) -> None:
+        if view is None and (old := tensors.contents_of(tensor)) and old.stands_for:
+            raise refusals.view_at_unknown_index()
         super().write(tensor, value, view)
         if contents := tensors.contents_of(tensor):
             self.log.append("write")
@@ -251,8 +260,11 @@ class Replay(Interpreter):
 
     def check(self, message: str, holds: Value) -> None:
         if private.backward_node() is None:  # A backward pass uses the same indices again.
-            frames = model_frames(self.origin.traceback)
-            self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+            self._record_check(message, holds)
+
+    def _record_check(self, message: str, holds: Value) -> None:
+        frames = model_frames(self.origin.traceback)
+        self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
 
 
 def _strongly_typed(array: Any) -> Any:
