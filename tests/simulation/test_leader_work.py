@@ -54,6 +54,7 @@ def charges_by_phase(machines: int) -> Iterator[tuple[str, list[Charge]]]:
         yield phase("settling", lambda: None, "commit")
         leader = next(host.coordinator for host in world.coordinator_hosts if host.coordinator.core.generation)
         yield phase("changing the leader", strike(faults.kill, [leader]), "resume")
+        yield phase("draining all machines", strike(faults.stop, [host.agent for host in hosts]), "commit")
 
 
 def assert_in_proportion(name: str, few: list[Charge], many: list[Charge]) -> None:
