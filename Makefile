@@ -15,11 +15,13 @@ ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 DEMO_RUN := runs/demo
 
-# How much runs at once follows from the machine's cores and memory.
-JOBS ?= $(word 1,$(shell $(PYTHON) -m tests.support.machine jobs))
-PROCESS_JOBS ?= $(word 2,$(shell $(PYTHON) -m tests.support.machine jobs))
-PHASE_JOBS ?= $(word 3,$(shell $(PYTHON) -m tests.support.machine jobs))
-IDLE = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0)
+# How much runs at once follows from the machine's cores and memory. No recipe may call $(shell): make 4.3 overlooks a
+# job that ends during the call, and does not start what waits for it until some other job ends.
+MACHINE_JOBS := $(shell $(PYTHON) -m tests.support.machine jobs)
+JOBS ?= $(word 1,$(MACHINE_JOBS))
+PROCESS_JOBS ?= $(word 2,$(MACHINE_JOBS))
+PHASE_JOBS ?= $(word 3,$(MACHINE_JOBS))
+IDLE := $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0)
 PHASES := $(PYTHON) -m tests.support.phases
 
 export PATH := $(PATH):/usr/sbin:/sbin
