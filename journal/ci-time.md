@@ -1,3 +1,80 @@
 # CI in twenty minutes
 
-The measurements follow.
+## The problem
+
+At 66007733 `.ci/run` took 45 minutes on 32 cores. It ran seven pytest phases in turn, over three environments and eight
+releases of JAX, and built the C++ four times. Tests that start workers ran eight at a time. The checker's campaign was
+one test, which could start last. The first failure ended the run.
+
+We recorded every test's time at 4196841c, on a shared machine:
+
+| Tests | Count | Minutes, added up | Core-minutes |
+|---|---|---|---|
+| Without workers | 3,763 | 123 | 102 |
+| With workers, but for the checker's campaigns | 516 | 97 | 82 |
+| The checker's scenarios (from the whole run below) | 38 | 40 | not measured |
+
+So the tests with workers use less than one core each. They mostly wait, for leases, for Slurm and for faults to be noticed.
+Run eight at a time, they alone take 17 minutes and leave three quarters of the machine idle. The others could fill that.
+
+## What we chose
+
+There are two queues that run at the same time, and each starts its longest tests first. Tests that depend on real time run
+16 at a time at normal priority. All others run 24 at a time at idle priority. The newest JAX's cross-section and the
+accelerators' tests run beside them, with two and four workers in their two queues.
+
+We compared three ways to share five cores between two fault tests and four workers of compiler tests. Each ran once, on a busy
+machine, so only the large difference means anything.
+
+| Compiler tests | Time of the fault tests | Compiler tests finished meanwhile |
+|---|---|---|
+| None | 20.4 s | |
+| At the same priority | 33.9 s | 18 |
+| At idle priority | 20.5 s | 4 |
+| On one core, with four reserved for the fault tests | 20.7 s | 0 |
+
+Idle priority and reserved cores both protect the fault tests. We took idle priority because it wastes nothing while they
+wait, needs no guess at the split, and leaves the tests the cores that they saw before, on which the checker's draw depends.
+We did not try `nice`, because crowded workers lower their own priority that way.
+
+## Each change's own gain
+
+| Change | Gain |
+|---|---|
+| 16 tests with workers at a time, and not 8 | Computed from the table: 17 minutes become 8.6 |
+| Both queues at once | Computed: the 4.3 minutes of the other queue, at 24 workers, are hidden |
+| Longest first | Not measured alone. The longest tests take 140 to 260 s, which is what starting one last could add |
+| Each scenario is a test | No core-time. The campaign's 14 lanes no longer come on top of the other tests, and a failure names its scenario |
+| Only a cross-section on the newest JAX | Its ordinary tests take 45 s on four workers. Most of a second whole suite and six cross-sections move to `make test-releases`, so CI no longer finds what only those would |
+| The C++ is built once for each Python | Two builds fewer, each of 40 s and 131 core-seconds |
+| The environments are built side by side | 50, 50 and 56 s overlap |
+| Libraries' bytecode is compiled on all cores | 69 core-seconds take 11 s |
+| Meshcut's bytecode is kept, even if the image sets `PYTHONDONTWRITEBYTECODE` | A five-step run takes 3.5 core-seconds and not 4.0 (medians of three) |
+
+We looked for other waste and found little. The costliest tests are fuzzers, the planning of models that once ran away
+(620 core-seconds) and the sanitizers (400), whose work is what they assert. They are unchanged.
+
+## Options that lost
+
+- **One queue for both kinds of test.** xdist's controller does not know the tests' marks, so it would need a scheduler of our own
+  to limit the timed tests, and workers that change their priority. With two queues the kernel does that.
+- **A run without faults for each scenario.** That would make the scenarios independent, but repeats the reference run 38 times,
+  and no test could assert that every kind of fault struck. So the scenarios share a folder, and the old test judges them all.
+- **Side by side on a small machine.** Tests at idle priority would starve into their timeouts. Below 16 cores or 60 GiB the phases
+  run in turn. On two cores, from a fresh clone, `make test` on a few tests took 8.6 minutes, of which 5 were installation.
+
+## The first whole run, and what failed
+
+It ran at 31215d0e from a fresh clone, while other work took 14 to 18 of the 32 cores. It does not show the time of a quiet run.
+
+- `make demo` took 50 s, and the environments were ready after 2 minutes. The queue of 1,214 timed tests took 16 minutes, with times that
+  add up to 246 minutes. The idle queue got 2 to 5 cores meanwhile, and was far from done. On a machine that others
+  keep busy, its tests can run into their timeouts.
+- **The main suite started 143 s late.** make 4.3 overlooks a job that ends while another recipe calls `$(shell)`, and then waits for
+  the next job to end. That is our reading of the timestamps. The Makefile now makes those calls as it is read.
+- **A scenario found a race in Meshcut.** An agent looked for its run's label, the coordinator beside it added the label, and the
+  agent then took it for another run's and dropped an event. It is fixed, and has a test.
+- **The campaign's last test took 816 s,** because it makes its six reference runs in turn. If it ever ends last on a quiet machine,
+  run those side by side.
+- We had assumed that only tests with workers depend on real time. Those of etcd, the RPC layer and the transport's faults do too,
+  so `tests/conftest.py` marks them.
