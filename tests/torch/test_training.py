@@ -315,10 +315,44 @@ def test_a_schedule_that_needs_the_loss_is_refused():
         )
 
 
-def test_a_model_that_is_made_outside_make_is_refused():
-    model = network()
-    with pytest.raises(BadInput, match="inside make"):
-        initial_state(meshcut.torch.job({"data": 1}, making(model=lambda: model), step, batch))
+def test_a_model_that_is_made_outside_make_trains_and_is_left_as_it_was():
+    outside = network()
+    before = copy.deepcopy(outside.state_dict())
+    assert_matches_eager(making(model=lambda: copy.deepcopy(outside)), step, batch)
+    job = meshcut.torch.job({"data": 2}, making(model=lambda: outside), step, batch)
+    np.testing.assert_array_equal(initial_state(job)["params/0.weight"], before["0.weight"])
+    assert meshcut.check(job, steps=2, virtual=True, force_rewrites=False)
+    torch.testing.assert_close(outside.state_dict(), before, rtol=0, atol=0)
+
+
+def test_a_branch_on_a_counter_is_fine_if_only_the_first_step_differs():
+    def make():
+        online = network()
+        average = optim.swa_utils.AveragedModel(online, multi_avg_fn=optim.swa_utils.get_ema_multi_avg_fn(0.9))
+        model, optimizer = nn.ModuleDict({"online": online, "average": average}), optim.AdamW(online.parameters())
+        model.scheduler = lr_scheduler.ExponentialLR(optimizer, 0.9)
+        model.register_buffer("is_scaled", torch.tensor(False))
+        return model, optimizer
+
+    def averages(model, optimizer, batch):
+        if not model.is_scaled:
+            model.online[3].weight.data /= batch["x"].std()
+            model.is_scaled.fill_(True)
+        metrics = step(model.online, optimizer, batch)
+        model.average.update_parameters(model.online)
+        model.scheduler.step()
+        return metrics | {"norm": float(metrics["norm"]), "right": int((batch["y"] == 0).sum())}
+
+    assert_matches_eager(make, averages, batch)
+
+
+def test_a_branch_on_a_buffer_is_refused_with_the_step_at_which_it_turns():
+    def late(model, optimizer, batch):
+        metrics = step(model, optimizer, batch)
+        return metrics | {"loss": metrics["loss"] * (2 if model[1].num_batches_tracked > 500_000 else 1)}
+
+    with pytest.raises(BadInput, match="in step 500001 than in step 500000"):
+        initial_state(meshcut.torch.job({"data": 1}, making(), late, batch))
 
 
 @dataclasses.dataclass

@@ -13,6 +13,7 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
+from meshcut.frontend.torch.adoption import preserved
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.program import Program, evaluation_key, step_key
@@ -23,7 +24,7 @@ from meshcut.frontend.torch.session import Code, Session, leaf_name
 @contextlib.contextmanager
 def eager_run(code: Code, program: Program, batches: Batches, eval_batches: Batches | None) -> Iterator["EagerRun"]:
     """Makes the real model, and yields its run. Afterwards the user's variables are as they were."""
-    with code.undone(), torch.random.fork_rng([]), torch.compiler.set_stance("force_eager"):
+    with code.undone(), preserved(program.adopted), torch.random.fork_rng([]), torch.compiler.set_stance("force_eager"):
         with devices.as_on_gpu():
             session = Session(code)
         yield EagerRun(session, program.dtypes, {"step": batches, "evaluate": eval_batches or batches})

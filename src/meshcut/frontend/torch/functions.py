@@ -4,6 +4,7 @@ These are the functions that hand a tensor's elements to Python, those that are 
 functions, and attention, which PyTorch would break up before the interpreter saw it.
 """
 
+import operator
 from collections.abc import Callable
 from typing import Any, Protocol
 
@@ -19,6 +20,8 @@ from meshcut.frontend.torch.tensors import TracedTensor, is_unknown_scalar
 
 
 class Knowledge(Protocol):
+    foresee: Callable[[torch.Tensor], Any]
+
     def is_known(self, tensor: torch.Tensor) -> bool: ...
 
     def concrete(self, tensor: torch.Tensor) -> Array: ...
@@ -27,6 +30,7 @@ class Knowledge(Protocol):
 
 
 _FROM_DATA = ("tensor", "as_tensor", "asarray", "scalar_tensor", "new_tensor")
+_CONVERSIONS: dict[str, Callable[[Any], Any]] = {"__int__": int, "__index__": operator.index, "__float__": float}
 _FILLED = ("full", "full_like", "new_full")
 _SCALED = {"add": "alpha", "sub": "alpha", "subtract": "alpha", "addcmul": "value", "addcdiv": "value"}
 """The functions whose second operand is multiplied by a number, and the name of that argument."""
@@ -51,6 +55,13 @@ class Functions(devices.OnCpu):
             if (outcome := outcome_without_error()) is not None:
                 self._knowledge.assume(args[0], outcome, "this assertion fails, or this test raises an error")
                 return outcome
+            if (foreseen := self._knowledge.foresee(args[0] != 0)) is not None:
+                return foreseen
+        elif name in _CONVERSIONS and args[0].numel() == 1 and not self._knowledge.is_known(args[0]):
+            if (foreseen := self._knowledge.foresee(args[0])) is not None:
+                return _CONVERSIONS[name](foreseen)
+        elif name == "__deepcopy__" and type(args[0]) is torch.Tensor and not args[0].is_meta:
+            return args[1].setdefault(id(args[0]), args[0].detach().clone().requires_grad_(args[0].requires_grad))
         elif name in ("__getitem__", "__setitem__") and isinstance(args[0], torch.Tensor):
             return subscript(function, *args)
         elif name == "one_hot" and (count := args[1] if args[1:] else kwargs.get("num_classes", -1)) > 0:

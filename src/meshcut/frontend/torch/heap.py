@@ -202,6 +202,15 @@ class Snapshot:
             return None
         return ours.groups[index].place(place.key)
 
+    def replace(self, substitutes: Mapping[int, Any]) -> None:
+        """Puts a substitute, by the `id` of the original, in every place that holds one, and for every such key."""
+        for group in (group for found in self._by_path.values() for group in found.groups):
+            for key, value in group.contents.items():
+                if id(value) in substitutes:
+                    Place("", group, key).put(substitutes[id(value)])
+            if group.holder.write and not substitutes.keys().isdisjoint(map(id, group.contents)):
+                group.holder.write({substitutes.get(id(key), key): value for key, value in group.holder.read().items()})
+
     def restore(self) -> None:
         """Puts back whatever has changed since the snapshot, as far as Python allows it."""
         with torch._C.DisableTorchFunction():

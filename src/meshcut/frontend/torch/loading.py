@@ -26,8 +26,8 @@ from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 from meshcut.units import describe_bytes
 
-MOST_PICKLED_BYTES = 1 << 28
-"""What `torch.load` reads becomes a constant of `init`, which every worker holds whole."""
+MOST_CONSTANT_BYTES = 1 << 28
+"""A real tensor, such as `torch.load` returns, becomes a constant of `init`, which every worker holds whole."""
 _COPIES = ("convert_element_type", "copy")
 
 
@@ -114,7 +114,7 @@ def loading_lazily(replay: Replay, namespaces: Sequence[dict[str, Any]]) -> Iter
 
 
 def _load_pickle(load: Callable[..., Any], f: Any, map_location: Any = None, *args: Any, **kwargs: Any) -> Any:
-    if isinstance(f, str | os.PathLike) and (size := Path(f).stat().st_size) > MOST_PICKLED_BYTES:
+    if isinstance(f, str | os.PathLike) and (size := Path(f).stat().st_size) > MOST_CONSTANT_BYTES:
         raise BadInput(
             f"make() reads {f} with torch.load. It has {describe_bytes(size)}, and every worker would hold all of it.\n"
             "Convert it once, with save_pretrained or safetensors.torch.save_file, and load that."

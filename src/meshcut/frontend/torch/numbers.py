@@ -25,7 +25,7 @@ class Number:
         self.kind: type = (
             complex if dtype.is_complex else float if dtype.is_floating_point else bool if dtype == torch.bool else int
         )
-        self.tensor = tensor.detach().reshape(()).to(_DTYPES[self.kind])
+        self.tensor = tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:

@@ -47,6 +47,7 @@ class Program:
                     self._evaluated = recorder.evaluate(eval_batches) if eval_batches else Recorded({})
                     break
         self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
+        self.adopted = recorder.adopted
         self._choose_leaves(recorder)
 
     def _merge(self, recorder: Recorder, first: Recorded, later: Recorded) -> None:

@@ -7,7 +7,7 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache, reduce
 from numbers import Integral, Real
@@ -19,7 +19,9 @@ import torch
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import changes, refusals, tensors, values
+from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
+from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.heap import Change, Place
 from meshcut.frontend.torch.loading import loading_lazily
@@ -83,13 +85,15 @@ class Recorder:
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
             self.session = Session(code)
+        self.adopted = adopt(self.session)
         self.schedule = self._start_schedule()
         self._prepare_optimizers()
         self._snapshot = self.session.snapshot()
-        self._require_traced_parameters()
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
-        self.made = Recorded(self._read_state())
+        self.made = self._latest = Recorded(self._read_state())
+        self._counters, self._guards = Counters(), list[Guard]()
+        replay.foresee = self._foresee
         self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
 
     def _start_schedule(self) -> Schedule | None:
@@ -112,18 +116,12 @@ class Recorder:
                 if isinstance(optimizer, torch.optim.RAdam | torch.optim.ASGD):
                     group["capturable"] = True  # Otherwise Python branches on the number of the step.
 
-    def _require_traced_parameters(self) -> None:
-        groups = [group for each in self.session.optimizers for group in each.param_groups]
-        trained = {id(each) for group in groups for each in group["params"]}
-        for path, tensor in self._snapshot.tensors.items():
-            if not isinstance(tensor, TracedTensor) and (path.startswith("params/") or id(tensor) in trained):
-                cause = "is on the meta device" if tensor.is_meta else "was made before make() was called"
-                raise BadInput(f"{path} {cause}. Create and load the whole model inside make().")
-
     def _read_state(self) -> dict[str, Value]:
         """Finds the tensors of the latest snapshot that belong in the state, and returns their values."""
         found = {leaf_name(path): x for path, x in self._snapshot.tensors.items() if isinstance(x, TracedTensor)}
-        found |= {leaf_name(path): place.was.tensor for path, place in self._snapshot.numbers.items()}
+        for path, place in self._snapshot.numbers.items():
+            place.put(Number(place.was.tensor))  # Two places may hold one number now, and differ later.
+            found[leaf_name(path)] = place.get().tensor
         found = dict(sorted(found.items(), key=lambda item: not item[0].startswith(("params/", "buffers/"))))
         saved = set(map(id, self.session.model.state_dict(keep_vars=True).values()))
         state, filled, wanted = {}, set(), set()
@@ -139,6 +137,17 @@ class Recorder:
         self._slots = {name: found[name] for name in state if storage_id(found[name]) in wanted}
         self._constants = {name: value for name, value in state.items() if name not in self._slots}
         return {name: state[name] for name in self._slots}
+
+    def _by_placeholder(self, state: Mapping[str, Value]) -> dict[Call, Value]:
+        return {self.inputs["state", name, value.shape, value.dtype].call: value for name, value in state.items()}
+
+    def _foresee(self, tensor: torch.Tensor) -> Any:
+        """Returns a scalar's value if counters decide it, and has the step make sure of it."""
+        if (array := self._counters.foresee(self._replay.value(tensor))) is None:
+            return None
+        holds = self._replay.value((tensor.detach() == array.item()).reshape(()))
+        self._guards.append(Guard(holds, self._replay.origin.traceback))
+        return array.item()
 
     def _bind_state(self) -> None:
         for tensor in self._slots.values():
@@ -160,6 +169,8 @@ class Recorder:
         self._replay.begin_step(self._key.call.arrays[0])
         self._replay.key, self._start = self._key, values.next_serial()
         self._bind_state()
+        self._counters.begin_step(self._by_placeholder(self._latest.state))
+        self._guards = []
         self.session.restart_generators(self._snapshot)
         return batches.assemble(convert)
 
@@ -181,7 +192,7 @@ class Recorder:
 
     def _run_step(self, batches: Batches) -> Any:
         batch, namespaces = self._begin(batches), self.session.code.namespaces
-        with self._scheduled(), tracing_python_math(namespaces), changes.without_clocks(self._replay, namespaces):
+        with self._scheduled(), tracing_python_math(self._snapshot), changes.without_clocks(self._replay, namespaces):
             return self.session.step(batch)
 
     def step(self, batches: Batches) -> Recorded:
@@ -193,8 +204,9 @@ class Recorder:
                 now.put(as_number(now.was, kind))
         if self._changing.numbers:
             self._snapshot = self.session.snapshot()
-            self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
-        return self._finished(Recorded(self._read_state(), metrics, self._checks()))
+        self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
+        self._latest = self._finished(Recorded(self._read_state(), metrics, self._checks()))
+        return self._latest
 
     def later_step(self, batches: Batches) -> Recorded | None:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
@@ -208,15 +220,19 @@ class Recorder:
         self._changing.tensors |= slots.keys() & self._constants.keys()
         if known != (len(self._changing.numbers), len(self._changing.tensors)):
             return None
+        self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
         if found:
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
+        if odd := slots.keys() ^ self._slots.keys():
+            raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
         return recorded
 
     def evaluate(self, batches: Batches) -> Recorded:
         """Records the evaluation. Nothing else can be recorded after it."""
         batch = self._begin(batches)
-        with tracing_python_math(self.session.code.namespaces):
+        with tracing_python_math(self._snapshot):
             metrics = self._metrics(self.session.evaluate(batch), "evaluate")
+        self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
         return self._finished(Recorded({}, metrics, self._checks()))
 
     def require_batches_apart(self, batches: Batches) -> None:
@@ -248,7 +264,7 @@ class Recorder:
 
     def _checks(self) -> dict[str, list[Value]]:
         """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
-        found: dict[str, list[Value]] = {}
+        found = {GUARD: [guard.holds for guard in self._guards]} if self._guards else {}
         for text, conditions in self._replay._checks.items():
             found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
         return found

@@ -12,7 +12,7 @@ backward pass, the barriers of checkpointing, random numbers, and the errors tha
 
 import itertools
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import ExitStack
 from functools import cache, reduce
 from typing import Any, Self
@@ -53,6 +53,8 @@ class Replay(Interpreter):
         """Describes each call since `begin_step`. Two steps with equal logs compute the same function."""
         self._step, self._random = next(_step_numbers), Draws(is_step=False)
         self._checks: dict[str, list[Value]] = defaultdict(list)
+        self.foresee: Callable[[torch.Tensor], Any] = lambda tensor: None
+        """Returns the value of a scalar that is not known, if the caller can vouch for it in every step, or None."""
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
         self._segment: object = None

@@ -1,21 +1,26 @@
 """Lets code that was written for Python's numbers, as optimizers are, take numbers that only the step will know."""
 
-import builtins
 import contextlib
+import dis
+import inspect
 import math
 import sys
-from collections.abc import Callable, Iterator, Sequence
-from functools import reduce
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache, partial, reduce
+from types import CodeType, FunctionType
 from typing import Any
 from unittest import mock
 
 import torch
 from torch.optim.optimizer import _get_value
 
+from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 
+_DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
 
 
@@ -47,15 +52,25 @@ class Setting(Number):
 
 
 @contextlib.contextmanager
-def tracing_python_math(namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
-    """Returns a context in which `math`'s functions take a `Number`, and so do `min` and `max` in these globals."""
-    optimizers = [vars(module) for name, module in list(sys.modules.items()) if name.startswith("torch.optim.")]
-    extremes = {"max": _extreme(builtins.max, torch.gt), "min": _extreme(builtins.min, torch.lt)}
-    added = [(each, name) for each in (*namespaces, *optimizers) for name in extremes if name not in each]
+def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
+    """Returns a context in which `math`'s functions take a `Number`.
+
+    So do `min`, `max`, `float` and `int`, in the user's functions and the optimizers that the snapshot has reached.
+    """
+    functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
+    kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
+    functions += [function for kind in kinds for function in _functions_beside(kind)]
+    namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
+    as_objects = {(id(each.__globals__), name) for each in functions for name in _not_only_called(each.__code__)}
+    substitutes: dict[Any, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
+    substitutes |= {"float": _conversion(float), "int": _conversion(int)}
+    added = [(each, name) for each in namespaces for name in substitutes if name not in each]
+    added = [(variables, name) for variables, name in added if (id(variables), name) not in as_objects]
     for variables, name in added:
-        variables[name] = extremes[name]
+        variables[name] = substitutes[name]
     try:
         substitutes = {getattr(math, name): _unary(name) for name in _MATH}
+        substitutes[math.pow] = partial(_power, math.pow)
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
         substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
         # RAdam's rectification cancels most digits of float32, and eager PyTorch computes it in Python.
@@ -67,6 +82,36 @@ def tracing_python_math(namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
             variables.pop(name, None)
 
 
+def _functions_beside(kind: type) -> list[FunctionType]:
+    """Returns a class's methods and the other functions of their modules."""
+    methods = _functions_among(vars(kind))
+    namespaces = {id(each.__globals__): each.__globals__ for each in methods}
+    others = [each for variables in namespaces.values() for each in _functions_among(variables)]
+    return methods + [each for each in others if id(each.__globals__) in namespaces]
+
+
+def _functions_among(variables: Mapping[str, Any]) -> list[FunctionType]:
+    functions = [inspect.unwrap(each) for each in variables.values() if isinstance(each, FunctionType | staticmethod)]
+    return [each for each in functions if isinstance(each, FunctionType)]
+
+
+@cache
+def _not_only_called(code: CodeType) -> frozenset[str]:
+    """Returns the globals that code uses as objects, as in `isinstance(x, float)`. Those cannot be replaced."""
+    loads = [each for each in dis.get_instructions(code) if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")]
+    names = frozenset(each.argval for each in loads if each.opname == "LOAD_NAME" or not (each.arg or 0) & 1)
+    return names.union(*(_not_only_called(each) for each in code.co_consts if isinstance(each, CodeType)))
+
+
+def _conversion(kind: type) -> Callable[..., Any]:
+    def convert(*args: Any, **kwargs: Any) -> Any:
+        if kwargs or len(args) != 1 or _is_known(args[0]):
+            return kind(*args, **kwargs)
+        return Number((args[0].tensor if isinstance(args[0], Number) else args[0]).to(_DTYPES[kind]))
+
+    return convert
+
+
 def _unary(name: str) -> Callable[..., Any]:
     original = getattr(math, name)
 
@@ -76,6 +121,12 @@ def _unary(name: str) -> Callable[..., Any]:
         return getattr(torch, name)((x.tensor if isinstance(x, Number) else x).detach().double()).item()
 
     return function
+
+
+def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:
+    if not isinstance(base, Number) and not isinstance(exponent, Number):
+        return original(base, exponent)
+    return (base * 1.0) ** exponent
 
 
 def _extreme(original: Callable[..., Any], is_better: Callable[..., torch.Tensor]) -> Callable[..., Any]:
@@ -103,5 +154,5 @@ def _is_known(number: Any) -> bool:
 def as_number(value: Any, kind: type | None = None) -> Number:
     """Returns a `Number` that equals one of Python's or NumPy's, as an int, a float or a bool."""
     value = value.item() if hasattr(value, "item") else value
-    dtype = {bool: torch.bool, int: torch.int64, float: torch.float64}[kind or type(value)]
+    dtype = _DTYPES[kind or type(value)]
     return Number(torch.full((), value, dtype=dtype))

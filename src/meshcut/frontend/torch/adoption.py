@@ -1,0 +1,73 @@
+"""Takes in a model's real tensors, such as those of a model that was created before `make` was called."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
+from meshcut.frontend.torch.session import Session
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.units import describe_bytes
+
+
+def real_tensors(session: Session) -> dict[str, torch.Tensor]:
+    """Returns the parameters and the saved buffers that are not traced, by their paths."""
+    reached = {path: x for path, x in session.snapshot().tensors.items() if not isinstance(x, TracedTensor)}
+    if not reached:
+        return {}
+    own = {id(each) for each in session.model.state_dict(keep_vars=True).values()}
+    groups = [group for optimizer in session.optimizers for group in optimizer.param_groups]
+    own |= {id(each) for group in groups for each in group["params"]}
+    found = {path: x for path, x in reached.items() if id(x) in own or path.startswith(("buffers/", "optimizer/"))}
+    if on_meta := [path for path, tensor in found.items() if tensor.is_meta and id(tensor) in own]:
+        raise BadInput(f"{on_meta[0]} is on the meta device. Leave out the device, since make() allocates nothing.")
+    found = {path: tensor for path, tensor in found.items() if not tensor.is_meta}
+    users = Counter(x.untyped_storage().data_ptr() for x in reached.values() if x.layout == torch.strided and x.numel())
+    advice = "Create and load the whole model inside make()."
+    for path, tensor in found.items():
+        if torch.nn.parameter.is_lazy(tensor):
+            raise BadInput(f"{path} belongs to a lazy module, which has no shape yet. Spell out its sizes.")
+        if tensor.numel() and users[tensor.untyped_storage().data_ptr()] > 1:
+            raise BadInput(f"{path} shares its memory with another tensor that was made outside make(). {advice}")
+    if (size := sum(each.nbytes for each in found.values())) > MOST_CONSTANT_BYTES:
+        raise BadInput(
+            f"{describe_bytes(size)} of the model, such as {next(iter(found))}, was made outside make(), and every "
+            f"worker would hold all of it. {advice}"
+        )
+    return found
+
+
+def adopt(session: Session) -> list[torch.Tensor]:
+    """Puts a traced copy of each real tensor of the model in every place that holds it. `Code.undone` reverts that.
+
+    It returns the real ones.
+    """
+    twins: dict[int, Any] = {}
+    for path, tensor in (real := real_tensors(session)).items():
+        if tensor.grad is not None or tensor._backward_hooks or tensor._post_accumulate_grad_hooks:
+            raise BadInput(f"{path} was made outside make(), and has a gradient or a hook. Create it inside make().")
+        twin = tensor.detach().clone()
+        if isinstance(tensor, torch.nn.Parameter):
+            twin = torch.nn.Parameter(twin, tensor.requires_grad)
+        twins[id(tensor)] = twin
+        twin.__dict__.update(vars(tensor))
+    if real:
+        session.snapshot().replace(twins)
+        if left := real_tensors(session):
+            raise BadInput(f"{next(iter(left))} was made outside make(). Create and load the whole model inside it.")
+    return list(real.values())
+
+
+@contextlib.contextmanager
+def preserved(real: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Returns a context after which real tensors have the elements that they had before."""
+    copies = [(tensor, tensor.detach().clone()) for tensor in real]
+    try:
+        yield
+    finally:
+        for tensor, copy in copies:
+            tensor.data.copy_(copy)
