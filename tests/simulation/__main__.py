@@ -23,8 +23,10 @@ from dataclasses import dataclass, field
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
+    draw_crowded,
     draw_drains,
     draw_lasting,
+    play_crowded_seed,
     play_drain_seed,
     play_lasting_seed,
     play_seed,
@@ -36,6 +38,7 @@ KINDS = {
     "usual": (draw, play_seed),
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
     "lasting": (draw_lasting, play_lasting_seed),
+    "crowded": (draw_crowded, play_crowded_seed),
     "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
@@ -117,7 +120,8 @@ if __name__ == "__main__":
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.set_defaults(kind="usual")
     additions = {"stalls": "stuck disks and hung saving threads", "lasting": "faults that are never undone"}
-    for name, added in (additions | {"drains": "drains, rolling replacements and lost racks"}).items():
+    additions |= {"drains": "drains, rolling replacements and lost racks", "crowded": "machines, up to 32"}
+    for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()
     chosen = range(arguments.first_seed, arguments.first_seed + arguments.schedules)

@@ -53,7 +53,11 @@ def samples(info, dtype, most=None):
     """Returns an operator's samples, or `most` that are spread over them."""
     torch.manual_seed(0)
     found = list(info.sample_inputs("cpu", dtype)) if dtype in info.supported_dtypes("cpu") else []
-    return found if not most or len(found) <= most else [found[(2 * at + 1) * len(found) // (2 * most)] for at in range(most)]
+    return (
+        found
+        if not most or len(found) <= most
+        else [found[(2 * at + 1) * len(found) // (2 * most)] for at in range(most)]
+    )
 
 
 def as_function(info, sample, dtype):

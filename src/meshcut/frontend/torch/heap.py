@@ -155,7 +155,7 @@ class Snapshot:
         for holder in holders_of(found.thing):
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
-            if _ATOMS.issuperset(map(type, contents.values())) and _ATOMS.issuperset(map(type, contents)):
+            if holder.followed is None and _ATOMS.issuperset(map(type, (*contents, *contents.values()))):
                 continue
             group.described = {}
             for key, value in contents.items():
@@ -174,6 +174,10 @@ class Snapshot:
             self.numbers[self._unique(place.path)] = place
             return Number
         return self._link(value, place.path, place)
+
+    def instances(self, kind: type) -> list[Any]:
+        """Returns the objects of a class that were reached."""
+        return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
     def changes_until(self, later: "Snapshot") -> Iterator[Change]:
         """Yields the places that differ in a later snapshot, nearest to the roots first."""
@@ -197,6 +201,15 @@ class Snapshot:
         if ours is None or len(ours.groups) != len(theirs.groups) or place.key not in ours.groups[index].contents:
             return None
         return ours.groups[index].place(place.key)
+
+    def replace(self, substitutes: Mapping[int, Any]) -> None:
+        """Puts a substitute, by the `id` of the original, in every place that holds one, and for every such key."""
+        for group in (group for found in self._by_path.values() for group in found.groups):
+            for key, value in group.contents.items():
+                if id(value) in substitutes:
+                    Place("", group, key).put(substitutes[id(value)])
+            if group.holder.write and not substitutes.keys().isdisjoint(map(id, group.contents)):
+                group.holder.write({substitutes.get(id(key), key): value for key, value in group.holder.read().items()})
 
     def restore(self) -> None:
         """Puts back whatever has changed since the snapshot, as far as Python allows it."""

@@ -54,3 +54,9 @@ def unsupported_if(condition: Any, what: str) -> None:
     """Refuses a rare form of an operator. `what` completes "has no translation for this call: ..."."""
     if condition:
         raise NotImplementedError(what)
+
+
+def real_only(x: Array) -> Array:
+    """Refuses complex numbers, where JAX would take another branch of a logarithm or break a tie differently."""
+    unsupported_if(jnp.iscomplexobj(x), "it has complex numbers")
+    return x

@@ -15,7 +15,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, default_float, is_inexact, promoted, working
-from meshcut.frontend.torch.ops.helpers import Array, unsupported_if
+from meshcut.frontend.torch.ops.helpers import Array, real_only, unsupported_if
 from meshcut.frontend.torch.registry import Function, expected, require, translation
 
 _ONE_ROUNDING = "abs add div eq ge gt le lt maximum minimum mul ne neg relu sub threshold_backward".split()  # noqa: SIM905
@@ -85,7 +85,9 @@ _BINARY = {
     "sigmoid_backward": lambda gradient, y: gradient * jnp.conj((1 - y) * y),
 }
 _BINARY_OF_FLOATS = {
-    **{name: getattr(jnp, name) for name in ("atan2", "copysign", "hypot", "logaddexp", "logaddexp2")},
+    **{name: getattr(jnp, name) for name in ("atan2", "copysign", "hypot")},
+    "logaddexp": lambda x, y: jnp.logaddexp(real_only(x), y),
+    "logaddexp2": lambda x, y: jnp.logaddexp2(real_only(x), y),
     "igamma": special.gammainc,
     "igammac": special.gammaincc,
 }
