@@ -68,8 +68,10 @@ We looked for other waste and found little. The costliest tests are fuzzers, the
 It ran at 31215d0e from a fresh clone, while other work took 14 to 18 of the 32 cores. It does not show the time of a quiet run.
 
 - `make demo` took 50 s, and the environments were ready after 2 minutes. The queue of 1,214 timed tests took 16 minutes, with times that
-  add up to 246 minutes. The idle queue got 2 to 5 cores meanwhile, and was far from done. On a machine that others
-  keep busy, its tests can run into their timeouts.
+  add up to 246 minutes. The idle queue got 2 to 5 cores meanwhile, and took 22 minutes. The whole run took 26 minutes, and failed.
+- **Three tests at idle priority starved into their timeouts.** Two of them, the sanitizers' stress test and the planning of runaway
+  models, have time limits of their own, and are now in the timed queue. The third is a fuzzer that needs 133 core-seconds. So the
+  idle queue needs a machine that nobody else keeps busy.
 - **The main suite started 143 s late.** make 4.3 overlooks a job that ends while another recipe calls `$(shell)`, and then waits for
   the next job to end. That is our reading of the timestamps. The Makefile now makes those calls as it is read.
 - **A scenario found a race in Meshcut.** An agent looked for its run's label, the coordinator beside it added the label, and the

@@ -8,8 +8,7 @@ import pytest
 
 VIRTUAL_DEVICES = 24
 IN_REAL_TIME = (
-    "tests/backends/transport/test_checksums.py",
-    "tests/backends/transport/test_faults.py",
+    "tests/backends/transport/",
     "tests/checkpoint/",
     "tests/known_issues/",
     "tests/rpc/",

@@ -98,6 +98,7 @@ def failures_of(seed, falsely_refused, runaway):
     return [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
     if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
