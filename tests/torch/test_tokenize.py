@@ -105,7 +105,7 @@ BAD = [
     ("a.jsonl", JSONL.encode() + b'{"content": "x"}', r'a\.jsonl:14: there is no "text" among content'),
     ("a.jsonl", b'{"text": null}', '"text" is null'),
     ("a.jsonl", b'{"text": "\\ud83d"}', "surrogate"),
-    ("a.json", json.dumps([{"text": "x"}]).encode(), "this is a list"),
+    ("a.json", json.dumps([{"text": "x"}]).encode(), "this is a JSON array"),
     ("a.jsonl", JSONL.encode("utf-16"), "--encoding"),
     ("a.txt", "text".encode("utf-16-le"), "--encoding"),
     ("a.txt", JSONL.encode(), "--format jsonl"),

@@ -53,6 +53,8 @@ class Lines(NamedTuple):
                 raise BadInput(f"{self.path}:{number}: {error}.") from None
 
     def _text_of(self, line: str) -> str:
+        if line.lstrip().startswith("["):
+            raise ValueError("this is a JSON array. Each line must be one object, as `jq -c '.[]'` writes them")
         try:
             record = json.loads(line.lstrip("\ufeff"), strict=False)  # Files that were joined each have their mark.
         except json.JSONDecodeError as error:
