@@ -63,6 +63,71 @@ def test_a_master_copy_of_placeholders_is_filled(params):
     assert_same(found, STATES["master copy"](WEIGHTS))
 
 
+def layer(key):
+    return {"w": normal(key, (6,)), "b": jnp.zeros(6), "scale": jnp.ones(6)}
+
+
+STACKINGS = {
+    "vmap": lambda make, keys: jax.vmap(make)(keys),
+    "map": lax.map,
+    "stack": lambda make, keys: jax.tree.map(lambda *layers: jnp.stack(layers), *map(make, keys)),
+}
+
+
+@pytest.mark.parametrize("stacking", STACKINGS)
+@pytest.mark.parametrize("kind", ["master copy", "rounded from the master"])
+def test_layers_that_are_stacked_together_with_their_copies_are_filled(tmp_path, stacking, kind):
+    weights = {name: values(3, 6, seed=n) for n, name in enumerate(["w", "b", "scale"])}
+    job = holding(lambda key: STACKINGS[stacking](lambda each: STATES[kind](layer(each)), jax.random.split(key, 3)))
+    assert_same(first_state(job, f"params={saved(tmp_path / 'w.safetensors', weights)}"), STATES[kind](weights))
+
+
+def test_what_a_stacked_layer_derives_from_a_constant_weight_is_refused(tmp_path):
+    def both(key):
+        return {"params": (params := layer(key)), "twice": jax.tree.map(lambda w: 2 * w, params)}
+
+    file = saved(tmp_path / "w.safetensors", dict.fromkeys(["w", "b", "scale"], values(3, 6)))
+    with pytest.raises(BadInput, match="params/b and twice/b"):
+        start_of(holding(lambda key: jax.vmap(both)(jax.random.split(key, 3))), f"params={file}")
+
+
+def test_a_copy_of_weights_that_are_all_one_number_is_filled(params):
+    job = holding(lambda key: STATES["average"](jax.tree.map(lambda w: jnp.full(w.shape, 7.0, "f4"), WEIGHTS)))
+    assert_same(first_state(job, params), STATES["average"](WEIGHTS))
+
+
+@pytest.mark.parametrize("is_student_loaded", [False, True])
+def test_an_equal_scalar_of_another_model_is_not_taken_for_a_copy(tmp_path, params, is_student_loaded):
+    def init(key):
+        student = STATES["rounded from the master"](random_params(key))
+        return student | {"teacher": cast(random_params(jax.random.fold_in(key, 1)), jnp.bfloat16)}
+
+    teacher = f"teacher={saved(tmp_path / 'teacher.safetensors', WEIGHTS | {'t': np.float32(4.5)})}"
+    found = first_state(holding(init), [teacher, params][: 1 + is_student_loaded])
+    assert (found["teacher/t"], found["master/t"]) == (4.5, WEIGHTS["t"] if is_student_loaded else 2.5)
+
+
+@pytest.mark.parametrize("make", [jnp.ones, lambda size: np.ones(size, "f4"), lambda size: jnp.full((), 2.5, "f4")])
+def test_a_new_leaf_that_may_only_share_a_constant_with_a_loaded_one_is_refused(tmp_path, make):
+    def init(key):
+        return {
+            "w": normal(key, (4, 6)),
+            "scale": (shared := make(6)),
+            "head": shared if shared.ndim else shared.astype("f2"),
+        }
+
+    file = saved(tmp_path / "w.safetensors", {"w": WEIGHTS["w"], "scale": values(*np.shape(make(6)))})
+    with pytest.raises(BadInput, match="head the same constant as scale"):
+        start_of(holding(init), file)
+
+
+def test_a_mask_that_follows_only_some_weights_keeps_its_own_constants(params):
+    def state_of(p):
+        return {"params": p, "mask": {"w": (p["w"] > 0).astype("f4"), "scale": jnp.ones(6)}}
+
+    assert_same(first_state(holding(lambda key: state_of(random_params(key))), params), state_of(WEIGHTS))
+
+
 def test_a_leaf_that_the_loaded_one_was_rearranged_from_is_filled(tmp_path):
     def state_of(w):
         return {"loaded": w.reshape(2, 2, 6).transpose(2, 0, 1), "w": w, "sum": w.sum(0)}
@@ -116,7 +181,7 @@ UNCLEAR = {
     "scaled from it": lambda key: {"other": (w := normal(key, (4, 6))), "w": 2 * w},
     "a part of it": lambda key: {"other": (w := normal(key, (8, 6))), "w": w[:4]},
     "a sibling": lambda key: {"other": quantised(w := normal(key, (4, 6))), "w": jnp.tanh(w)},
-    "the same part": lambda key: {"other": (w := normal(key, (8, 6)))[:4], "w": w.astype(jnp.bfloat16)[:4]},
+    "the same part": lambda key: {"other": (w := normal(key, (8, 6)))[:4], "w": (2 * w)[:4]},
     "in one loop": lambda key: lax.map(lambda k: {"other": (w := normal(k, (6,))), "w": -w}, jax.random.split(key, 4)),
     "from a placeholder": lambda key: {"other": (w := jnp.ones((4, 6))), "w": jnp.tanh(w)},
     "one array of zeros": lambda key: dict.fromkeys(("w", "other"), jnp.zeros((4, 6))),

@@ -78,7 +78,8 @@ class Lockstep:
         state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
         if self._start:
             state, compared = self._load_weights(on_mesh, self._start, state, seed)
-            comparisons += compared
+            kept = [each for each in comparisons if each.leaf not in self._start.replaced]
+            comparisons = kept + compared or comparisons
         with job.original() if job.original else nullcontext() as original:
             compare = partial(self._compare, on_mesh, original=original)
             for step in range(steps):

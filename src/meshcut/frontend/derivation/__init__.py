@@ -11,10 +11,12 @@
 `init` itself stays as it is, and so do the program's hash and its plan. A further function, `derive`, runs after it and
 after the loading. It takes the state, and returns it with the derived leaves computed again.
 
-init_graph.py   traces `init` to a graph in which nothing is merged or moved
-derive.py       puts the loaded values into that graph
-copies.py       relates the leaves that are constants, where the graph shows nothing
-lineage.py      finds the leaves that are left with the random numbers of a loaded one
+derive.py         says what becomes of each leaf. Start here; it calls the modules below
+init_graph.py     traces `init` to a graph in which nothing is merged or moved
+substitution.py   puts the loaded values into that graph
+forms.py          finds the values that hold the same numbers but for rounding
+copies.py         decides which of those are copies of a loaded leaf, and which may be accidents
+lineage.py        finds the leaves that are left with the random numbers of a loaded one
 """
 
 from meshcut.frontend.derivation.derive import Derivation

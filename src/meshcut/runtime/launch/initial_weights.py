@@ -32,6 +32,8 @@ class Start(NamedTuple):
 
     given: tuple[Weights, ...]
     choice: WeightChoice
+    replaced: set[str]
+    """The leaves that are loaded or derived, so that it does not matter what `init` makes for them."""
     note: str
     """Tells the user which leaves are loaded, which follow from those, and which do not."""
 
@@ -69,7 +71,7 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
     _refuse_if_stale(derivation, choice)
     needed = {param.name for param in derivation.region().params}
     choice.arrays = {name: array for name, array in choice.arrays.items() if name in needed}
-    return Start(given, choice, _note(graph, derivation, choice))
+    return Start(given, choice, {*choice.arrays, *derivation.sources}, _note(graph, derivation, choice))
 
 
 def initial_weights(
@@ -128,7 +130,7 @@ def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
         raise BadInput(
             f"`init` gives {name} the same constant as {original}, which is loaded, and nothing shows whether {name} "
             f"is meant as a copy of it. If it is, draw {original} at random in `init`, or load {name} too, with "
-            "another --init-from PREFIX=PATH. If it is not, make it with a call of its own, such as jnp.zeros_like."
+            "another --init-from PREFIX=PATH. If it is not, make it with a call of its own, such as jnp.zeros(...)."
         )
 
 
