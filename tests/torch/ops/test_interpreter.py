@@ -75,6 +75,13 @@ def rotate_as_complex(x):
     return torch.view_as_real(turned.conj().resolve_conj()).flatten(1)
 
 
+def shared_with_numpy(x):
+    tensor = torch.from_numpy(array := np.ones(6, np.float32))
+    y = x + tensor
+    array += 1
+    return y * tensor.clone()
+
+
 def distributions(x):
     normal = torch.distributions.Normal(x, x.exp())
     return normal.log_prob(x * 2), torch.distributions.Categorical(logits=x).entropy()
@@ -90,6 +97,11 @@ DIFFERENTIABLE = {
     "complex views": rotate_as_complex,
     "distributions": distributions,
     "torch.compile": lambda x: torch.compile(lambda x: x.sin() * 2)(x),
+    "bincount": lambda x: x * torch.bincount(x.argmax(1), minlength=6) + x.argmin(1).bincount(x[:, 0].detach(), 6),
+    "fake quantization": lambda x: torch.fake_quantize_per_tensor_affine(x, 0.1, 1, -8, 7),
+    "addresses": lambda x: x * (x.data_ptr() == x[0].data_ptr() != x[1].data_ptr() != (x + 1).data_ptr()),
+    "shared with NumPy": shared_with_numpy,
+    "forward mode": lambda x: x * torch.func.jvp(torch.sin, (x.detach(),), (x.detach(),))[1],
     "vmap": lambda x: torch.vmap(lambda row: row.outer(row).sum(0))(x),
     "gaussian_nll_loss": lambda x: F.gaussian_nll_loss(x, x * 2, x.exp()),
     "sizes from a known tensor": lambda x: x.tensor_split(torch.arange(1, 3)),

@@ -35,6 +35,8 @@ REFUSED = {
     "a float": (lambda x: float(x.sum()), "Python needs", ".item()"),
     "NumPy": (lambda x: x.numpy(), "Python needs", ".item()"),
     "a size": (lambda x: x[: x.argmax()], "Python needs", "torch.where"),
+    "sizes from a list": (lambda x: x.split(x.argmax(0).tolist()), "Python needs", "torch.where"),
+    "torch.cond": (lambda x: torch.cond(x.sum() > 0, torch.sin, torch.cos, (x,)), "Python needs", "torch.where"),
     "a mask": (lambda x: x[x > 0], "depends on a tensor's elements", "mask them"),
     "unique": (lambda x: x.unique(), "depends on a tensor's elements", "mask them"),
     "no translation": (lambda x: torch.special.airy_ai(x), "special_airy_ai has no translation", "register"),

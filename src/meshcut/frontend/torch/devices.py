@@ -46,6 +46,7 @@ def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
         stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
         stack.enter_context(_replacing(torch.Tensor, "pin_memory", lambda _, tensor, *args, **kwargs: tensor))
         stack.enter_context(mock.patch.object(torch.cuda, "synchronize", lambda device=None: None))
+        stack.enter_context(mock.patch.object(torch, "cond", _branch))
         stack.enter_context(private.without_starting_cuda())
         stack.enter_context(mode or OnCpu())
         yield
@@ -69,6 +70,11 @@ class OnCpu(TorchFunctionMode):
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         return function(*args, **kwargs)
+
+
+def _branch(pred: Any, true_fn: Callable[..., Any], false_fn: Callable[..., Any], operands: Any = ()) -> Any:
+    """Stands in for `torch.cond`, which needs `torch.compile`."""
+    return true_fn(*operands) if pred else false_fn(*operands)
 
 
 def _is_accelerator(device: Any) -> bool:

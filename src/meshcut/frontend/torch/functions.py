@@ -4,6 +4,7 @@ These are the functions that hand a tensor's elements to Python, those that are 
 functions, and attention, which PyTorch would break up before the interpreter saw it.
 """
 
+import contextlib
 import operator
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -66,6 +67,10 @@ class Functions(devices.OnCpu):
             return subscript(function, *args)
         elif name == "one_hot" and (count := args[1] if args[1:] else kwargs.get("num_classes", -1)) > 0:
             private.assert_in_step(((args[0] >= 0) & (args[0] < count)).all(), "a class is out of range")
+        elif name == "data_ptr" and isinstance(args[0], TracedTensor):  # Code compares these to find shared tensors.
+            return (id(args[0].untyped_storage()) << 48) + args[0].storage_offset() * args[0].itemsize
+        elif name == "bincount" and not self._knowledge.is_known(args[0]):
+            return _count_bins(*args, **kwargs)
         elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
         if name.startswith("_foreach_"):
@@ -76,7 +81,10 @@ class Functions(devices.OnCpu):
         if name.removesuffix("_") in _TAKE_SCALARS:
             args, kwargs = _scalars_as_numbers(name.removesuffix("_"), args, kwargs)
         if _has_number(args) or _has_number(kwargs.values()):
-            return _with_numbers(function, name, list(args), dict(kwargs))
+            with contextlib.suppress(TypeError):
+                return _with_numbers(function, name, list(args), dict(kwargs))
+            # No tensor can stand there, as for a size. Asking for the value gives the right refusal.
+            args, kwargs = private.map_leaves(lambda x: x.kind(x) if isinstance(x, Number) else x, (args, kwargs))
         try:
             return function(*args, **kwargs)
         except RuntimeError as error:
@@ -103,6 +111,15 @@ class Functions(devices.OnCpu):
             return getattr(array, name)()
         array.flags.writeable = False  # In eager PyTorch, a write to it would change the tensor.
         return array.astype(*args) if args and args[0] else array
+
+
+def _count_bins(x: torch.Tensor, weights: torch.Tensor | None = None, minlength: int = 0) -> torch.Tensor:
+    """Takes `minlength` for the number of bins, and fails the step if an element needs more."""
+    if not minlength:
+        return torch.bincount(x, weights)
+    weights = torch.ones_like(x, dtype=torch.int64) if weights is None else weights.detach()
+    weights = weights if weights.dtype in (torch.int64, torch.float32) else weights.double()
+    return weights.new_zeros(minlength).index_add_(0, x.long(), weights)
 
 
 def _has_number(arguments: Any) -> bool:

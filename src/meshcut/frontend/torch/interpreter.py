@@ -41,8 +41,10 @@ class _Kind(Enum):
 
 @cache
 def _kind(op: private.Operator) -> _Kind:
+    if not isinstance(op, private.Operator):
+        raise refusals.Untraceable(f"{op.name()} cannot be traced.", "Write it with PyTorch's ordinary operators.")
     name = private.schema(op).name.removeprefix("aten::")
-    if op.namespace in ("prim", "profiler") or name.startswith(("sym_", "is_same_size", "is_set_to", "is_pinned")):
+    if op.namespace in ("prim", "profiler") or name.startswith(("sym_", "_has_same", "is_same", "is_set", "is_pinned")):
         return _Kind.METADATA
     if registry.translation_of(op) or private.schema(op).name in registry.DECOMPOSITIONS:
         return _Kind.COMPUTES
@@ -59,6 +61,8 @@ registry.on_change += [_KERNELS.clear, _kind.cache_clear]
 
 class Interpreter(private.DispatchMode):
     """Gives each operator's results their values. `Replay` adds all that a user's code needs beyond that."""
+
+    supports_higher_order_operators = True  # They then come here, and are refused by name.
 
     def __init__(self, key: Any) -> None:
         super().__init__()

@@ -32,7 +32,7 @@ def shape_depends_on_data(name: str) -> Untraceable:
     return Untraceable(
         f"The shape of the result of {name} depends on a tensor's elements, but every step must have the same shapes.",
         "Keep all elements and mask them: for x[mask].mean(), write torch.where(mask, x, 0).sum() / mask.sum().\n"
-        "Where a function takes the size, as one_hot and repeat_interleave do, pass it.",
+        "Where a function takes the size, as one_hot, bincount and repeat_interleave do, pass it.",
     )
 
 

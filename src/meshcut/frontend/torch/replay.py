@@ -186,6 +186,8 @@ class Replay(Interpreter):
             return settled
         result = super().compute(op, args, kwargs)
         self._random.note(op, args, result)
+        if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
+            self.contents(result).shared = args[0]
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
@@ -212,6 +214,10 @@ class Replay(Interpreter):
             self.log.append(xxhash.xxh3_128_digest(np.ascontiguousarray(values.contents(value)).tobytes()))
             return value
         contents = self.contents(tensor)
+        if contents.shared is not None:
+            now = super().operand(contents.shared)
+            if values.contents(now).tobytes() != values.contents(contents.value).tobytes():
+                contents.value, contents.views = now, {}
         label = contents.value.label
         self.log.append((label[1] if label and label[0] == self._step else label, tensor.storage_offset()))
         if self._is_recomputing and self._is_activation(tensor, contents.value):

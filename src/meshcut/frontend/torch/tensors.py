@@ -46,6 +46,8 @@ class Contents:
     """The views that have been read since the last write."""
     refusal: str | None = None
     """Why the storage may not be read until it is overwritten."""
+    shared: torch.Tensor | None = None
+    """The real tensor that this was made from, if a NumPy array shares its memory and so may change it."""
     stands_for: "tuple[torch.Tensor, Contents] | None" = None
     """The tensor that this is a view of in eager PyTorch, though a copy here, and what that held at the time."""
 

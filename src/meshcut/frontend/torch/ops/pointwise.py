@@ -16,7 +16,7 @@ from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, default_float, is_inexact, promoted, working
 from meshcut.frontend.torch.ops.helpers import Array, real_only, unsupported_if
-from meshcut.frontend.torch.registry import Function, expected, require, translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, Function, entry, expected, require, translation
 
 _ONE_ROUNDING = "abs add div eq ge gt le lt maximum minimum mul ne neg relu sub threshold_backward".split()  # noqa: SIM905
 """Each of these is one operation of XLA's, which rounds as PyTorch does, so tensors need not be widened for it."""
@@ -252,6 +252,18 @@ def polygamma(order: int, x: Array) -> Array:
         return _OF_FLOATS["digamma"](x)  # type: ignore[no-any-return]
     trigamma = partial(lax.polygamma, jnp.ones_like(x))
     return jnp.where(x < 0.5, (np.pi / jnp.sin(np.pi * x)) ** 2 - trigamma(1 - x), trigamma(x))
+
+
+@translation("fake_quantize_per_tensor_affine_cachemask")
+def fake_quantize(x: Array, scale: float, zero: int, low: int, high: int) -> tuple[Array, Array]:
+    """Returns the rounded elements, and a mask of those that were not clamped, which the gradient passes through."""
+    levels = jnp.round(cast(x, working(x.dtype)) * (np.float32(1) / np.float32(scale))) + zero
+    return (jnp.clip(levels, low, high) - zero) * scale, (levels >= low) & (levels <= high)
+
+
+@entry(SHAPE_RULES, "fake_quantize_per_tensor_affine_cachemask")
+def fake_quantize_shapes(x: Any, *_: Any) -> tuple[Any, Any]:
+    return x.clone(), x > 0
 
 
 @translation("nextafter")
