@@ -1,11 +1,17 @@
-"""A generation's start crosses each connection once, and every assignment that needs it arrives with it."""
+"""What every machine needs as a generation starts crosses each connection once, and arrives whole."""
 
+import asyncio
+import contextlib
 from unittest import mock
 
 from msgspec.structs import replace
 
+from meshcut import rpc
+from meshcut.checkpoint import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
+from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.services.healing import fetch_commits, pack_commits
 from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
 
 
@@ -40,3 +46,21 @@ def test_a_start_is_sent_once_on_each_connection_and_only_with_its_own_generatio
     send(old, replace(assignment(2), start=None))
     send(old, m.StandingBy())
     assert send(old, assignment(3)) > 10_000
+
+
+def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_sent_once():
+    old, new = (Placement((Machine(name * 1000, rpc.Address(), (0,)),)) for name in "ab")
+    kept = [(Commit.of(Save(1, step), [step]), written) for step, written in enumerate([new, new, new, old, old, None])]
+    secret, parts = rpc.Secret.generate(), pack_commits(kept)
+
+    async def answer(channel):
+        await channel.receive()
+        for part in parts:
+            channel.send(part)
+
+    async def fetch():
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits, answer)) as server:
+            return await fetch_commits(server.address, secret, m.Timing())
+
+    assert [(part.commit, part.written) for part in asyncio.run(fetch()) if part.commit] == kept
+    assert sum(map(len, parts)) < 4000
