@@ -52,10 +52,10 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
     sites = sorted(sites)
     found = sorted(set(counted_domains(sites, copies)) - {""})
     text = f"each shard needs a copy in {copies} failure domains, and the agents are in {len(found)}"
-    text += f" ({_some(found)})" if found else ""
+    text += f" ({name_some(found)})" if found else ""
     if homeless := [site.machine for site in sites if not site.domain]:
         return (
-            f"{text}: the run directory of {_some(homeless)} is not on a local disk, and counts only if its agent is "
+            f"{text}: the run directory of {name_some(homeless)} is not on a local disk, and counts only if its agent is "
             "given a --failure-domain. On a shared file system, give --copies 1"
         )
     directory, users = max(_tally(site.directory for site in sites), key=lambda each: each[1], default=("", 0))
@@ -113,6 +113,7 @@ def _tally(names: Iterable[str]) -> Iterable[tuple[str, int]]:
     return Counter(filter(None, names)).items()
 
 
-def _some(names: Sequence[str]) -> str:
+def name_some(names: Sequence[str]) -> str:
+    """Lists the first few names, and counts the others."""
     more = len(names) - MOST_NAMED
     return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")
