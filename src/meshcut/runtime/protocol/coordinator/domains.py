@@ -55,8 +55,8 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
     text += f" ({name_some(found)})" if found else ""
     if homeless := [site.machine for site in sites if not site.domain]:
         return (
-            f"{text}: the run directory of {name_some(homeless)} is not on a local disk, and counts only if its agent is "
-            "given a --failure-domain. On a shared file system, give --copies 1"
+            f"{text}: the run directory of {name_some(homeless)} is not on a local disk, and counts only if its "
+            "agent is given a --failure-domain. On a shared file system, give --copies 1"
         )
     directory, users = max(_tally(site.directory for site in sites), key=lambda each: each[1], default=("", 0))
     if users > 1:
