@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import socket
 import ssl
-import weakref
 from typing import Any
 
 from meshcut.rpc import frames
@@ -84,7 +83,7 @@ class Channel:
         """Closes the channel. Messages that are already queued get `LINGER_S` to leave."""
         if not self.closed and not self._loop.is_closed():
             self._writer.close()
-            self._loop.call_later(LINGER_S, _drop_unsent, self._socket, weakref.ref(self._writer.transport))
+            self._loop.call_later(LINGER_S, _drop_unsent, self._socket)
 
     def __aiter__(self) -> "Channel":
         return self
@@ -124,10 +123,11 @@ def connection_failure(address: Address, error: OSError) -> ChannelClosed:
     return ChannelClosed(f"cannot reach {address}: {str(error) or 'no answer'}")
 
 
-def _drop_unsent(sock: socket.socket, transport: weakref.ref[asyncio.WriteTransport]) -> None:
-    """Aborts a connection that has not ended. The reference is weak, since each one that has would hold 256 kB."""
-    if sock.fileno() >= 0 and (unfinished := transport()):
-        unfinished.abort()
+def _drop_unsent(sock: socket.socket) -> None:
+    """Breaks a connection that has not ended. Its timer holds only the socket, as a channel has a 256 kB buffer."""
+    if sock.fileno() >= 0:
+        with contextlib.suppress(OSError):
+            sock.shutdown(socket.SHUT_RDWR)
 
 
 def _host(name: Any) -> str:
