@@ -39,9 +39,12 @@ def source(request, tmp_path):
     }[request.param]
 
 
-def train(sources, calls, places=()):
-    """Resumes with these sources, and returns the examples that the first gave, and the places afterwards."""
-    places, seen = handed_over(places, {each.key() for each in sources}), []
+def train(sources, calls, places=(), first=0):
+    """Resumes with these sources, and returns the examples that the first gave, and the places afterwards.
+
+    `first` is the one that batch(0) calls.
+    """
+    places, seen = handed_over(places, {each.key() for each in sources}, [sources[first].key()]), []
     for call in calls:
         with placing(offsets_of(places)) as block:
             seen += np.asarray(sources[0](call)["inputs"])[:, 0].tolist()
@@ -67,7 +70,12 @@ def test_a_change_that_no_step_has_followed_leaves_no_trace(source):
 
 def test_a_jobs_later_phase_is_not_moved_by_a_resume(source):
     _, places = train([small := source(4), large := source(8)], range(5))
-    assert train([large, small], [10], places)[0] == train([source(8)], [10])[0]
+    assert train([large, small], [10], places, first=1)[0] == train([source(8)], [10])[0]
+
+
+def test_a_source_that_only_evaluates_with_the_old_batch_size_does_not_keep_the_place(source):
+    _, places = train([source(4), source(4)], range(5))
+    assert train([source(2), source(4)], [5], places)[0] == train([source(1)], [20, 21])[0]
 
 
 def test_another_corpus_and_calls_outside_a_run_are_not_moved():

@@ -6,7 +6,7 @@ over gets an offset, here of -16 from call 4 on. It counts the source's own call
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
@@ -56,9 +56,16 @@ def furthest(places: Iterable[Place]) -> Places:
     return tuple(found.values())[:MOST_PLACES]
 
 
-def handed_over(recorded: Places, present: set[Key]) -> Places:
-    """Gives the place of each source that a job no longer has to those that differ from it only in their batch size."""
-    new = sorted(present - {place.key for place in recorded})
+def handed_over(recorded: Places, present: set[Key], called: Collection[Key] = ()) -> Places:
+    """Gives the place of each source that training no longer uses to those that differ only in their batch size.
+
+    `present` are all of the job's sources, and `called` those of its first batch. If one of those is new, it replaces
+    an old one even if the job still has that, as for its evaluation.
+    """
+    old = {place.key for place in recorded}
+    new, orders_gone = sorted(present - old), {order for order, _ in old - present}
+    replacing = {key[0] for key in called if key not in old} - orders_gone
+    present = {key for key in present if key in called or key[0] not in replacing}
     places: list[Place] = []
     for place in recorded:
         sizes = [] if place.key in present else [size for order, size in new if order == place.order]

@@ -1,5 +1,6 @@
 """A job file runs in a process of its own, and its caller notices as little of that as it can."""
 
+import enum
 import gc
 import os
 import signal
@@ -20,7 +21,7 @@ pytestmark = pytest.mark.processes
 
 JOB = """
 import os, time, warnings
-import jax.numpy as jnp, numpy as np, meshcut
+import jax, jax.numpy as jnp, numpy as np, meshcut
 from jax.sharding import PartitionSpec as P
 
 class Own(DeprecationWarning, UserWarning):
@@ -29,7 +30,7 @@ class Own(DeprecationWarning, UserWarning):
 def build(mesh, action="None"):
     eval(action)
     step = lambda w, x: ({"w": w["w"] + x.T @ x}, {"bytes": jnp.zeros((), float).dtype.itemsize})
-    batch = lambda n: np.ones((8, 4), "f")
+    batch = lambda n: np.float32(jax.random.normal(jax.random.key(n), (8, 4)))
     return meshcut.Job(mesh, lambda key: {"w": jnp.zeros((4, 4))}, batch, step, {}, {"": P("d")})
 """
 MESH = {"d": 2}
@@ -82,6 +83,18 @@ def test_errors_and_warnings_come_back_to_any_thread(job):
 def test_the_callers_settings_of_jax_count(job, tmp_path):
     with jax.enable_x64():
         assert meshcut.train(job, MESH, steps=1, run_dir=tmp_path / "run", observers=[]).metrics == {"bytes": 8}
+
+
+def test_a_setting_of_a_class_that_only_the_caller_has_is_passed_as_a_string_or_refused(job):
+    class Action(enum.StrEnum):
+        NOTHING = "None"
+
+    class Other:
+        pass
+
+    assert meshcut.plan(job, MESH, settings={"action": Action.NOTHING}).plan_hash
+    with pytest.raises(meshcut.BadInput, match="cannot be given a Other"):
+        meshcut.plan(job, MESH, settings={"action": Other()})
 
 
 def test_an_observers_exception_ends_the_run_and_is_the_callers_own(job, tmp_path):

@@ -75,10 +75,10 @@ class Run:
         self.shards, self.log = checkpoint.Shards(run_dir), start_run(run_dir, small_schema())
         self.now = 0.0
 
-    def commit(self, *steps):
+    def commit(self, *steps, first=1):
         for step in steps:
             checksums = write_step(self.shards, self.log.run.schema, checkpoint.Save(self.log.generation, step))
-            self.log.commit(step, checksums, 1, data=DataRecord(chain_of(step), {}))
+            self.log.commit(step, checksums, 1, data=DataRecord(chain_of(step, first), {}))
             self.shards.collect(self.log.retained)
 
     def request(self, **options):
@@ -99,6 +99,7 @@ class Run:
             result = answer(self.log, self.effects.pop(), "leader")
             self.queue.answered()
             self.auditing.recorded(self.now, result)
+            self.auditing.begin(result.log)
         self.shards.collect(self.log.retained)
 
     def work(self, agent="a", changed=(), error=None):
@@ -151,6 +152,17 @@ def test_commands_that_end_midway_leave_the_first_commit_held_and_each_checks_fr
     run.finish(changed={115})
     assert "steps 113 to 120" in run.auditing.failure and "--from-step 100" in run.auditing.failure
     assert run.kept == [100, 130] and not run.auditing.is_over
+
+
+@pytest.mark.parametrize("changed", [50, 105, 115, 125, None])
+def test_chains_that_began_on_other_meshes_are_all_checked_until_an_audit_has_passed(run, changed):
+    for first, step in ((1, 110), (111, 120), (121, 125), (121, 130)):
+        run.lead(run.request())
+        run.commit(step, first=first)
+    run.lead(run.request())
+    assert run.kept == [100, 110, 120, 130]
+    run.finish(changed={changed})
+    assert "--from-step 100" in run.auditing.failure if changed else run.auditing.is_over and run.kept == [130]
 
 
 def test_going_back_to_the_held_commit_audits_only_up_to_there(run):

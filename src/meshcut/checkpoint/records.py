@@ -101,7 +101,7 @@ class Audit(msgspec.Struct, frozen=True, omit_defaults=True):
     held: tuple[tuple[int, Save], ...] = ()
     """The entry and the save of each commit that is kept until it has passed.
 
-    The last is the one that it checks. An earlier command may have left its own audit open, and then its commit comes
+    The last is the one that was resumed. An earlier command may have left its own audit open, and then its commit comes
     first, because the steps since then may have had other data.
     """
     allocation: SlurmAllocation | None = None

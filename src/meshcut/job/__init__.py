@@ -5,6 +5,7 @@ load.py               runs a job file, and calls its `build`
 frozen.py             keeps the source that was run, so that editing the files cannot change a run in progress
 guarded_imports.py    keeps a stranger's modules from the job
 child.py              gives a job file a fresh process, when it is named from Python
+jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders
 assignments.py        refuses such a call if the caller has assigned to one of the job's modules
 hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
 data_sample.py        shows whether two processes have built the same job

@@ -13,7 +13,6 @@ The two ends exchange pickles, over a socket that nobody else can reach.
 """
 
 import contextlib
-import enum
 import gc
 import io
 import logging
@@ -31,7 +30,8 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, TypeVar
 
-from meshcut.errors import MeshcutError
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
 
 T = TypeVar("T")
 
@@ -39,8 +39,6 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 POLL_S = 0.1
 EXIT_PATIENCE_S = 3.0
 """A child gets this long for its exit handlers. A thread of the job's may never end."""
-_OF_THE_DEVICES = ("jax_platforms", "jax_platform_name", "jax_default_device")
-"""These settings are not passed on, because a child must leave the accelerators to the workers."""
 
 
 @dataclass(frozen=True)
@@ -51,22 +49,18 @@ class Surroundings:
     environment: dict[str, str]
     search_path: list[str]
     arguments: list[str]
-    jax_settings: dict[str, Any]
+    jax_settings: JaxSettings
     log_level: int
 
     @staticmethod
     def here() -> "Surroundings":
         """Returns this process's, as they are now."""
-        settings = sys.modules["jax"].config.values if "jax" in sys.modules else {}
-        plain = {
-            name: value for name, value in settings.items() if isinstance(value, int | float | str | enum.Enum | None)
-        }
         return Surroundings(
             os.getcwd(),
             dict(os.environ),
             [str(entry) for entry in sys.path],
             list(sys.argv),
-            {name: value for name, value in plain.items() if name not in _OF_THE_DEVICES},
+            current_jax_settings(),
             logging.getLogger("meshcut").getEffectiveLevel(),
         )
 
@@ -74,13 +68,7 @@ class Surroundings:
         """Gives a child those that it was not started with."""
         sys.path[:], sys.argv[:] = self.search_path, self.arguments
         logging.getLogger("meshcut").setLevel(self.log_level)
-        if self.jax_settings:
-            import jax
-
-            own = jax.config.values
-            for name, value in self.jax_settings.items():
-                if own.get(name, value) != value:
-                    jax.config.update(name, value)
+        callers_settings.update(set_jax_settings(self.jax_settings))
 
 
 class Signalled(KeyboardInterrupt):
@@ -199,6 +187,12 @@ class _Pickler(pickle.Pickler):
             return memoryview, (value.tobytes(),)
         if isinstance(value, MeshcutError):  # Their constructors take other arguments than their messages.
             return _rebuilt, (type(value), value.args), vars(value)
+        if (kind := type(value)).__module__ == "__main__" or "<locals>" in kind.__qualname__:  # No child has it.
+            if isinstance(value, str):
+                return str, (str.__str__(value),)
+            raise BadInput(
+                f"A job file runs in a fresh process, which cannot be given a {kind.__name__}. Give a string."
+            )
         return NotImplemented
 
 

@@ -30,7 +30,7 @@ from meshcut.runtime.input import rehash
 from meshcut.runtime.launch.policy import starts_afresh
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
-from meshcut.runtime.protocol.audit import AuditRequest
+from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
 from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
 
@@ -53,7 +53,7 @@ class DataCheck:
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
-        self._job, self._sources = job, [*sources, *called]
+        self._job, self._sources, self._called = job, [*sources, *called], called
         self._recorded_hash = log.run.invocation.data_hash if log.run else ""
         self._start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
         record = self._start.commit.data if self._start else None
@@ -100,24 +100,26 @@ class DataCheck:
         self.commit_of_other_data = self._start.commit.save if self._start else None
         if self.places:
             with user_code("reading the corpus", remedy=""):
-                self.places = handed_over(self.places, {source.key() for source in self._sources})
+                present, called = ({source.key() for source in each} for each in (self._sources, self._called))
+            self.places = handed_over(self.places, present, called)
 
 
 def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callable[[], object]) -> None:
     """Audits a finished run on this machine, for a command whose agents have all gone. It returns early if stopped."""
     log.refresh()
-    last, held = log.checkpoint(), log.audit.steps_held if log.audit else []
-    if last is None or last.commit.data is None:
-        return
-    try:
-        if program.code is None:
-            raise _Failed("this machine's agent has left")
-        source = replace(program.job, mesh=last.schema.mesh.sizes)
-        change = _compare_as_a_loader(rehash.Request(source, program.code, last.commit.data, True), is_stopped)
-    except _Failed as why:
-        raise MeshcutError(f"The earlier batches could not be checked: {why}. Run the same command again.") from None
-    if change:
-        raise MeshcutError(explain_change(change, min(held, default=last.commit.step)))
+    for end in chain_ends(log):
+        assert end.commit.data
+        try:
+            if program.code is None:
+                raise _Failed("this machine's agent has left")
+            source = replace(program.job, mesh=end.schema.mesh.sizes)
+            change = _compare_as_a_loader(rehash.Request(source, program.code, end.commit.data, True), is_stopped)
+        except _Failed as why:
+            raise MeshcutError(f"The earlier batches could not be checked: {why}. Run the command again.") from None
+        if change:
+            raise MeshcutError(
+                explain_change(change, min([*(log.audit.steps_held if log.audit else ()), end.commit.step]))
+            )
 
 
 class _Failed(Exception):

@@ -18,6 +18,7 @@ from meshcut.checkpoint import Etcd, refuse_if_live
 from meshcut.checkpoint.run_dir import etcd_log
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
+from meshcut.job.jax_settings import callers_settings
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.messages import Timing
@@ -107,7 +108,8 @@ class Training:
     def job_source(self) -> JobSource:
         """What another process needs in order to build the job."""
         accelerator = self.compiler_options.get("target", Target()).accelerator
-        return JobSource(self.job_file or "", dict(self.settings), Mesh.of(self.mesh).sizes, accelerator=accelerator)
+        path, sizes = self.job_file or "", Mesh.of(self.mesh).sizes
+        return JobSource(path, dict(self.settings), sizes, accelerator=accelerator, jax_settings=callers_settings)
 
     @property
     def weights(self) -> tuple[Weights, ...] | UnsetType:

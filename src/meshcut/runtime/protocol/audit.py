@@ -8,7 +8,7 @@ its audit was over, because an audit may take longer than any allocation.
 import msgspec
 from msgspec.structs import replace
 
-from meshcut.checkpoint import CommitLog
+from meshcut.checkpoint import Checkpoint, CommitLog
 from meshcut.checkpoint.records import Audit, SlurmAllocation
 from meshcut.job.hashes import DataRecord
 
@@ -43,24 +43,48 @@ class AuditTask(msgspec.Struct, frozen=True):
     record: DataRecord
     mesh: dict[str, int]
     """The mesh of the audited commit, since a job may batch differently on another."""
+    is_last: bool
+    """Whether no later chain is left to check."""
 
 
 def take_up_audit(log: CommitLog, request: AuditRequest) -> AuditTask | None:
     """Returns the audit that a new leader is to run, and records it if it is new. Call it before any commit."""
-    found, latest = log.audit, log.latest
+    found = log.audit
     if not request.is_served_by(found):
-        if request.is_owed(found) and latest and latest.data:
-            begun = Audit(log.generation, latest.data.chain.first - 1, allocation=request.allocation)
-            if found and _was_requeued(found, request) and found.checked >= begun.checked:
+        if request.is_owed(found) and (ends := chain_ends(log)):
+            # The oldest commit is the one to go back to, and the end of each chain is needed to check that.
+            steps = {end.commit.step for end in ends}
+            held = tuple(
+                each for index, each in enumerate(found.held if found else ()) if not index or each[1].step in steps
+            )
+            begun = Audit(log.generation, held=held, allocation=request.allocation)
+            if found and _was_requeued(found, request):
                 begun = replace(begun, checked=found.checked, chained=found.chained)
             log.record_audit(begun, holds_latest=True)
         elif found and found.is_open:
             log.record_audit(Audit(log.generation))
     if (audit := log.audit) is None or not audit.is_open:
         return None
-    audited = log.checkpoint(audit.steps_held[-1])
-    assert audited and audited.commit.data
-    return AuditTask(audit, audited.commit.data, audited.schema.mesh.sizes)
+    ends = _ends_among(log, audit.steps_held)
+    end = next((each for each in ends if each.commit.step > audit.checked), ends[-1])
+    assert end.commit.data
+    if audit.checked < (first := end.commit.data.chain.first):
+        audit = replace(audit, checked=first - 1, chained=0)
+    return AuditTask(audit, end.commit.data, end.schema.mesh.sizes, is_last=end is ends[-1])
+
+
+def chain_ends(log: CommitLog) -> list[Checkpoint]:
+    """Returns the commits that a new audit checks, oldest first: the latest, and the ends of any unchecked chains.
+
+    A run whose batches follow its mesh begins a new chain on another, and may be stopped before the old one has passed.
+    """
+    held, latest = log.audit.steps_held if log.audit else [], log.latest
+    return _ends_among(log, [*held, latest.step]) if latest else []
+
+
+def _ends_among(log: CommitLog, steps: list[int]) -> list[Checkpoint]:
+    commits = filter(None, map(log.checkpoint, steps))
+    return list({each.commit.data.chain.first: each for each in commits if each.commit.data}.values())
 
 
 def _was_requeued(audit: Audit, request: AuditRequest) -> bool:

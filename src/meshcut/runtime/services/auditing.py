@@ -48,7 +48,7 @@ class AuditorKeeper:
             if self._answer:
                 self._send(leader, self._answer)
             return
-        if not (is_same_job and self._answer and order and order.audit == self._answer.audit):
+        if not (is_same_job and self._answer and order and self._order and order.is_like(self._order)):
             self._stop()
         self._order, self._answer = order, None
         if order:

@@ -55,7 +55,7 @@ class Auditing:
         """Takes the log's answer."""
         self.is_over = not answer.is_open
         if task := answer.task:
-            self._task, self._had_machines_at = task, now
+            self._task, self._had_machines_at, self._orders = task, now, {}
             self._audit = ChainAudit(task.record.chain, task.audit.checked, task.audit.chained)
             self._report(now)
 
@@ -118,7 +118,9 @@ class Auditing:
         if audit.has_passed or (audit.checked > recorded.checked and not self._log_queue.has(s.RecordAudit)):
             progress = replace(recorded, checked=audit.checked, chained=audit.chained)
             self._task = replace(self._task, audit=progress)
-            self._log_queue.ask(s.RecordAudit(replace(progress, held=()) if audit.has_passed else progress))
+            is_over = audit.has_passed and self._task.is_last
+            self._log_queue.ask(s.RecordAudit(replace(progress, held=()) if is_over else progress))
+            self._has_asked = is_over or not audit.has_passed  # Otherwise `begin` asks for the next chain.
 
 
 def explain_change(problem: str, step: int) -> str:
