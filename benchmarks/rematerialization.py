@@ -36,7 +36,8 @@ def meshcut(*arguments: object) -> dict:
 def train(job: list[object], steps: int) -> tuple[dict, list[float]]:
     """Returns a run's summary and the losses of its first steps."""
     with tempfile.TemporaryDirectory() as folder:
-        summary = meshcut("train", *job, "--steps", steps, "--commit-every", steps, "--run-dir", f"{folder}/run")
+        run = "--run-dir", f"{folder}/run", "--rehearsal"
+        summary = meshcut("train", *job, "--steps", steps, "--commit-every", steps, *run)
         events = read_events(Path(folder) / "run" / "events.jsonl")
     if summary["measured_process_bytes"] > summary["process_bytes"]:
         raise WrongAnswer(f"A worker of {job} exceeded its memory bound.")

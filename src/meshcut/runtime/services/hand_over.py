@@ -29,7 +29,7 @@ async def hand_over_all(
             return ""
         if heirs is None:
             return "no coordinator leads the run"
-        kept = await fetch_commits()
+        kept = [part for part in await fetch_commits() if part.commit]
         commits, run = [part.commit for part in kept if part.commit], shards.owner.run if shards.owner else ""
         pulls = await asyncio.to_thread(lambda: list(held_shards(shards, commits, here, run)))
     except (rpc.ChannelClosed, TimeoutError):

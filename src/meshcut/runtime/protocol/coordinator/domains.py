@@ -65,7 +65,12 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
             f"{text}: {twins[0]} and {twins[1]} use one directory. Give each agent a --run-dir on its own disk. On a "
             f"shared file system, give --copies 1. If the disks are clones, delete {DIRECTORY_ID_FILE} there on each"
         )
-    return f"{text}. For a trial on one host, {HOW_TO_REHEARSE}, for every agent" if len(sites) >= copies else text
+    if len(sites) < copies:
+        return text
+    return (
+        f"{text}. For a trial on one host, {HOW_TO_REHEARSE}, for every agent. "
+        "Agents that do not fail together can each be given a --failure-domain"
+    )
 
 
 def choose_partners(machines: Sequence[Machine], copies: int, previous: Placement | None = None) -> Placement:
