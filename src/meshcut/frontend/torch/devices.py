@@ -17,7 +17,8 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 from meshcut.frontend.torch import private
 
 _ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
-_RUNS_USER_CODE = (torch.Tensor.backward, torch.autograd.backward, torch.autograd.grad)
+_TRANSPARENT = ("backward", "grad", "multi_head_attention_forward", "gaussian_nll_loss")
+"""PyTorch leaves a mode while it handles a call. These run hooks, recomputations or functions that need the mode."""
 
 # These are the lists in PyTorch's autocast_mode.h. CUDA's other operators run in float32.
 _NARROW_ON_GPU = """_convolution conv1d conv2d conv3d conv_tbc conv_transpose1d conv_transpose2d conv_transpose3d
@@ -31,9 +32,13 @@ _RECURRENT = {f"aten::{name}.input" for name in ("lstm", "gru", "rnn_tanh", "rnn
 
 @contextmanager
 def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
-    """Returns a context in which every accelerator means the CPU, and autocast for one follows CUDA's rules."""
+    """Returns a context in which every accelerator means the CPU, and autocast for one follows CUDA's rules.
+
+    `torch.compile` does nothing in it.
+    """
     with ExitStack() as stack:
         autocast = _Autocast(stack)
+        stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
         stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
         for name in ("is_autocast_enabled", "get_autocast_dtype"):
@@ -57,8 +62,8 @@ class OnCpu(TorchFunctionMode):
             kwargs = kwargs | {"pin_memory": False}
         if name in ("to", "_parse_to"):
             args = tuple("cpu" if _is_accelerator(each) else each for each in args)
-        if name in ("backward", "grad") and function in _RUNS_USER_CODE:
-            with self:  # PyTorch leaves a mode while it handles a call, but hooks and recomputations need it.
+        if name in _TRANSPARENT:
+            with self:
                 return redispatch_function(function, types, args, kwargs)
         return self.call(function, name, args, kwargs)
 
