@@ -11,6 +11,7 @@ import meshcut
 from meshcut import storage
 from meshcut.checkpoint.replication.sites import default_failure_domain
 from meshcut.errors import BadInput
+from meshcut.runtime.launch.slurm_node import _with_own_domain
 from tests.checkpoint.support import meshcut as command
 from tests.runtime.commands import JOB
 
@@ -82,3 +83,9 @@ def test_the_default_domain_is_the_host_only_on_a_local_disk(monkeypatch):
     assert default_failure_domain("a", "m", is_rehearsal=True) != default_failure_domain("b", "m", is_rehearsal=True)
     monkeypatch.setattr(storage, "_MEDIA", dict.fromkeys(storage._MEDIA, storage.Medium.LOCAL_DISK))
     assert default_failure_domain("/dev/shm/run", "m", is_rehearsal=False) == socket.gethostname()
+
+
+def test_under_slurm_each_node_expands_its_domain(monkeypatch):
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR", "core.rack 7.node3")
+    flags = ["--failure-domain", "${SLURM_TOPOLOGY_ADDR%.*}", "--machine", "$n"]
+    assert _with_own_domain(flags) == ["--failure-domain", "core.rack 7", "--machine", "$n"]

@@ -48,6 +48,8 @@ class AgentProcess(Process):
         self.core = Agent(self.name, machine.name, machine.slots, timing, extent, machine.failure_domain, has_copies)
         self.children: dict[int, ChildProcess] = {}
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
+        self.is_being_replaced = False
+        """Whether its disk is deleted once it has left, unless it says that the disk must be kept."""
         self._connections: dict[int, Connection] = {}
         self.later(0, self.tick)
 

@@ -108,5 +108,5 @@ class CoordinatorProcess(Process):
                 latest = self.world.open_log().latest if self.core.phase is Phase.STANDBY else None
             except checkpoint.LogUnavailable:
                 continue
-            if latest and latest.step >= self.world.setup.last_step:
+            if latest and latest.step >= self.world.setup.last_step and not self.core.hears_of_hand_over:
                 self.later(0, self.feed, m.Finish(self.world.PROGRAM, m.Outcome(latest.step, latest.digest)))

@@ -129,7 +129,7 @@ def stop(strike: Strike) -> None:
 
 def drain(strike: Strike) -> None:
     """Sends SIGTERM to an agent. Its disk is deleted if it leaves with no warning, and a new machine takes its name."""
-    strike.machine.is_being_replaced = True
+    strike.victim.is_being_replaced = True
     stop(strike)
 
 

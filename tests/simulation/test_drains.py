@@ -24,7 +24,7 @@ class Drained(Racks):
 
     def drain(self, *numbers: int) -> None:
         for number in numbers:
-            self.hosts[number].is_being_replaced = True
+            self.hosts[number].agent.is_being_replaced = True
             self.hosts[number].agent.feed(s.Stop())
 
     def time_to_leave(self, *numbers: int) -> float:
@@ -194,7 +194,7 @@ def test_a_run_that_is_stopped_on_every_machine_waits_for_no_other():
 
 
 def test_the_last_commit_of_a_run_is_handed_over_before_the_run_ends():
-    with Drained("a b c d", off=(2, 3), ranks=2, last_step=110) as world:
+    with Drained("a b c d", off=(2, 3), ranks=2, last_step=110, num_coordinators=2) as world:
         while world.coordinator_hosts[0].coordinator.core._state.window.run_until < 110:
             world.run(0.01)
         world.drain(0, 1)
@@ -202,6 +202,7 @@ def test_the_last_commit_of_a_run_is_handed_over_before_the_run_ends():
             world.operator.later(20, heir.power_on)
         assert 20 < world.time_to_leave(0, 1) < 23 and not world.kept_disks and not world.events("abort")
         assert (world.outcomes[0].committed_step, world.outcomes[0].error) == (110, None)
+        assert world.events("concluded")[0]["time"] >= world.events("left")[-1]["time"]
         world.assert_can_export()
 
 

@@ -77,8 +77,6 @@ class Machine:
         self.world, self.name, self.slots, self.coordinator_index = world, name, slots, index
         self.disk = world.shared_disk or SimulatedDisk(world)
         self.failure_domain = rack or name
-        self.is_being_replaced = False
-        """Whether its disk is deleted once its agent has left, unless that says that the disk must be kept."""
         self.directory = name
         """The identifier that its agent reports for the run directory."""
         self.agent: AgentProcess | None = None
@@ -303,11 +301,9 @@ class World:
         if quit.error and not agent.machine.cannot_load:
             raise Violation("progress", f"an agent gave up: {quit.error}")
         machine = agent.machine
-        if machine.is_being_replaced:
-            said = [event for event in self.events("left") if event["host"] == machine.name]
-            if not (said and said[-1]["keep_disk"]):
-                machine.disk.root = Node({})
-            machine.is_being_replaced = False
+        said = [event for event in self.events("left") if event["host"] == machine.name]
+        if agent.is_being_replaced and not (said and said[-1]["keep_disk"]):
+            machine.disk.root = Node({})
         self.record("agent_quit", {"host": agent.machine.name, "exit_code": quit.exit_code})
         if self.setup.attended:
             agent.machine.start_soon(RERUN_AFTER_S)
