@@ -9,6 +9,7 @@ plain copy and sync of the bytes that the machines which leave hold.
 import argparse
 import contextlib
 import os
+import random
 import shutil
 import socket
 import subprocess
@@ -38,8 +39,12 @@ def build(mesh):
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+    """Returns an address whose port is free, as is the next, which etcd uses too. No connection draws these ports."""
+    while True:
+        port = random.randrange(10000, 30000, 2)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            socket.create_server(("127.0.0.1", port + 1)).close()
+            return f"127.0.0.1:{port}"
 
 
 def wait_until(condition: Callable[[], object]) -> None:

@@ -100,6 +100,14 @@ class Command(contextlib.AbstractContextManager):
         assert resume["step"] == max(commits, default=0)
         self.await_event("commit", resume["time"])
 
+    def await_recovery_on_local_disks(self, since: float) -> None:
+        """The same, where a commit that lands as its generation fails is reported only once it has been healed."""
+        resume = self.await_event("resume", since)
+        eventually(lambda: any(event["step"] > resume["step"] for event in self.events("commit", resume["time"])))
+        commits = self.events("commit")
+        assert all(event["step"] <= resume["step"] for event in commits if event["time"] <= resume["time"])
+        assert resume["step"] in (event["step"] for event in commits)
+
 
 def train(run_dir: Path, *arguments, steps: int = STEPS, mesh: str = "data=2,model=2", job=JOB, prefix=()) -> Command:
     return Command("train", job, "--mesh", mesh, "--steps", steps, "--json", *arguments, run_dir=run_dir, prefix=prefix)

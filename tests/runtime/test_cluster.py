@@ -257,7 +257,7 @@ def test_local_disks_survive_losing_the_coordinator_and_a_return_with_an_empty_d
         lab.hosts.unplug(led)
         leader.await_aborts(cut_ranks, cut_at)  # In its own directory, since nobody else can hear it.
         standby.await_aborts(RANKS - cut_ranks, cut_at)
-        standby.await_recovery(cut_at)
+        standby.await_recovery_on_local_disks(cut_at)
 
         leader.kill_all()
         shutil.rmtree(leader.run_dir)
@@ -266,7 +266,7 @@ def test_local_disks_survive_losing_the_coordinator_and_a_return_with_an_empty_d
         standby.await_event("agent_started", back_at)
         lost_at = time.time()
         spare.kill_all()
-        standby.await_recovery(lost_at)
+        standby.await_recovery_on_local_disks(lost_at)
         assert ranks_on(standby, led) == cut_ranks
 
         hurry.touch()
