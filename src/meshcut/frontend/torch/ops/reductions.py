@@ -10,7 +10,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, is_inexact, to_numpy, widened, working
-from meshcut.frontend.torch.ops.helpers import Array, Dims, axes, axis, iota
+from meshcut.frontend.torch.ops.helpers import Array, Dims, axes, axis, iota, real_only
 from meshcut.frontend.torch.registry import expected, require, translation
 
 
@@ -77,7 +77,8 @@ def vector_norm(x: Array, ord: float = 2, dim: Dims = None, keepdim: bool = Fals
     if ord == 2:
         return jnp.sqrt(_squared(x).sum(dims))
     if math.isinf(ord):
-        return jnp.abs(x).max(dims, initial=0) if ord > 0 else jnp.abs(x).min(dims)
+        sizes = jnp.abs(real_only(x))
+        return sizes.max(dims, initial=0) if ord > 0 else sizes.min(dims)
     return (x != 0).sum(dims) if ord == 0 else (jnp.abs(x) ** ord).sum(dims) ** (1 / ord)
 
 
@@ -87,7 +88,7 @@ def _running(function: Callable[..., Array], x: Array, dim: int, **_: Any) -> An
 
 translation("cumsum")(partial(_running, lax.cumsum))
 translation("cumprod")(partial(_running, lax.cumprod))
-translation("logcumsumexp _logcumsumexp")(partial(_running, lax.cumlogsumexp))
+translation("logcumsumexp _logcumsumexp")(lambda x, dim: _running(lax.cumlogsumexp, real_only(x), dim))
 
 
 def _running_extreme(function: Callable[..., Array], x: Array, dim: int) -> tuple[Any, Any]:
