@@ -136,11 +136,15 @@ def test_a_log_entry_that_is_wrong_under_a_right_checksum_is_an_error_and_no_han
         log.commit(step, [1] * 4)
     file = choices.draw(st.sampled_from(list(disk._node("/run/log/000000").now.values())))
     file.now = entries._sealed(garbled_json(choices, bytes(file.now).partition(b"\n")[0]))
-    with contextlib.suppress(store.Damaged):
+    try:
         log = store.open_log("/run", disk=disk)
         assert len(log.commits) <= 2
         if checkpoint := log.checkpoint():
             assert len(checkpoint.commit.shards) <= 4
+    except store.Damaged:
+        pass
+    except BadInput:
+        assert json.loads(bytes(file.now).partition(b"\n")[0])["format"] > entries.FORMAT
 
 
 MESH = {"a": 2, "b": 3}

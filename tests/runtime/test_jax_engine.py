@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -24,6 +25,10 @@ from tests.support.needs import needs_namespaces
 pytestmark = pytest.mark.processes
 
 JAX = ("--engine", "jax")
+PTRACE_CONT = 7
+FUTEX_CALLS = ("202", "98")
+"""The number of that system call on x86-64 and on Arm."""
+FUTEX_WAITS = (0, 9)
 
 
 @pytest.fixture(scope="module")
@@ -92,15 +97,28 @@ def test_a_worker_whose_busiest_thread_freezes_while_its_heartbeats_go_on(tmp_pa
         assert run.result()["state_digest"] == on_jax["state_digest"]
 
 
+def freeze_while_waiting(libc, pid: int) -> float:
+    """Freezes a main thread in a wait, and returns when. Frozen with the GIL, it would pause the whole worker."""
+    while True:
+        struck_at = time.time()
+        libc.ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+        os.waitpid(pid, WAIT_FOR_THREADS)
+        call, _, operation, *_ = Path(f"/proc/{pid}/syscall").read_text().split()
+        if call in FUTEX_CALLS and int(operation, 16) & 0x7F in FUTEX_WAITS:
+            return struck_at
+        libc.ptrace(PTRACE_CONT, pid, 0, 0)
+        time.sleep(0.01)
+
+
 def test_a_worker_whose_main_thread_stays_frozen_is_replaced(tmp_path, slowly):
     """That thread cannot ask for a restart, and Gloo's and gRPC's threads make the worker look alive to its agent."""
     with train(tmp_path / "run", *JAX, *slowly) as run:
         run.await_event("commit")
-        pid, libc, struck_at = run.pid("worker_started", rank=1), ctypes.CDLL(None), time.time()
+        pid, libc = run.pid("worker_started", rank=1), ctypes.CDLL(None)
         if libc.ptrace(PTRACE_SEIZE, pid, 0, 0) != 0:
             pytest.skip("this system does not let a test freeze one thread")
-        libc.ptrace(PTRACE_INTERRUPT, pid, 0, 0)
         try:
+            struck_at = freeze_while_waiting(libc, pid)
             run.await_aborts(RANKS, struck_at)
             eventually(lambda: run.events("resume", struck_at), patience_s=30)
         finally:

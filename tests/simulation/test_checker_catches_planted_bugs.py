@@ -24,9 +24,12 @@ class Bug(NamedTuple):
     """One of these must be found broken."""
     commits_blindly: bool = False
     """Whether the leader also stops looking for the shards before a commit, which would hide this bug."""
+    trusts_replicas: bool = False
+    """Whether it also stops comparing replicas, for the same reason."""
 
 
 BLIND_COMMITS = {"if missing := self._shards.find_missing(save, request.checksums):": "if missing := None:"}
+TRUSTED_REPLICAS = {"for camps in sets.values() if len(camps) > 1]": "for camps in ()]"}
 
 
 BUGS = {
@@ -57,6 +60,7 @@ BUGS = {
         "single",
         ["kill-worker"] * 2,
         {"whole-steps", "same-bits"},
+        trusts_replicas=True,
     ),
     "an abort that comes late": Bug(
         "runtime/protocol/messages.py",
@@ -86,6 +90,8 @@ def plant(bug: Bug, source: Path) -> None:
     edit(source / "meshcut" / bug.file, bug.replacements)
     if bug.commits_blindly:
         edit(source / "meshcut" / "runtime/services/coordinator.py", BLIND_COMMITS)
+    if bug.trusts_replicas:
+        edit(source / "meshcut" / "checkpoint/shards/replicas.py", TRUSTED_REPLICAS)
 
 
 def edit(path: Path, replacements: dict[str, str]) -> None:
