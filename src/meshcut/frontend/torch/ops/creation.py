@@ -7,7 +7,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, is_inexact, working
-from meshcut.frontend.torch.ops.helpers import Array, iota
+from meshcut.frontend.torch.ops.helpers import Array, iota, unsupported_if
 from meshcut.frontend.torch.registry import expected, translation
 
 translation("empty empty_like empty_strided empty_permuted new_empty new_empty_strided")(lambda *_, **__: 0)
@@ -38,9 +38,15 @@ def arange(*bounds: Any, **named: Any) -> Any:
     return _progression(bounds[0] if len(bounds) > 1 else 0, bounds[2] if len(bounds) > 2 else named.get("step", 1))
 
 
-@translation("linspace.default linspace.out")
+@translation("linspace")
 def linspace(start: Any, end: Any, steps: int, **_: Any) -> Any:
-    if steps > _MOST_EXACT or category(expected().dtype) != 2:
+    kind, has_tensor = category(expected().dtype), isinstance(start, Array) or isinstance(end, Array)
+    unsupported_if(kind == 1 and has_tensor, "it makes integers between tensors")
+    if kind == 1:  # PyTorch truncates the ends too, and goes from the nearer one.
+        start, end, at = int(start), int(end), np.arange(steps)
+        step = (end - start) / max(steps - 1, 1)
+        return np.where(at < max(steps // 2, 1), start + step * at, end - step * at[::-1]).astype(expected().dtype)
+    if has_tensor or steps > _MOST_EXACT or kind != 2:
         return NotImplemented
     return np.linspace(start, end, steps).astype(expected().dtype)
 
