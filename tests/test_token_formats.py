@@ -123,6 +123,7 @@ def test_the_corpus_has_the_hash_that_earlier_runs_recorded():
         (pickle.dumps({"vocab_size": 65}), "pickle"),
         (b"version https://git-lfs.github.com/spec/v1\noid sha256:4d7a\nsize 12345\n", "LFS pointer"),
         *((TEXT.encode(encoding), "it is text") for encoding in ("utf-8", "utf-8-sig", "utf-16", "cp1252")),
+        (b"done at 12:00\n", "it is text"),
         (NARROW.tobytes()[:-1], "no whole number of uint16"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

@@ -207,6 +207,15 @@ def test_a_copy_of_two_leaves_that_were_one_is_filled_only_if_they_still_agree(t
         start_of(job, saved(tmp_path / "different.safetensors", {"a": values(6), "b": values(6, seed=1)}))
 
 
+def test_a_master_copy_of_two_models_that_began_as_one_is_filled_only_if_they_agree_but_for_rounding(tmp_path):
+    job = holding(lambda key: {"policy": (w := normal(key, (6,))).astype("f2"), "master": w, "reference": w})
+    base = saved(tmp_path / "base.safetensors", {"reference": values(6)})
+    same = saved(tmp_path / "same.safetensors", {"policy": values(6).astype("f2")})
+    np.testing.assert_array_equal(first_state(job, [same, base])["master"], values(6))
+    with pytest.raises(BadInput, match="makes master from an array that is both reference and policy"):
+        start_of(job, [saved(tmp_path / "tuned.safetensors", {"policy": values(6, seed=1).astype("f2")}), base])
+
+
 def test_the_note_names_each_part_of_the_state_by_where_it_starts_from(tmp_path):
     def init(key):
         params = {f"layer{n}": {name: normal(key, (1,)) for name in "wb"} for n in range(20)}

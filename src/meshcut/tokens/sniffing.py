@@ -33,6 +33,7 @@ _OTHER_SUFFIXES = {".pkl", ".pickle", ".pt", ".pth", ".tfrecord", ".tfrecords", 
 """Formats whose first bytes do not always tell."""
 _CONTROL_CHARACTERS = re.compile("[\0-\x08\x0e-\x1f\x7f]")
 _LEAST_TEXT_BYTES = 32
+"""A few tokens may look like letters by chance."""
 _LEAST_WIDE_TOKENS = 32
 _MOST_UPPER_HALF = 15
 """No vocabulary has a million entries, so the upper 16 bits of a token are at most this."""
@@ -59,7 +60,8 @@ def _is_text(head: bytes) -> bool:
     encoding = "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8"
     text = head.decode(encoding, errors="replace")
     is_decoded = 10 * text.count("\ufffd") < len(text)  # A few letters may be in an older encoding.
-    return len(head) >= _LEAST_TEXT_BYTES and is_decoded and not _CONTROL_CHARACTERS.search(text)
+    is_enough = len(head) >= _LEAST_TEXT_BYTES or (len(head) > 4 and text.endswith("\n"))
+    return is_enough and is_decoded and not _CONTROL_CHARACTERS.search(text)
 
 
 def refuse_wide_tokens(head: bytes) -> None:

@@ -38,7 +38,7 @@ class Substitution:
     def __init__(self, graph: InitGraph, inputs: Mapping[str, Value], copies: Mapping[str, Sequence[str]]) -> None:
         self.ops, values = list(graph.region.ops), graph.values
         self.fixes: dict[Value, list[Fix]] = {}
-        """The fixes of each value. It has several if leaves share it, and then only the nearest leaves count."""
+        """The fixes of each value. If there are several, the nearest comes first and is used, so they must agree."""
         producers = graph.region.producers()
         self._fix(producers, [(values[name], Fix(name)) for name in inputs if not values[name].type.is_key])
         casts = {name: partial(_cast, values[name].dtype) for name in copies}
@@ -56,7 +56,7 @@ class Substitution:
             self._repeat(op)
 
     def _fix(self, producers: Mapping[Value, Op], frontier: list[tuple[Value, Fix]]) -> None:
-        while frontier := [(value, fix) for value, fix in frontier if value not in self.fixes]:
+        while frontier:
             for value, fix in frontier:
                 self.fixes.setdefault(value, []).append(fix)
             frontier = [

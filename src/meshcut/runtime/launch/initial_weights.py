@@ -120,7 +120,7 @@ def _reads_of(graph: InitGraph) -> list[Weights]:
 def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
     rivals = {tuple(names): name for name, names in derivation.rivals()}
     for (first, *rest), name in rivals.items():
-        if other := next((each for each in rest if not choice.arrays[each].equals(choice.arrays[first])), None):
+        if other := next((each for each in rest if not choice.arrays[each].agrees_with(choice.arrays[first])), None):
             raise BadInput(
                 f"`init` makes {name} from an array that is both {first} and {other}, and the weights give those two "
                 f"different values. Make each of them with a call of its own, or load {name} too, with another "
