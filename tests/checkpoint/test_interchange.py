@@ -347,6 +347,7 @@ def test_weights_are_converted_only_if_the_leaf_can_hold_them(tmp_path, source, 
         describe_weights(weights_of(tmp_path / "bad", bad, write), schema.leaves)
 
 
+@pytest.mark.filterwarnings("ignore:invalid value")  # The state has random bits, and so NaNs.
 @pytest.mark.parametrize("orbax", [False, True])
 def test_an_export_writes_only_the_chosen_leaves_renamed_and_rounded(tmp_path, orbax):
     exported(tmp_path / "run", schema := small_schema())

@@ -30,10 +30,10 @@ class Copies:
         mirrors = {parts_of(*pair) for pair in certain} | self._whole_mirrors(same, equal, derived)
         exact = {parts for parts in mirrors if self._agree(parts)}
         self.originals: dict[str, list[str]] = {}
-        """The loaded leaves of which each leaf is a copy."""
+        """The loaded leaves of which each leaf is a copy, the most precise first."""
         certain += [pair for pair in same if parts_of(*pair) in mirrors]
         certain += [pair for pair in equal if parts_of(*pair) in exact]
-        for original, name in dict.fromkeys(certain):
+        for original, name in sorted(dict.fromkeys(certain), key=lambda pair: -self._forms[pair[0]].itemsize):
             self.originals.setdefault(name, []).append(original)
         suspects = [*same, *(pair for pair in equal if parts_of(*pair) in mirrors or self._is_suspect(pair))]
         suspects += [pair for parts in sorted(exact) for pair in self.counterparts(parts)]
