@@ -445,3 +445,17 @@ def test_an_error_that_eager_pytorch_would_raise_puts_a_nan_in_the_state():
     for steps, is_nan in ((3, False), (4, True)):
         state = translated(job, initial_state(job), steps).tensors
         assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/")) == is_nan
+
+
+def test_only_counters_that_always_agree_are_shared():
+    def steps_one_twice(model, optimizer, batch):
+        metrics = step(model, optimizer, batch)
+        model[3].bias.grad = torch.ones(3)
+        optimizer.step()
+        optimizer.zero_grad()
+        return metrics
+
+    for each, is_shared in ((step, True), (steps_one_twice, False)):
+        assert_matches_eager(making(optim.NAdam), each, batch)
+        leaves = initial_state(meshcut.torch.job({"data": 1}, making(optim.NAdam), each, batch))
+        assert {"optimizer/step" in leaves, "optimizer/mu_product" in leaves} == {is_shared}

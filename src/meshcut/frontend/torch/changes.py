@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any
 
-import numpy as np
 import torch
 
 from meshcut.errors import BadInput
@@ -88,8 +87,7 @@ def keeping_apart(session: Session, function: str) -> Iterator[None]:
         yield
     for change in before.changes_until(session.snapshot(with_generators=False)):
         is_added = change.before.key not in change.before.group.contents and change.after.path.endswith("]")
-        copied = change.after.outermost_copy  # Such as the settings that a tokenizer keeps from its last call.
-        if not is_added and (not copied or isinstance(copied.group.owner.thing, np.ndarray)):
+        if not is_added:
             raise BadInput(
                 f"The job's `{function}` changes `{change.after.path}`, which the step can reach. The step is compiled "
                 "once, in another process, and would never see that.\nPut what changes in the batch. A step can read "

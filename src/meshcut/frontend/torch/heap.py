@@ -8,6 +8,7 @@ and names each object by the shortest path to it, such as `model.norm.running_me
 
 import collections
 import enum
+import math
 import types
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -112,6 +113,7 @@ class Snapshot:
     """The Python state that can be reached from some roots, at one moment.
 
     `names` gives some tensors their paths, by `id`. `identify` returns what must stay the same about a tensor.
+    What a container of over `most_items` holds is not looked into.
     """
 
     def __init__(
@@ -119,11 +121,12 @@ class Snapshot:
         roots: Mapping[str, Any],
         names: Mapping[int, str] = types.MappingProxyType({}),
         identify: Callable[[torch.Tensor, str], Any] = lambda tensor, path: None,
+        most_items: float = math.inf,
     ) -> None:
         self.tensors: dict[str, torch.Tensor] = {}
         self.numbers: dict[str, Place] = {}
         """The places that hold a number which is known only when the step runs."""
-        self._names, self._identify = names, identify
+        self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
         self._by_id: dict[int, _Object] = {}
         self._queue: collections.deque[_Object] = collections.deque()
@@ -155,6 +158,8 @@ class Snapshot:
         for holder in holders_of(found.thing):
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
+            if len(contents) > self._most_items:
+                continue
             if holder.followed is None and _ATOMS.issuperset(map(type, (*contents, *contents.values()))):
                 continue
             group.described = {}

@@ -4,6 +4,7 @@ The user's own code is followed everywhere: its classes, its modules and the glo
 installed library only the instances and closures are, since its globals are caches and registries.
 """
 
+import array
 import collections
 import contextlib
 import functools
@@ -31,6 +32,8 @@ _OUTPUTS = (io.IOBase, logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
 _BY_NAME = frozenset({"globals", "vars", "eval", "exec"})
 """A function that names one of these may reach any of its globals."""
+_PICKLED = (Iterator, bytearray, array.array, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
+"""These show their state only to pickle. Other objects in C are left alone, since pickling a table would copy it."""
 _CACHED = type(functools.cache(len))
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 _TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
@@ -140,7 +143,9 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         if thing.dtype.hasobject:
             yield _fixed(dict(enumerate(thing.flat)))
         elif thing.flags.writeable and not isinstance(thing, np.memmap):
-            yield Holder("{path}", lambda: {0: xxhash.xxh3_64_intdigest(thing.tobytes())}, is_copy=True)
+            yield Holder(
+                "{path}", lambda: {0: xxhash.xxh3_64_intdigest(np.ravel(thing, "K").view(np.uint8).data)}, is_copy=True
+            )
     elif isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         yield Holder("{path}.{key}", lambda: {"position": frame.f_lasti, **frame.f_locals} if frame else {})
@@ -154,8 +159,8 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield _fixed({"referent": thing()})
     elif isinstance(thing, torch.Generator):
         yield Holder("{path}", lambda: {0: _state_of(thing)}, lambda state: _set_state(thing, state[0]), followed=())
-    elif not hasattr(thing, "__dict__"):
-        with contextlib.suppress(Exception):  # Iterators and NumPy's generators show their state only to pickle.
+    elif isinstance(thing, _PICKLED):
+        with contextlib.suppress(Exception):
             yield Holder("{path}", dict(enumerate(thing.__reduce_ex__(2)[1:3])).copy, is_copy=True)
 
 

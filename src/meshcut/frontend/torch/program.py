@@ -5,7 +5,7 @@ random draws come from, and a leaf under `checks/` for each error that eager PyT
 """
 
 from collections.abc import Callable, Mapping
-from functools import reduce
+from functools import cache, reduce
 from typing import Any
 
 import jax
@@ -21,6 +21,7 @@ from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, record
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.session import Code
+from meshcut.frontend.torch.shared_counters import shared_leaves
 from meshcut.frontend.torch.values import Call, Value
 
 Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
@@ -74,6 +75,9 @@ class Program:
         dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
+        for call, shared in shared_leaves(self._leaves, self._initial, results).items():
+            self._results[shared] = self._results.pop(self._leaves[call])
+            self._leaves[call] = shared
         metrics = [value for name, value in results.items() if name.startswith(_METRIC)]
         self._checks = [name for name in results if name.startswith("checks/")]
         self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
@@ -125,15 +129,17 @@ class Program:
         return {name: jnp.where(is_sound, x, jnp.nan) if is_inexact(x.dtype) else x for name, x in metrics.items()}
 
     def _emit(self, results: Mapping[Any, Value], state: Any, batch: Any, key: Any) -> dict[Any, Any]:
+        joined = cache(lambda leaf, dtype: wide.join(leaf, dtype, state))
+
         def array_for(call: Call) -> Any:
             (source, name), dtype = self._sources[call], call.arrays[0].dtype
             if source == "state":
-                return wide.join(self._leaves[call], dtype, state)
+                return joined(self._leaves[call], dtype)
             if source == "batch":
                 return wide.converted(batch[name], dtype)
             return key if source == "key" else state["steps"] == 0
 
-        return emit(results, array_for)
+        return emit(results, array_for, merges_scalars=True)
 
 
 def step_key(state: Mapping[str, Any]) -> Any:

@@ -150,9 +150,10 @@ class Recorder:
         return array.item()
 
     def _bind_state(self) -> None:
+        """Where leaves share a storage, the parameters are written last, so that loaded ones keep their values."""
         for tensor in self._slots.values():
             tensors.attach(tensor, None)
-        for name, tensor in self._slots.items():
+        for name, tensor in reversed(self._slots.items()):
             self._replay.bind(tensor, self.inputs["state", name, tuple(tensor.shape), to_numpy(tensor.dtype)])
 
     def _input(self, name: str, shape: Any, dtype: torch.dtype) -> torch.Tensor:

@@ -47,25 +47,38 @@ def calls_behind(results: Iterable[Value], is_done: Callable[[Call], bool] = lam
     return ordered
 
 
-def emit(results: Mapping[Key, Value], inputs: Callable[[Call], Any]) -> dict[Key, Any]:
-    """Computes some values in JAX. `inputs` gives the array for each placeholder that they need."""
+def emit(results: Mapping[Key, Value], inputs: Callable[[Call], Any], merges_scalars: bool = False) -> dict[Key, Any]:
+    """Computes some values in JAX. `inputs` gives the array for each placeholder that they need.
+
+    With `merges_scalars`, equal arithmetic on scalars is done once. Arrays are never merged, since each copy may be
+    sharded, recomputed or loaded in a way of its own.
+    """
     arrays: dict[Call, Any] = {}
     calls, outer = calls_behind(results.values()), source_info_util.current_name_stack()
     for call in calls:
         if call.routine is None:
             arrays[call] = [inputs(call)] if is_input(call) else call.arrays
+    scalars: dict[Hashable, Any] = {}
     with jax.enable_x64():
-        for call in calls:
-            if call.routine:
+        for call in filter(lambda call: call.routine, calls):
+            assert call.routine
+            operands = [arrays[each.call][each.index] for each in call.operands]
+            if (key := (call.routine, *map(id, operands))) not in scalars:
                 with source_info_util.user_context(call.origin.traceback, name_stack=outer + call.origin.names):
-                    arrays[call] = call.routine.run(*[arrays[each.call][each.index] for each in call.operands])
+                    arrays[call] = call.routine.run(*operands)
+                if merges_scalars and not any(each.shape for each in (*operands, *arrays[call])):
+                    scalars[key] = arrays[call]
+            else:
+                arrays[call] = scalars[key]
     return {key: arrays[value.call][value.index] for key, value in results.items()}
 
 
 class Numbering:
     """Gives two values the same number if they are the same function of the same inputs. This is value numbering."""
 
-    def __init__(self) -> None:
+    def __init__(self, equal_inputs: Mapping[Call, Hashable] | None = None) -> None:
+        """Placeholders with the same entry in `equal_inputs` are taken to be equal."""
+        self._equal_inputs = equal_inputs or {}
         self._numbers: dict[Call, int] = {}
         self._by_key: dict[Hashable, int] = {}
         self._has_inputs: set[Call] = set()
@@ -78,7 +91,7 @@ class Numbering:
     def add(self, results: Iterable[Value]) -> None:
         """Numbers many values at once."""
         for call in calls_behind(results, self._numbers.__contains__):
-            key: Hashable = call
+            key: Hashable = self._equal_inputs.get(call, call)
             if call.routine:
                 key = call.routine, *[(self._numbers[each.call], each.index) for each in call.operands]
             elif not is_input(call):

@@ -18,6 +18,8 @@ from meshcut.frontend.torch.views import Geometry
 from meshcut.job.user_code import user_code
 
 EAGER = "Correct this so that it runs in eager PyTorch."
+_LEAST_DATASET = 10_000
+"""`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
 
@@ -38,7 +40,8 @@ class Code:
     @contextlib.contextmanager
     def undone(self) -> Iterator[None]:
         """Returns a context after which all that the functions can reach is as it was, so they can be run afresh."""
-        before, numpy_state = Snapshot(vars(self) | _generators()), np.random.get_state()
+        before = Snapshot(vars(self) | _generators(), most_items=_LEAST_DATASET)
+        numpy_state = np.random.get_state()
         try:
             yield
         finally:
