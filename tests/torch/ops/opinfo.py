@@ -28,12 +28,13 @@ TOLERANCES = {torch.float64: 1e-7, torch.complex128: 1e-7, torch.bfloat16: 3e-2,
 
 UNDEFINED = re.compile(r"(new_)?empty(_like|_strided|_permuted)?|resize_|resize_as_|empty_permuted")
 """These leave memory as they find it, so only the shapes and dtypes are compared."""
-UP_TO_SIGN = {
+DEFINED_PART = {
+    "mode": lambda values, places: values,
     "linalg.eigh": lambda values, vectors: (values, vectors.abs()),
     "linalg.svd": lambda u, s, vh: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ vh[..., : s.shape[-1], :]),
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),
 }
-"""The vectors of these factorizations have no defined sign, so something that does not depend on it is compared."""
+"""PyTorch defines neither the signs of these vectors nor which place of a mode it returns, so the rest is compared."""
 ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median", "sort", "argsort", "msort")
 """PyTorch does not say which of several equal elements these return, so their samples are made free of ties."""
 
@@ -74,7 +75,7 @@ def as_function(info, sample, dtype):
         given = iter(inputs)
         args, kwargs = private.map_leaves(lambda x: next(given) if isinstance(x, torch.Tensor) else x, arguments)
         returned = info.op(*args, **kwargs)
-        results = private.leaves(UP_TO_SIGN[info.name](*returned) if info.name in UP_TO_SIGN else returned)
+        results = private.leaves(DEFINED_PART[info.name](*returned) if info.name in DEFINED_PART else returned)
         outputs = [each for each in results if isinstance(each, torch.Tensor) and each.requires_grad]
         if not outputs:
             return results

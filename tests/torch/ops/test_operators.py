@@ -50,6 +50,7 @@ def shifts(x):
 UNSAMPLED = {
     "grouped matmul": grouped,
     "shifts": shifts,
+    "the gradient of a gamma draw": lambda x: x + aten._standard_gamma_grad(x.detach().exp(), x.detach().T.exp()) / 99,
     "antialiasing": lambda x: [
         F.interpolate(x[None, None], (3, 5), mode=m, antialias=True) for m in ("bicubic", "bilinear")
     ],

@@ -28,7 +28,14 @@ def changes_a_selected_row(x):
     return row + 1
 
 
+def scales_its_loss(x):
+    with torch.autocast("cuda"):
+        loss = (x @ x.T).sum()
+    return torch.amp.GradScaler().scale(loss)
+
+
 REFUSED = {
+    "loss scaling": (scales_its_loss, "GradScaler", "bfloat16"),
     "a branch": (lambda x: x if x.sum() > 0 else -x, "Python needs a tensor's value", "torch.where"),
     "a branch on an item": (lambda x: x if x.sum().item() > 0 else -x, "Python needs", "torch.where"),
     "a branch on a draw": (lambda x: x if torch.rand([]) < 0.1 else -x, "Python needs", "torch.where"),
@@ -125,3 +132,14 @@ def test_a_custom_operator_is_refused_until_it_has_a_translation():
         trace(function, draw(4))
     translation(softcap)(lambda x, limit: limit * jnp.tanh(x / limit))
     assert_same(function, draw(4))
+
+
+def test_a_custom_operator_may_write_to_its_arguments():
+    @torch.library.custom_op("tests::accumulate", mutates_args=["total"])
+    def accumulate(x: torch.Tensor, total: torch.Tensor) -> torch.Tensor:
+        total += x.sum(0)
+        return x * 2
+
+    accumulate.register_fake(lambda x, total: torch.empty_like(x))
+    translation("tests::accumulate")(lambda x, total: (x * 2, total + x.sum(0)))
+    assert_same(lambda x, totals: (accumulate(x, totals[1]), totals), draw(4, 6), draw(2, 6))

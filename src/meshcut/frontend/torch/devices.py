@@ -12,9 +12,10 @@ from typing import Any
 from unittest import mock
 
 import torch
+from jax.extend import source_info_util
 from torch.overrides import TorchFunctionMode, redispatch_function
 
-from meshcut.frontend.torch import private
+from meshcut.frontend.torch import private, refusals
 
 _ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
 _TRANSPARENT = ("backward", "grad", "multi_head_attention_forward", "gaussian_nll_loss")
@@ -41,6 +42,7 @@ def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
         stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
         stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
+        stack.enter_context(_replacing(torch.amp.GradScaler, "scale", autocast.scale))
         for name in ("is_autocast_enabled", "get_autocast_dtype"):
             stack.enter_context(_replacing(torch, name, autocast.ask))
         stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
@@ -78,8 +80,8 @@ def _branch(pred: Any, true_fn: Callable[..., Any], false_fn: Callable[..., Any]
 
 
 def _is_accelerator(device: Any) -> bool:
-    is_named = isinstance(device, str | torch.device) and str(device).partition(":")[0] in _ACCELERATORS
-    return is_named or type(device) is int
+    kind = type(device)
+    return kind is int or (kind in (str, torch.device) and str(device).partition(":")[0] in _ACCELERATORS)
 
 
 def _replacing(owner: Any, name: str, function: Callable[..., Any]) -> Any:
@@ -92,7 +94,7 @@ class _Autocast:
     """Turns autocast for a GPU into autocast for the CPU, whose rules are CUDA's from the first such use on."""
 
     def __init__(self, stack: ExitStack) -> None:
-        self._stack, self._is_gpu = stack, False
+        self._stack, self._is_gpu, self._has_float16 = stack, False, False
 
     def create(
         self, original: Any, context: Any, device_type: str, dtype: Any = None, *args: Any, **kwargs: Any
@@ -105,10 +107,17 @@ class _Autocast:
 
     def enter(self, original: Any, context: Any) -> Any:
         entered = original(context)
+        self._has_float16 |= torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu") == torch.float16
         if getattr(context, "is_for_gpu", False) and torch.is_autocast_enabled("cpu") and not self._is_gpu:
             self._is_gpu = True
             _override_autocast(self._stack.enter_context(private.operator_overrides()))
         return entered
+
+    def scale(self, original: Any, scaler: Any, outputs: Any) -> Any:
+        """A CPU build turns a GPU's scaler off. That changes nothing in bfloat16, but in float16 gradients vanish."""
+        if self._has_float16:
+            raise refusals.loss_scaling().at(source_info_util.current().traceback)
+        return original(scaler, outputs)
 
     def ask(self, original: Any, device_type: str = "cuda") -> Any:
         return original("cpu" if self._is_gpu and _is_accelerator(device_type) else device_type)

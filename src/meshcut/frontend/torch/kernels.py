@@ -8,6 +8,7 @@ interpreted in turn.
 import math
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, NamedTuple
 
 import jax
@@ -71,6 +72,7 @@ def substitute(arguments: Any, replacements: Iterator[Any]) -> Any:
     return None if isinstance(arguments, torch.Generator) else arguments
 
 
+@cache
 def draws(op: private.Operator) -> bool:
     return torch.Tag.nondeterministic_seeded in op.tags
 

@@ -20,12 +20,13 @@ class Number:
 
     __array_ufunc__ = None
 
-    def __init__(self, tensor: torch.Tensor) -> None:
+    def __init__(self, tensor: torch.Tensor, is_own: bool = False) -> None:
+        """Takes a copy of the tensor, unless it `is_own`: a scalar of 64 bits that nothing else refers to."""
         dtype = tensor.dtype
         self.kind: type = (
             complex if dtype.is_complex else float if dtype.is_floating_point else bool if dtype == torch.bool else int
         )
-        self.tensor = tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
+        self.tensor = tensor if is_own else tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -88,7 +89,7 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
         if dtype == torch.int64 and name in ("mul", "pow"):  # Python's integers do not wrap.
             is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
             private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
-        return Number(function(*tensors))
+        return Number(function(*tensors), is_own=True)
 
     return method
 

@@ -65,3 +65,10 @@ def view_at_unknown_index() -> Untraceable:
         "is then written.",
         "Read with x[i].clone(), and write with x[i] = value.",
     )
+
+
+def loss_scaling() -> Untraceable:
+    return Untraceable(
+        "GradScaler skips a step by a Python branch on the gradients, but the step is traced once, with no data.",
+        "Give autocast dtype=torch.bfloat16, which needs no scaling.",
+    )

@@ -175,7 +175,7 @@ class Replay(Interpreter):
                 raise self.refuse(refusal) from None
 
     def dispatch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
-        if private.backward_node() is None and (number := private.newest_node_number()) not in self._forward_lines:
+        if (number := private.newest_node_number()) not in self._forward_lines and private.backward_node() is None:
             self._forward_lines[number] = source_info_util.current().traceback
         return super().dispatch(op, args, kwargs)
 

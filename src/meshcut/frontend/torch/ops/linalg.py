@@ -28,6 +28,17 @@ def svd(x: Array, full_matrices: bool = False, compute_uv: bool = True, driver: 
     return found if compute_uv else (None, found, None)
 
 
+@translation("linalg_pinv.atol_rtol_tensor")
+def pseudo_inverse(x: Array, atol: Any = None, rtol: Any = None, hermitian: bool = False) -> Any:
+    if not x.size:
+        return 0
+    u, sizes, vh = svd(jnp.tril(x) + jnp.tril(x, -1).mT.conj() if hermitian else x)
+    atol = jnp.zeros(()) if atol is None else atol
+    rtol = jnp.where(atol > 0, 0, jnp.finfo(x.dtype).eps * max(x.shape[-2:])) if rtol is None else rtol
+    inverses = jnp.where(sizes > jnp.maximum(atol[..., None], rtol[..., None] * sizes[..., :1]), 1 / sizes, 0)
+    return (vh.mT.conj() * inverses[..., None, :]) @ u.mT.conj()
+
+
 @translation("_linalg_eigh")
 def eigh(x: Array, triangle: str = "L", compute_v: bool = True) -> tuple[Array, Array]:
     vectors, values = lax.linalg.eigh(x, lower=triangle.upper() == "L", symmetrize_input=False)

@@ -1,4 +1,4 @@
-"""Translates the negative log-likelihood, which ends every cross-entropy, and the distances between rows."""
+"""Translates the negative log-likelihood, which ends every cross-entropy, other losses, and distances."""
 
 from functools import partial
 from typing import Any
@@ -6,6 +6,7 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
+import optax
 import torch
 
 from meshcut.frontend.torch.dtypes import widened, working
@@ -44,6 +45,36 @@ def nll_loss_backward(
     dim, is_label, weights = _labels(x, target, weight, ignore_index)
     gradient = widened(gradient) / widened(total) if reduction == _MEAN else widened(gradient)
     return jnp.where(is_label, jnp.expand_dims(-gradient * weights, dim), 0)
+
+
+@translation("_ctc_loss")
+def ctc_loss(
+    x: Array, labels: Array, lengths: Any, counts: Any, blank: int = 0, zero_infinity: bool = False
+) -> tuple[Array, Array]:
+    """Returns each example's loss, and its gradient where PyTorch returns what it would compute that from."""
+    lengths, counts = (jnp.asarray(each).astype(np.int32).reshape(-1, 1) for each in (lengths, counts))
+    if labels.ndim == 1:  # The examples' labels are concatenated.
+        labels = jnp.take(labels, counts.cumsum(0) - counts + iota([1, len(labels)], 1), mode="clip")
+    x, is_label = widened(x).swapaxes(0, 1), iota(labels.shape, 1) < counts
+    is_frame = iota(x.shape[:2], 1) < lengths
+    labels = positions(jnp.where(is_label, labels, blank), x.shape[2])
+    repeats = (is_label[:, 1:] & (labels[:, 1:] == labels[:, :-1])).sum(1, keepdims=True)
+    is_possible = (counts + repeats <= lengths)[:, 0]
+
+    def normalized(x: Array) -> Any:
+        return optax.ctc_loss(x, (~is_frame).astype(x.dtype), labels, (~is_label).astype(x.dtype), blank_id=blank)
+
+    losses, pull_back = jax.vjp(normalized, x)
+    totals = jnp.where(is_frame, jax.nn.logsumexp(x, 2), 0)  # They are 0, if `x` is a log-softmax as it should be.
+    gradient = pull_back(jnp.ones_like(losses))[0] + jnp.exp(x) - jax.nn.softmax(x)
+    gradient = jnp.where(is_possible[:, None, None], gradient, 0 if zero_infinity else jnp.nan)
+    gradient = jnp.where(is_frame[..., None], gradient, 0).swapaxes(0, 1)
+    return jnp.where(is_possible, losses - totals.sum(1), jnp.inf), gradient
+
+
+entry(SHAPE_RULES, "_ctc_loss")(lambda x, *_: (x.new_empty(x.shape[1]), x.new_empty(x.shape)))
+entry(SHAPE_RULES, "_ctc_loss_backward")(lambda gradient, x, *_: x.new_empty(x.shape))
+translation("_ctc_loss_backward")(lambda gradient, *rest: gradient[:, None] * rest[5])
 
 
 @translation("_cdist_forward")

@@ -115,13 +115,16 @@ def gamma(shape: Array, *_: Any, **__: Any) -> Array:
     return jnp.maximum(jax.random.gamma(random_key(), widened(shape), dtype=working(shape.dtype)), _tiny(shape))
 
 
+translation("_standard_gamma_grad")(lambda shape, drawn: lax.random_gamma_grad(widened(shape), widened(drawn)))
+
+
 @translation("_sample_dirichlet")
 def dirichlet(shape: Array, *_: Any, **__: Any) -> Array:
     drawn = jax.random.dirichlet(random_key(), widened(shape), dtype=working(shape.dtype))
     return jnp.clip(drawn, _tiny(shape), 1 - float(jnp.finfo(shape.dtype).epsneg))
 
 
-entry(SHAPE_RULES, "binomial _sample_dirichlet")(lambda x, *_, **__: torch.empty_like(x))
+entry(SHAPE_RULES, "binomial _sample_dirichlet _standard_gamma_grad")(lambda x, *_, **__: torch.empty_like(x))
 
 
 def _tiny(x: Array) -> float:

@@ -146,6 +146,17 @@ translation("median")(partial(_median, False))
 translation("nanmedian")(partial(_median, True))
 
 
+@translation("mode")
+def mode(x: Array, dim: int = -1, keepdim: bool = False) -> Any:
+    """Returns the smallest of the commonest elements, and its last position."""
+    if not x.ndim:
+        return x, 0
+    dim, (values, places) = axis(x, dim), sort(x, dim)
+    ranks = iota(x.shape, dim)
+    starts = lax.cummax(jnp.where(values != jnp.roll(values, 1, dim), ranks, 0), dim)
+    return [jnp.take_along_axis(each, (ranks - starts).argmax(dim, keepdims=True), dim) for each in (values, places)]
+
+
 @translation("searchsorted")
 def search_sorted(
     edges: Array, x: Any, out_int32: bool = False, right: bool = False, side: str | None = None, sorter: Any = None
