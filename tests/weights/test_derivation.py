@@ -91,6 +91,17 @@ def test_what_a_stacked_layer_derives_from_a_constant_weight_is_refused(tmp_path
         start_of(holding(lambda key: jax.vmap(both)(jax.random.split(key, 3))), f"params={file}")
 
 
+@pytest.mark.parametrize("stack", [(), (3,)])
+def test_a_function_of_a_scalar_weight_that_the_graph_does_not_show_is_refused(tmp_path, stack):
+    def both(key):
+        params = {"w": normal(key, (6,)), "gate": jnp.ones(())}
+        return {"params": cast(params, "f2"), "flat": jax.tree.map(lambda w: jnp.ravel(w + 0), params)}
+
+    job = holding(lambda key: jax.vmap(both)(jax.random.split(key, 3)) if stack else both(key))
+    with pytest.raises(BadInput, match="params/gate and flat/gate"):
+        start_of(job, f"params={saved(tmp_path / 'w.safetensors', {'w': values(*stack, 6), 'gate': values(*stack)})}")
+
+
 def test_a_copy_of_weights_that_are_all_one_number_is_filled(params):
     job = holding(lambda key: STATES["average"](jax.tree.map(lambda w: jnp.full(w.shape, 7.0, "f4"), WEIGHTS)))
     assert_same(first_state(job, params), STATES["average"](WEIGHTS))

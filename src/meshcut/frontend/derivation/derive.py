@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterator
 from functools import cached_property
 
 from meshcut.frontend.derivation.copies import Copies, parts_of
-from meshcut.frontend.derivation.forms import Forms
+from meshcut.frontend.derivation.forms import Forms, are_equal
 from meshcut.frontend.derivation.init_graph import InitGraph
 from meshcut.frontend.derivation.lineage import Lineage
 from meshcut.frontend.derivation.substitution import Substitution
@@ -61,14 +61,31 @@ class Derivation:
         # Unrelated leaves may share a constant. They do not if one part of the state follows the other.
         for parts in sorted({parts_of(originals[0], name) for name, originals in self.sources.items()}):
             for original, name in self._copies.counterparts(parts):
-                if name not in self.sources and self._arrays_in(name) & self._arrays_in(original):
+                if name not in self.sources and self._may_be_made_from(name, original):
                     yield name, original
 
-    def _arrays_in(self, name: str) -> set[Value]:
-        """Returns the arrays that `init` makes a leaf from, other than keys."""
-        found, waiting = set[Value](), [self._graph.values[name]]
+    def _may_be_made_from(self, name: str, original: str) -> bool:
+        """Returns whether a leaf is made from an array that a loaded one is made from, or from an equal scalar.
+
+        JAX writes a constant scalar out at each use, so only its value relates the uses. A plain filling that merely
+        has that value, such as a mask of ones, does not count.
+        """
+        ancestors, weight = self._ancestors(self._others[name]), self._loaded[original]
+        if any(value.rank for value in ancestors & self._ancestors(weight)):
+            return True
+        form, filling = self._forms[self._others[name]], self._forms[weight]
+        if filling.is_telling or self._lineage.is_random(self._final[name]) or (weight.rank and not form.is_computed):
+            return False
+        scalars = (self._forms[value] for value in ancestors if value.constant is not None and not value.rank)
+        return any(
+            are_equal(scalar.constants[0], each) for scalar in scalars for each in filling.constants if not each.ndim
+        )
+
+    def _ancestors(self, value: Value) -> set[Value]:
+        """Returns a value, and all that `init` makes it from other than keys."""
+        found, waiting = set[Value](), [value]
         while waiting:
-            if (value := waiting.pop()) not in found and value.rank and not value.type.is_key:
+            if (value := waiting.pop()) not in found and not value.type.is_key:
                 found.add(value)
                 waiting += self._producers[value].operands if value in self._producers else ()
         return found

@@ -40,7 +40,7 @@ class Form(NamedTuple):
 
     def equals(self, other: "Form") -> bool:
         """Returns whether two values have the same numbers, or one has the other's rounded."""
-        return self.outline == other.outline and all(map(_are_equal, self.constants, other.constants))
+        return self.outline == other.outline and all(map(are_equal, self.constants, other.constants))
 
 
 class Forms:
@@ -99,7 +99,8 @@ def is_rounding(op: Op) -> bool:
     )
 
 
-def _are_equal(first: np.ndarray, second: np.ndarray) -> bool:
+def are_equal(first: np.ndarray, second: np.ndarray) -> bool:
+    """Returns whether two arrays are equal once the wider is rounded to the other's type."""
     narrow, wide = sorted((first, second), key=lambda array: array.itemsize)
     with np.errstate(all="ignore"):
         is_possible = wide.flat[:8].astype(narrow.dtype).tobytes() == narrow.flat[:8].tobytes()
