@@ -23,6 +23,7 @@ import numpy as np
 
 JOB = Path(__file__).resolve().parents[1] / "examples" / "finetune.py"
 MESHCUT = sys.executable, "-m", "meshcut.cli"
+KILL_AFTER = 12
 TOLERANCE = 2e-3
 """The relative difference that a loss may have. One step of bfloat16 is 4e-3 to 8e-3."""
 
@@ -52,16 +53,17 @@ def read_events(run_dir: Path, kind: str) -> list[dict]:
 
 
 def train_through_a_kill(settings: dict[str, str], run_dir: Path, steps: int, flags: list[str]) -> dict:
-    """Kills a worker once three fifths of the steps are done, and returns the run's figures."""
+    """Kills a worker once `KILL_AFTER` steps are done, and returns the run's figures."""
     command = [*MESHCUT, "train", str(JOB), "--mesh", "data=4", "--steps", str(steps)]
     command += [f"--set={key}={value}" for key, value in settings.items()]
     command += ["--init-from", f"params={settings['model']}", "--run-dir", str(run_dir), "--json", *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as train:
-        while train.poll() is None and len(read_events(run_dir, "step")) < steps * 3 // 5:
+        while train.poll() is None and len(read_events(run_dir, "step")) < KILL_AFTER:
             time.sleep(0.01)
+        killed_at = time.time()
         if train.poll() is None:
             os.kill(read_events(run_dir, "worker_started")[1]["pid"], signal.SIGKILL)
-        killed_at, output = time.time(), train.communicate()[0]
+        output = train.communicate()[0]
     if train.returncode:
         sys.exit(f"meshcut train exited with {train.returncode}.")
     resumes = [event for event in read_events(run_dir, "resume") if event["time"] > killed_at]

@@ -92,6 +92,7 @@ def test_a_llama_is_fine_tuned_on_megatrons_tokens_through_a_kill_as_on_one_devi
     weights = {name: 0.3 * values(*shape, seed=n) + (len(shape) == 1) for n, (name, shape) in enumerate(shapes.items())}
     saved(tmp_path / "model.safetensors", {name: array.astype("bfloat16") for name, array in weights.items()})
     write_megatron(tmp_path / "text", (np.random.default_rng(0).zipf(1.3, 20_000) % 300).astype("<i4"))
-    command = [sys.executable, EXAMPLES.with_name("benchmarks") / "real_input.py", ".", "--tokens=text", "--steps=200"]
+    command = [sys.executable, EXAMPLES.with_name("benchmarks") / "real_input.py", ".", "--tokens=text", "--steps=600"]
     done = subprocess.run([*command, *flags], cwd=tmp_path, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
+    print(done.stdout)
+    assert done.returncode == 0, done.stderr
