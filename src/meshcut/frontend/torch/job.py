@@ -17,6 +17,7 @@ from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorder import SCHEDULED, Changing, recording
 from meshcut.frontend.torch.schedule import Schedule
 from meshcut.frontend.torch.session import Code
+from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
@@ -94,7 +95,7 @@ class _Translation:
     def program(self) -> Program:
         for batches in filter(None, (self._batches, self._eval_batches)):
             batches.prepare()
-        with jax.core.eval_context():
+        with jax.core.eval_context(), without_garbage_collection():
             return Program(self.code, self._batches, self._eval_batches)
 
     @cached_property

@@ -12,6 +12,7 @@ from typing import Any
 from unittest import mock
 
 import torch
+from torch.nn.modules.batchnorm import _BatchNorm
 from torch.optim.optimizer import _get_value
 
 from meshcut.frontend.torch.heap import Snapshot
@@ -55,21 +56,23 @@ class Setting(Number):
 def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
     """Returns a context in which `math`'s functions take a `Number`.
 
-    So do `min`, `max`, `float` and `int`, in the user's functions and the optimizers that the snapshot has reached.
+    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers that the snapshot has reached.
     """
     functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
     kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
     functions += [function for kind in kinds for function in _functions_beside(kind)]
+    functions += _functions_beside(_BatchNorm)
     namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
     as_objects = {(id(each.__globals__), name) for each in functions for name in _not_only_called(each.__code__)}
     substitutes: dict[Any, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
-    substitutes |= {"float": _conversion(float), "int": _conversion(int)}
+    substitutes |= {"float": _conversion(float), "int": _conversion(int), "type": _type_of}
     added = [(each, name) for each in namespaces for name in substitutes if name not in each]
     added = [(variables, name) for variables, name in added if (id(variables), name) not in as_objects]
     for variables, name in added:
         variables[name] = substitutes[name]
     try:
         substitutes = {getattr(math, name): _unary(name) for name in _MATH}
+        substitutes[torch.nn.functional.batch_norm] = partial(_batch_norm, torch.nn.functional.batch_norm)
         substitutes[math.pow] = partial(_power, math.pow)
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
         substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
@@ -121,6 +124,22 @@ def _unary(name: str) -> Callable[..., Any]:
         return getattr(torch, name)((x.tensor if isinstance(x, Number) else x).detach().double()).item()
 
     return function
+
+
+def _type_of(*args: Any, **kwargs: Any) -> Any:
+    return args[0].kind if len(args) == 1 and isinstance(args[0], Number) else type(*args, **kwargs)
+
+
+def _batch_norm(original: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    """Takes a momentum that changes, as the cumulative average of `BatchNorm(momentum=None)` does."""
+    if len(args) < 7 or not isinstance(args[6], Number) or args[1] is None:
+        return original(*args, **kwargs)
+    x, mean, variance, weight, bias, is_training, momentum, *others = args
+    statistics = mean.clone(), variance.clone()
+    result = original(x, *statistics, weight, bias, is_training, 1.0, *others, **kwargs)
+    for running, latest in zip((mean, variance), statistics, strict=True):
+        running.data.lerp_(latest, momentum)
+    return result
 
 
 def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:

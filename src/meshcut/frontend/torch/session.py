@@ -18,6 +18,10 @@ from meshcut.frontend.torch.views import Geometry
 from meshcut.job.user_code import user_code
 
 EAGER = "Correct this so that it runs in eager PyTorch."
+_IN_A_STEP = (
+    "If this runs in eager PyTorch, it needs a fixed value here, and was given one that may change from step to step.\n"
+    "The step is compiled once, so compute with torch's functions, and choose with torch.where."
+)
 _LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
@@ -73,7 +77,7 @@ class Session:
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
-        with user_code("running step", EAGER):
+        with user_code("running step", _IN_A_STEP):
             return self.code.step(self.model, self.optimizer, batch)
 
     def evaluate(self, batch: Any) -> Any:
