@@ -1,5 +1,6 @@
 """Refuses a step that would not do the same every time, and finds the user's line that is the cause."""
 
+import collections
 import contextlib
 import linecache
 import os
@@ -49,7 +50,7 @@ def _probe(place: Place, copied: Place | None) -> Callable[[], bool]:
         return lambda: any(before.changes_until(Snapshot(roots)))
     holder = place.group.holder
     contents = holder.read()
-    if isinstance(place.group.owner.thing, list | set) or place.key not in contents:
+    if isinstance(place.group.owner.thing, list | set | collections.OrderedDict) or place.key not in contents:
         return lambda: not is_unchanged(contents, holder.read())
     return lambda: not is_unchanged({0: contents[place.key]}, {0: place.get()})
 

@@ -198,6 +198,8 @@ class Snapshot:
                     for key in before.described | after.described:
                         if not _same(before.described.get(key, _Group), after.described.get(key, _Group)):
                             yield Change(before.place(key), after.place(key))
+                elif isinstance(old.thing, dict) and (first := _first_out_of_order(before.described, after.described)):
+                    yield Change(before.place(first[0]), after.place(first[1]))
 
     def counterpart(self, place: Place) -> Place | None:
         """Returns the place that has the same path as one in another snapshot, if there is one."""
@@ -231,6 +233,10 @@ def is_unchanged(old: dict[Any, Any], new: dict[Any, Any]) -> bool:
         return False
     pairs = zip(old.values(), new.values(), strict=True)
     return all(a is b or (type(a) is type(b) and _is_atom(a) and a == b) for a, b in pairs) and old.keys() == new.keys()
+
+
+def _first_out_of_order(old: dict[Any, Any], new: dict[Any, Any]) -> tuple[Any, Any] | None:
+    return next((keys for keys in zip(old, new, strict=True) if keys[0] != keys[1]), None)
 
 
 def _is_atom(value: Any) -> bool:

@@ -56,7 +56,7 @@ class Setting(Number):
 def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
     """Returns a context in which `math`'s functions take a `Number`.
 
-    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers that the snapshot has reached.
+    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in the snapshot.
     """
     functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
     kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}

@@ -47,7 +47,9 @@ def eigh(x: Array, triangle: str = "L", compute_v: bool = True) -> tuple[Array, 
 
 def _failure(has_failed: Array) -> Any:
     """Returns LAPACK's code for each matrix: 0, or the position from 1 of the first pivot that failed."""
-    return jnp.where(has_failed.any(-1), has_failed.argmax(-1) + 1, 0) if has_failed.size else jnp.zeros((), np.int32)
+    if not has_failed.size:
+        return jnp.zeros((), np.int32)
+    return jnp.where(has_failed.any(-1), lax.argmax(has_failed, has_failed.ndim - 1, np.int32) + 1, 0)
 
 
 def _diagonal(x: Array) -> Any:

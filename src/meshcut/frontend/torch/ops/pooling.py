@@ -144,7 +144,7 @@ def _adaptive_max(rank: int, x: Array, shape: Sizes) -> tuple[Any, Any]:
         cells = _cells(x.shape[dim], expected().shape[dim])
         taken = np.array([[min(cell.start + at, cell[-1]) for at in range(max(map(len, cells)))] for cell in cells])
         x, numbers = (jnp.take(each, taken.astype(np.int32), dim) for each in (x, numbers))
-        chosen = jnp.argmax(x, dim + 1, keepdims=True)
+        chosen = jnp.expand_dims(lax.argmax(x, dim + 1, jnp.int32), dim + 1)
         x, numbers = x.max(dim + 1), jnp.take_along_axis(numbers, chosen, dim + 1).squeeze(dim + 1)
     return x, numbers
 

@@ -154,7 +154,8 @@ def mode(x: Array, dim: int = -1, keepdim: bool = False) -> Any:
     dim, (values, places) = axis(x, dim), sort(x, dim)
     ranks = iota(x.shape, dim)
     starts = lax.cummax(jnp.where(values != jnp.roll(values, 1, dim), ranks, 0), dim)
-    return [jnp.take_along_axis(each, (ranks - starts).argmax(dim, keepdims=True), dim) for each in (values, places)]
+    longest = jnp.expand_dims(lax.argmax(ranks - starts, dim % ranks.ndim, jnp.int32), dim)
+    return [jnp.take_along_axis(each, longest, dim) for each in (values, places)]
 
 
 @translation("searchsorted")
