@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.frontend.torch import disguise, private
+from meshcut.frontend.torch import private
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
 
@@ -46,17 +46,10 @@ class Number:
         return int(self.tensor)
 
     def __repr__(self) -> str:
-        return format(self)
+        return f"<traced {self.kind.__name__}>"
 
     def __format__(self, format_spec: str) -> str:
-        if not disguise.text_is_used():
-            return f"<traced {self.kind.__name__}>"
-        return format(self.kind(self.tensor), format_spec)
-
-    @property  # type: ignore[misc]
-    def __class__(self) -> type:
-        """Makes `isinstance(loss.item(), float)` true in a model's code."""
-        return self.kind if disguise.model_is_asking() else type(self)
+        return repr(self)
 
     def __hash__(self) -> int:
         return hash(float(self))

@@ -170,8 +170,3 @@ def without_mkldnn() -> AbstractContextManager[Any]:
 def lacks_data(error: RuntimeError) -> bool:
     """Tells whether C++ code has raised this because it looked at a traced tensor's bytes."""
     return "its data is not allocated yet" in str(error)
-
-
-def is_in_a_mode() -> bool:
-    """Tells whether operators go to a dispatch mode, as they do while code is traced."""
-    return torch._C._len_torch_dispatch_stack() > 0

@@ -304,12 +304,8 @@ def _is_numeric(change: Change) -> bool:
     """A boolean is left out, since it is only ever branched on."""
     are_numbers = all(isinstance(x.was, Real | Number) and not isinstance(x.was, bool) for x in change)
     is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
-    is_reordered = change.before.path != change.after.path
-    return (
-        are_numbers
-        and not (is_too_large or is_reordered)
-        and change.after.is_writable
-        and not change.after.outermost_copy
+    is_one_place = change.before.path == change.after.path and change.after.is_writable
+    return are_numbers and is_one_place and not is_too_large and not change.after.outermost_copy
     )
 
 

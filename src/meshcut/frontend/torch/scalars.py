@@ -72,7 +72,6 @@ def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
         variables[name] = substitutes[name]
     try:
         substitutes = {getattr(math, name): _unary(name) for name in _MATH}
-        substitutes[torch.nn.functional.batch_norm] = partial(_batch_norm, torch.nn.functional.batch_norm)
         substitutes[math.pow] = partial(_power, math.pow)
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
         substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
@@ -128,18 +127,6 @@ def _unary(name: str) -> Callable[..., Any]:
 
 def _type_of(*args: Any, **kwargs: Any) -> Any:
     return args[0].kind if len(args) == 1 and isinstance(args[0], Number) else type(*args, **kwargs)
-
-
-def _batch_norm(original: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-    """Takes a momentum that changes, as the cumulative average of `BatchNorm(momentum=None)` does."""
-    if len(args) < 7 or not isinstance(args[6], Number) or args[1] is None:
-        return original(*args, **kwargs)
-    x, mean, variance, weight, bias, is_training, momentum, *others = args
-    statistics = mean.clone(), variance.clone()
-    result = original(x, *statistics, weight, bias, is_training, 1.0, *others, **kwargs)
-    for running, latest in zip((mean, variance), statistics, strict=True):
-        running.data.lerp_(latest, momentum)
-    return result
 
 
 def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:

@@ -6,8 +6,7 @@ from typing import Any
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import disguise, private
-from meshcut.frontend.torch.dtypes import tensor_of
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.values import Value
 from meshcut.frontend.torch.views import Geometry
 
@@ -30,14 +29,10 @@ class TracedTensor(torch.Tensor):
         )
 
     def __repr__(self, **_: Any) -> str:  # type: ignore[override]
-        if disguise.text_is_used():
-            array = self.detach().numpy()
-            with private.without_modes():
-                return repr(tensor_of(array))
         return f"tensor(<traced>, size={tuple(self.shape)}, dtype={self.dtype})"
 
     def __format__(self, format_spec: str) -> str:
-        return format(self.item(), format_spec) if not self.ndim and disguise.text_is_used() else repr(self)
+        return repr(self)
 
 
 @dataclass(slots=True, eq=False)
