@@ -306,7 +306,6 @@ def _is_numeric(change: Change) -> bool:
     is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
     is_one_place = change.before.path == change.after.path and change.after.is_writable
     return are_numbers and is_one_place and not is_too_large and not change.after.outermost_copy
-    )
 
 
 def _kind(change: Change) -> type:
