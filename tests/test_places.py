@@ -97,3 +97,12 @@ def test_the_lists_of_a_joined_batch_stay_in_line_with_its_arrays():
     with placing(handed_over(places, {(stream := Stream(Batches(7))).key()})):
         batch = stream(6)
     assert batch["names"] == list(map(str, batch["inputs"][:, 0])) == list(map(str, range(27, 34)))
+
+
+@pytest.mark.parametrize("evaluated", [2, 4, 6, 8])
+def test_a_ramp_keeps_its_place_whatever_size_the_job_evaluates_with(source, evaluated):
+    seen, places = [], ()
+    for command, size in enumerate([4, 6, 8, 4]):
+        more, places = train([source(size), source(evaluated)], range(3 * command, 3 * command + 3), places)
+        seen += more
+    assert seen == train([source(1)], range(66))[0]

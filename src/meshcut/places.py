@@ -35,6 +35,11 @@ class Place(msgspec.Struct, frozen=True, omit_defaults=True):
     def key(self) -> Key:
         return self.order, self.batch_size
 
+    @property
+    def is_taken(self) -> bool:
+        """Whether training has called the source. One that was only handed a place may be the job's for evaluation."""
+        return self.calls > self.offset_from
+
     def position(self, call: int) -> int:
         """Returns the number of the first example of a call."""
         return call * self.batch_size + (self.offset if call >= self.offset_from else 0)
@@ -62,11 +67,13 @@ def handed_over(recorded: Places, present: set[Key], called: Collection[Key] = (
     `present` are all of the job's sources, and `called` those of its first batch. If one of those is new, it replaces
     an old one even if the job still has that, as for its evaluation.
     """
+    orders_taken = {place.order for place in recorded if place.is_taken}
+    places = [place for place in recorded if not place.is_taken and place.order in orders_taken]
+    recorded = tuple(place for place in recorded if place not in places)
     old = {place.key for place in recorded}
     new, orders_gone = sorted(present - old), {order for order, _ in old - present}
     replacing = {key[0] for key in called if key not in old} - orders_gone
     present = {key for key in present if key in called or key[0] not in replacing}
-    places: list[Place] = []
     for place in recorded:
         sizes = [] if place.key in present else [size for order, size in new if order == place.order]
         places += [place.resized(size) for size in sizes] or [place]

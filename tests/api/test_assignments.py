@@ -24,6 +24,7 @@ ARGUMENTS, COUNTS, RULE = argparse.Namespace(rate=1), collections.Counter(a=1), 
 OPTIMIZER, RANDOM, ACTIVATION = optax.adam(0.1), np.random.default_rng(0), lambda x: x + 1
 log, lock, pattern, CYCLE = logging.getLogger(__name__), threading.Lock(), re.compile("a+"), []
 CYCLE.append(CYCLE)
+VARIABLE, LOCAL = __import__("contextvars").ContextVar("rate", default=1), threading.local()
 
 class Kind(enum.Enum):
     A, B = 1, 2
@@ -81,6 +82,8 @@ ASSIGNMENTS = [
     "tanh = jnp.sin",
     "MODEL.width = 2",
     "KIND = Kind.B",
+    "VARIABLE.set(2)",
+    "LOCAL.rate = 2",
     "SETTINGS.rate = 5",
     "SETTINGS.scale = 5",
     "SCHEDULE = optax.warmup_cosine_decay_schedule(0, 1, 10, 101)",

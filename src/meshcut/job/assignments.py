@@ -17,6 +17,7 @@ import sys
 import warnings
 import weakref
 from collections.abc import Iterable, Mapping
+from contextvars import ContextVar
 from functools import cached_property, partial
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
@@ -134,7 +135,7 @@ def _hash_globals(module: ModuleType) -> Globals:
     """Leaves out Python's and pytest's own names, and the submodules that importing has added to a package."""
     hashes: Globals = {}
     for key, value in list(vars(module).items()):
-        is_submodule = isinstance(value, ModuleType) and f"{module.__name__}.{key}" in sys.modules
+        is_submodule = isinstance(value, ModuleType) and value is sys.modules.get(f"{module.__name__}.{key}")
         if key.isidentifier() and not key.startswith("__") and not is_submodule:
             try:
                 hashes[key] = _ValueHasher().hash(value)
@@ -162,7 +163,7 @@ class _ValueHasher:
             try:
                 parts = list(self._parts(value))
             except Exception:  # An object may refuse in any way.
-                parts = [getattr(value, "__dict__", None)] if type(value).__dictoffset__ else []
+                parts = [_attributes_of(value)]
             hashes = [self.hash(part) for part in parts]
             ordered = sorted(hashes) if isinstance(value, set | frozenset) else hashes
             self._seen[id(value)] = value, xxhash.xxh3_64_intdigest(f"{type(value).__name__} {ordered}".encode())
@@ -193,6 +194,8 @@ class _ValueHasher:
                 cells = [int(each) if type(each) is float and each.is_integer() else each for each in cells]
             code = value.__code__ if value.__name__ == "<lambda>" else os.path.basename(value.__code__.co_filename)
             return value.__qualname__, code, cells, value.__defaults__, value.__kwdefaults__, vars(value)
+        if isinstance(value, ContextVar):
+            return [value.get()]
         if isinstance(value, property):
             return value.fget, value.fset
         if (callable(value) or isinstance(value, classmethod)) and hasattr(value, "__wrapped__"):
@@ -206,6 +209,12 @@ class _ValueHasher:
         if isinstance(state, dict):
             state = {key: each for key, each in state.items() if not _is_filled_by_use(value, key, each)}
         return [*reduced[:2], state, *(list(items or ()) for items in reduced[3:5])]
+
+
+def _attributes_of(value: Any) -> dict[str, Any] | None:
+    with contextlib.suppress(Exception):
+        return dict(vars(value))
+    return None
 
 
 def _is_filled_by_use(owner: Any, key: Any, value: Any) -> bool:
