@@ -79,7 +79,7 @@ def as_function(info, sample, dtype):
         outputs = [each for each in results if isinstance(each, torch.Tensor) and each.requires_grad]
         if not outputs:
             return results
-        weights = [torch.arange(x.numel()).add(1).sin().reshape(x.shape).to(x.dtype) for x in outputs]
+        weights = [torch.arange(x.numel()).add(1).double().sin().reshape(x.shape).to(x.dtype) for x in outputs]
         variables = [each for each in inputs if each.requires_grad]
         return results, torch.autograd.grad(outputs, variables, weights, materialize_grads=True)
 
@@ -137,6 +137,8 @@ def judge(info, sample, dtype):
         return "refused", str(error).splitlines()[0]
     except Exception as error:
         return "crashed", f"{type(error).__name__}: {str(error)[:200]}"
+    if any("more bins than its minlength" in each for each in failed):
+        return "refused", "The step fails, because the result has another shape for this data."
     if failed or len(results) != len(expected):
         return "wrong", f"{failed}, {len(results)} results"
     compares_values = not is_random and not UNDEFINED.fullmatch(info.name)

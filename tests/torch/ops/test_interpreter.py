@@ -126,6 +126,7 @@ MODULES = {
     "encoder": lambda: nn.TransformerEncoderLayer(6, 2, 8, dropout=0.0, batch_first=True),
     "encoder in eval": lambda: nn.TransformerEncoderLayer(6, 2, 8, batch_first=True).eval(),
     "batch norm": lambda: nn.Sequential(nn.BatchNorm1d(4), nn.ReLU(inplace=True), nn.Conv1d(4, 2, 3)),
+    "cumulative batch norm": lambda: nn.Sequential(*[nn.BatchNorm1d(4, momentum=None), nn.Tanh()] * 2),
     "instance norm": lambda: nn.InstanceNorm1d(4, affine=True, track_running_stats=True),
     "weight norm": lambda: nn.utils.parametrizations.weight_norm(nn.Linear(6, 3)),
     "a copy in float64": lambda: copy.deepcopy(nn.Linear(6, 3)).to(torch.float64).cuda(),
@@ -137,6 +138,8 @@ def test_modules_train_as_in_eager(name):
     def step(x):
         module = MODULES[name]()
         x = x.to(next(module.parameters()).dtype)
+        for each in module.buffers():
+            each += (x[0, 0, 0].detach() * 0).to(each.dtype)  # They are then not known, as in a job.
         y = filled(module)(x)
         y = y[0] if isinstance(y, tuple) else y
         (y * y.sin()).mean().backward()
@@ -162,6 +165,24 @@ def test_optimizers_step_as_in_eager(kind, foreach):
     assert_same(steps, draw(4, 6), torch.tensor(0.05), rtol=1e-4, atol=1e-5)
 
 
+@pytest.mark.parametrize("kind", ["AdamW", "SGD"])
+def test_a_grad_scaler_skips_the_steps_that_overflow(kind):
+    def steps(x):
+        module = filled(nn.Linear(6, 3))
+        optimizer = getattr(torch.optim, kind)(module.parameters(), 0.1, (0.9, 0.99) if kind == "AdamW" else 0.9)
+        scaler, scales = torch.amp.GradScaler(init_scale=2.0**16, backoff_factor=2**-6, growth_interval=2), []
+        for size in (1, 1, 1, 1e3, 1e-3):
+            with torch.autocast("cuda"):
+                loss = module(x).square().sum() * size
+            scaler.scale(loss).backward()
+            scaler.step(optimizer), scaler.update(), optimizer.zero_grad()
+            scales.append(scaler.get_scale())
+        return list(module.parameters()), scales
+
+    assert [float(each) for each in eager(steps, draw(4, 6))[2:]] == [1024, 1024, 2048, 32, 32]
+    assert_same(steps, draw(4, 6), rtol=1e-2, atol=1e-3)
+
+
 def test_out_arguments_are_written_and_resized():
     def function(x):
         resized, whole = torch.empty(0), torch.zeros(5, 6)
@@ -179,6 +200,8 @@ NUMBERS = {
     "arithmetic": lambda x, n: (x[0].item() * 2 - n.item() // 3, 2 ** -x[1].item(), -n.item() % 4, abs(x[2].item())),
     "rounding": lambda x, n: (round(x[0].item(), 2), math.floor(x[1].item()), n.item() / 2, x[0].item() > 0),
     "promotion": lambda x, n: (x.bfloat16() * x[0].item(), n * x[0].item(), x[0] + n.item(), n.int() + n.item()),
+    "powers": lambda x, n: (2 ** -n.item(), 2 ** n.item(), n.item() ** -1, (-n.item() // 3) % 2, round(n.item() / 2)),
+    "whole quotients": lambda x, n: (math.floor(n.item() * 7 / 49), ((n + torch.tensor([34, 75])) / 41).long()),
     "on the left": lambda x, n: (x[0].item() - x, x[0].item() / x, 2 * x[0].item() < x),
     "alpha": lambda x, n: (x.add(x, alpha=x[0].item()), torch.addcdiv(x, x, x + 9, value=n.item())),
     "bounds": lambda x, n: (x.clamp(-1, x[0].item()), x.clamp(min=x[1].item()), x.lerp(x * 2, x[0].item())),

@@ -13,6 +13,7 @@ from meshcut.frontend.torch.registry import translation
 from tests.torch.ops.support import assert_same, draw, eager, replayed, trace, with_gradients
 
 COUNTER = torch.zeros(())
+SCALER = torch.amp.GradScaler(enabled=False)
 
 
 def hides_the_error(x):
@@ -31,7 +32,7 @@ def changes_a_selected_row(x):
 def scales_its_loss(x):
     with torch.autocast("cuda"):
         loss = (x @ x.T).sum()
-    return torch.amp.GradScaler().scale(loss)
+    return SCALER.scale(loss)
 
 
 REFUSED = {
@@ -44,6 +45,8 @@ REFUSED = {
     "a size": (lambda x: x[: x.argmax()], "Python needs", "torch.where"),
     "sizes from a list": (lambda x: x.split(x.argmax(0).tolist()), "Python needs", "torch.where"),
     "torch.cond": (lambda x: torch.cond(x.sum() > 0, torch.sin, torch.cos, (x,)), "Python needs", "torch.where"),
+    "text of a number": (lambda x: x * len(f"{x.sum().item():.1f}"), "makes text", "metric"),
+    "text of a tensor": (lambda x: x * len(str(x)), "makes text", "metric"),
     "a mask": (lambda x: x[x > 0], "depends on a tensor's elements", "mask them"),
     "unique": (lambda x: x.unique(), "depends on a tensor's elements", "mask them"),
     "no translation": (lambda x: torch.special.airy_ai(x), "special_airy_ai has no translation", "register"),
@@ -113,7 +116,17 @@ def test_an_error_of_eager_pytorch_fails_the_step(name):
     assert message.startswith(f"{__file__}:")
 
 
-def test_a_python_integer_does_not_wrap_in_silence():
+def test_text_may_be_printed_and_that_of_a_known_tensor_is_real(capsys):
+    def function(x):
+        print(f"loss {x.sum().item():.3f}", x)
+        assert (str(torch.arange(2)), f"{torch.ones(()):.1f}") == ("tensor([0, 1])", "1.0")
+
+    trace(function, draw(4))
+    assert capsys.readouterr().out == "loss <traced float64[]> <traced float32[4]>\n"
+
+
+def test_a_python_integer_does_not_wrap_or_truncate_in_silence():
+    assert replayed(lambda n: 2 ** n.item(), torch.tensor(-3))[1]
     assert replayed(lambda n: n.item() * 2**40, torch.tensor(2**30))[1]
 
 

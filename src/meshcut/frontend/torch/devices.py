@@ -42,7 +42,8 @@ def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
         stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
         stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
-        stack.enter_context(_replacing(torch.amp.GradScaler, "scale", autocast.scale))
+        for name, function in (("__init__", _make_scaler), ("scale", autocast.scale), ("step", _step_with_scaler)):
+            stack.enter_context(_replacing(torch.amp.GradScaler, name, function))
         for name in ("is_autocast_enabled", "get_autocast_dtype"):
             stack.enter_context(_replacing(torch, name, autocast.ask))
         stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
@@ -72,6 +73,16 @@ class OnCpu(TorchFunctionMode):
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         return function(*args, **kwargs)
+
+
+def _make_scaler(original: Any, scaler: Any, device: str = "cuda", *args: Any, **kwargs: Any) -> None:
+    original(scaler, "cpu", *args, **kwargs)
+    scaler.is_as_asked = True
+
+
+def _step_with_scaler(original: Any, scaler: Any, optimizer: Any, *args: Any, **kwargs: Any) -> Any:
+    with private.without_own_unscaling(optimizer):
+        return original(scaler, optimizer, *args, **kwargs)
 
 
 def _branch(pred: Any, true_fn: Callable[..., Any], false_fn: Callable[..., Any], operands: Any = ()) -> Any:
@@ -114,8 +125,8 @@ class _Autocast:
         return entered
 
     def scale(self, original: Any, scaler: Any, outputs: Any) -> Any:
-        """A CPU build turns a GPU's scaler off. That changes nothing in bfloat16, but in float16 gradients vanish."""
-        if self._has_float16:
+        """A GPU's scaler that was made elsewhere is off. That matters only in float16, where gradients vanish."""
+        if self._has_float16 and not scaler.is_enabled() and not hasattr(scaler, "is_as_asked"):
             raise refusals.loss_scaling().at(source_info_util.current().traceback)
         return original(scaler, outputs)
 

@@ -12,7 +12,7 @@ from typing import Any, Protocol
 import torch
 
 from meshcut.frontend.torch import devices, private
-from meshcut.frontend.torch.assertions import outcome_without_error
+from meshcut.frontend.torch.callers import outcome_without_error
 from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
@@ -27,6 +27,8 @@ class Knowledge(Protocol):
 
     def concrete(self, tensor: torch.Tensor) -> Array: ...
 
+    def require_unread_text(self) -> None: ...
+
     def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None: ...
 
 
@@ -37,6 +39,7 @@ _SCALED = {"add": "alpha", "sub": "alpha", "subtract": "alpha", "addcmul": "valu
 """The functions whose second operand is multiplied by a number, and the name of that argument."""
 _CLAMPS = ("clamp", "clip")
 _TAKE_SCALARS = {*_FILLED, *_SCALED, *_CLAMPS}
+_MOST_SHOWN = 1000
 _FOREACH = {"maximum": "clamp_min", "minimum": "clamp_max"}
 
 
@@ -67,6 +70,10 @@ class Functions(devices.OnCpu):
             return subscript(function, *args)
         elif name == "one_hot" and (count := args[1] if args[1:] else kwargs.get("num_classes", -1)) > 0:
             private.assert_in_step(((args[0] >= 0) & (args[0] < count)).all(), "a class is out of range")
+        elif name == "as_text":
+            return self._as_text(function, *args)
+        elif name == "batch_norm" and isinstance(kwargs.get("momentum"), Number):
+            return _batch_norm(function, *args, **kwargs)
         elif name == "data_ptr" and isinstance(args[0], TracedTensor):  # Code compares these to find shared tensors.
             return (id(args[0].untyped_storage()) << 48) + args[0].storage_offset() * args[0].itemsize
         elif name == "bincount" and not self._knowledge.is_known(args[0]):
@@ -93,6 +100,15 @@ class Functions(devices.OnCpu):
         args, kwargs = private.map_leaves(self._as_real_sizes, (args, kwargs))
         return function(*args, **kwargs)
 
+    def _as_text(self, placeholder: Callable[..., str], tensor: torch.Tensor, format_spec: str | None) -> str:
+        if not self._knowledge.is_known(tensor):
+            self._knowledge.require_unread_text()
+        elif tensor.numel() <= _MOST_SHOWN:
+            array = self._knowledge.concrete(tensor)
+            with private.without_modes():
+                return repr(tensor_of(array)) if format_spec is None else format(tensor_of(array), format_spec)
+        return placeholder(tensor, format_spec)
+
     def _as_real_sizes(self, leaf: Any) -> Any:
         """Makes a tensor of integers real, for the C++ functions that read sizes from one, as `tensor_split` does."""
         if not isinstance(leaf, TracedTensor) or leaf.dtype != torch.int64:
@@ -113,10 +129,22 @@ class Functions(devices.OnCpu):
         return array.astype(*args) if args and args[0] else array
 
 
+def _batch_norm(function: Any, x: torch.Tensor, *running: Any, momentum: Number, **kwargs: Any) -> Any:
+    """Has PyTorch find the batch's own statistics, and then moves the running ones towards them."""
+    if not kwargs.get("training") or running[0] is None:
+        return function(x, *running, momentum=0.0, **kwargs)
+    own = [torch.zeros_like(each) for each in running]
+    result = function(x, *own, momentum=1.0, **kwargs)
+    for average, newest in zip(running, own, strict=True):
+        average.data.lerp_(newest, momentum.tensor.to(average.dtype))
+    return result
+
+
 def _count_bins(x: torch.Tensor, weights: torch.Tensor | None = None, minlength: int = 0) -> torch.Tensor:
     """Takes `minlength` for the number of bins, and fails the step if an element needs more."""
     if not minlength:
         return torch.bincount(x, weights)
+    private.assert_in_step((x < minlength).all(), "bincount needs more bins than its minlength")
     weights = torch.ones_like(x, dtype=torch.int64) if weights is None else weights.detach()
     weights = weights if weights.dtype in (torch.int64, torch.float32) else weights.double()
     return weights.new_zeros(minlength).index_add_(0, x.long(), weights)

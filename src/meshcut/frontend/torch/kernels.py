@@ -99,12 +99,12 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
         each and (after[each.operand] if isinstance(each, Same) else _type(each[0], each[3])) for each in targets
     ]
     outs = {each.name for each in private.schema(op).arguments if each.is_out}
-    contiguous = [each.is_contiguous() for each in operands]
+    described = [(to_numpy(each.dtype), each.is_contiguous()) for each in operands]
     changed: dict[int, Any] = {}
     messages: list[str] = []
 
     def compute(*arrays: Any) -> list[Any]:
-        context = registry.Translating(expected, contiguous, arrays[-1] if key else None, decomposer)
+        context = registry.Translating(expected, described, arrays[-1] if key else None, decomposer)
         token = registry.translating.set(context)
         try:
             positional, named = substitute((args, kwargs), iter(arrays))

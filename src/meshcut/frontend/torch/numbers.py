@@ -19,6 +19,8 @@ class Number:
     """
 
     __array_ufunc__ = None
+    seems_negative = False
+    """Whether it was made by a negation, as the exponent of `2 ** -count` is."""
 
     def __init__(self, tensor: torch.Tensor, is_own: bool = False) -> None:
         """Takes a copy of the tensor, unless it `is_own`: a scalar of 64 bits that nothing else refers to."""
@@ -46,10 +48,10 @@ class Number:
         return int(self.tensor)
 
     def __repr__(self) -> str:
-        return f"<traced {self.kind.__name__}>"
+        return format(self)
 
     def __format__(self, format_spec: str) -> str:
-        return repr(self)
+        return format(self.tensor, format_spec)
 
     def __hash__(self) -> int:
         return hash(float(self))
@@ -72,6 +74,15 @@ class Number:
         return Number(self.tensor.long())
 
 
+def _kind_of_power(exponent: Any) -> type:
+    """A power of integers is a float if the exponent is negative. So this guesses the sign, and the step checks it."""
+    if not isinstance(exponent, Number):
+        return float if exponent < 0 else int
+    holds = exponent.tensor <= 0 if exponent.seems_negative else exponent.tensor >= 0
+    private.assert_in_step(holds, "a power of Python integers has an exponent of the other sign, so use a float base")
+    return float if exponent.seems_negative else int
+
+
 def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
     function = getattr(operator, f"__{name}__")
 
@@ -80,16 +91,18 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
         if not all(isinstance(each, (Number, *_DTYPES)) for each in operands):
             return NotImplemented
         kinds = [each.kind if isinstance(each, Number) else type(each) for each in operands]
-        least = float if name == "truediv" else bool if name in ("and", "or", "xor") else int
-        if name == "pow" and not is_reflected and isinstance(operands[1], int) and operands[1] < 0:
-            least = float
+        least: type = float if name == "truediv" else bool if name in ("and", "or", "xor") else int
+        if name == "pow" and float not in kinds and complex not in kinds:
+            least = _kind_of_power(operands[not is_reflected])
         dtype = _DTYPES[max([least, *kinds], key=list(_DTYPES).index)]
         tensors = [x.tensor.to(dtype) if isinstance(x, Number) else torch.full((), x, dtype=dtype) for x in operands]
         tensors = tensors[::-1] if is_reflected else tensors
         if dtype == torch.int64 and name in ("mul", "pow"):  # Python's integers do not wrap.
             is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
             private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
-        return Number(function(*tensors), is_own=True)
+        result = Number(function(*tensors), is_own=True)
+        result.seems_negative = name == "neg" or (name == "mul" and any(type(x) is int and x < 0 for x in operands))
+        return result
 
     return method
 

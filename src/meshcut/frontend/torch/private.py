@@ -170,3 +170,19 @@ def without_mkldnn() -> AbstractContextManager[Any]:
 def lacks_data(error: RuntimeError) -> bool:
     """Tells whether C++ code has raised this because it looked at a traced tensor's bytes."""
     return "its data is not allocated yet" in str(error)
+
+
+@contextmanager
+def scaling_with(function: Callable[..., Any]) -> Iterator[None]:
+    """Has `GradScaler.step` call a function of the optimizer, the flags of overflow, and a callable that steps."""
+
+    def maybe_step(scaler: Any, optimizer: Any, state: Any, *args: Any, **kwargs: Any) -> Any:
+        return function(optimizer, state["found_inf_per_device"].values(), partial(optimizer.step, *args, **kwargs))
+
+    with mock.patch.object(torch.amp.GradScaler, "_maybe_opt_step", maybe_step):
+        yield
+
+
+def without_own_unscaling(optimizer: Any) -> AbstractContextManager[Any]:
+    """Keeps `GradScaler` from leaving its work to an optimizer that was made as a fused one."""
+    return mock.patch.object(optimizer, "_step_supports_amp_scaling", False, create=True)

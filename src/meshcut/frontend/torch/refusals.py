@@ -69,6 +69,13 @@ def view_at_unknown_index() -> Untraceable:
 
 def loss_scaling() -> Untraceable:
     return Untraceable(
-        "GradScaler skips a step by a Python branch on the gradients, but the step is traced once, with no data.",
-        "Give autocast dtype=torch.bfloat16, which needs no scaling.",
+        "This GradScaler was made outside make(), where PyTorch turned it off for lack of a GPU.",
+        "Make it in make(), as an attribute of the model, or give autocast dtype=torch.bfloat16.",
+    )
+
+
+def text_from_data() -> Untraceable:
+    return Untraceable(
+        "This makes text of a value that only the step will know, but the step is traced once, with no data.",
+        "Return the value as a metric. Text that goes straight to print() or a logger is allowed, and shows no value.",
     )

@@ -72,7 +72,8 @@ class Translating:
     """What is known of the call that is being translated, and what its translation has required so far."""
 
     results: list[jax.ShapeDtypeStruct | None]
-    is_contiguous: list[bool]
+    operands: list[tuple[Any, bool]]
+    """The dtype of each tensor among the arguments, and whether it is contiguous."""
     key: Any
     interpret: Callable[..., tuple[list[Any], dict[int, Any]]]
     """Interprets a PyTorch function of some arguments with a key. Returns its results, and what it wrote."""
@@ -89,7 +90,12 @@ def expected(index: int = 0) -> Any:
 
 def is_contiguous(index: int = 0) -> bool:
     """Tells whether one of the tensors among the arguments is contiguous, for the few results that depend on it."""
-    return translating.get().is_contiguous[index]
+    return translating.get().operands[index][1]
+
+
+def operand_type(index: int = 0) -> Any:
+    """Returns the dtype that one of the tensors among the arguments had before any promotion."""
+    return translating.get().operands[index][0]
 
 
 def random_key() -> Any:

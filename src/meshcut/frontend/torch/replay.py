@@ -30,9 +30,11 @@ from jax.extend.core import primitives
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
 from meshcut.frontend.torch import devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.frontend.torch.dtypes import Array, to_torch
 from meshcut.frontend.torch.functions import Functions
 from meshcut.frontend.torch.interpreter import Interpreter
+from meshcut.frontend.torch.loss_scaling import step_unless_overflowed
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.random import truncated_normal
 from meshcut.frontend.torch.random_draws import Draws
@@ -69,6 +71,8 @@ class Replay(Interpreter):
             stack.enter_context(private.as_compiling())
             stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
+            stack.enter_context(private.scaling_with(step_unless_overflowed))
+            stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(Functions(self)))
             stack.enter_context(self.resumed())
@@ -159,6 +163,12 @@ class Replay(Interpreter):
         """Makes the step fail unless a tensor of one element has this truth value."""
         holds = self.value((condition != 0).reshape(()) if outcome else (condition == 0).reshape(()))
         self._record_check(message, holds)
+
+    def require_unread_text(self) -> None:
+        """Refuses text that is made of an unknown value, if the user's code might compute with it."""
+        if not is_only_shown():
+            self.origin = Origin(source_info_util.current().traceback)
+            raise self.refuse(refusals.text_from_data())
 
     def refuse(self, refusal: refusals.Untraceable) -> BadInput:
         """Returns the error to raise for the current call. It is raised again at the end if it is caught."""
@@ -282,6 +292,11 @@ class Replay(Interpreter):
     def _record_check(self, message: str, holds: Value) -> None:
         frames = model_frames(self.origin.traceback)
         self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+
+
+def _as_float(x: Any) -> Any:
+    """Stands in for `float` where BatchNorm divides by the number of batches so far, if its momentum is None."""
+    return x.item() * 1.0 if isinstance(x, TracedTensor) else float(x)
 
 
 def _strongly_typed(array: Any) -> Any:

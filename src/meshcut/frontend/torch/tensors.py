@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import torch
+from torch.overrides import handle_torch_function, has_torch_function_unary
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
@@ -29,10 +30,17 @@ class TracedTensor(torch.Tensor):
         )
 
     def __repr__(self, **_: Any) -> str:  # type: ignore[override]
-        return f"tensor(<traced>, size={tuple(self.shape)}, dtype={self.dtype})"
+        return as_text(self, None)
 
     def __format__(self, format_spec: str) -> str:
-        return repr(self)
+        return as_text(self, format_spec)
+
+
+def as_text(tensor: torch.Tensor, format_spec: str | None) -> str:
+    """Returns a placeholder for a tensor's text. While a step is traced, functions.py decides whether that will do."""
+    if has_torch_function_unary(tensor):
+        return str(handle_torch_function(as_text, (tensor,), tensor, format_spec))
+    return f"<traced {str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}>"
 
 
 @dataclass(slots=True, eq=False)

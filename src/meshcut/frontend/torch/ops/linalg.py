@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Any
 
 import jax.numpy as jnp
-import jax.scipy.linalg
 import numpy as np
 from jax import lax
 
@@ -19,7 +18,17 @@ def qr(x: Array, mode: str = "reduced") -> Any:
 
 
 translation("linalg_householder_product")(lax.linalg.householder_product)
-translation("linalg_matrix_exp")(lambda x: jax.scipy.linalg.expm(widened(x), max_squarings=32) if x.size else x)
+
+
+@translation("linalg_matrix_exp")
+def matrix_exp(x: Array) -> Any:
+    """Halves the matrix until its norm is below 1, sums the Taylor series, and squares as often as it halved."""
+    x, identity = widened(x), jnp.eye(x.shape[-1], dtype=widened(x).dtype)
+    halvings = jnp.maximum(jnp.frexp(jnp.abs(x).sum(-2, keepdims=True).max(-1, keepdims=True, initial=0))[1], 0)
+    x, series = x * jnp.exp2(-halvings.astype(x.real.dtype)), identity
+    for term in range(18, 0, -1):
+        series = identity + x @ series / term
+    return lax.fori_loop(0, halvings.max(initial=0), lambda at, y: jnp.where(at < halvings, y @ y, y), series)
 
 
 @translation("_linalg_svd")

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+import jax
 import jax.numpy as jnp
 import jax.scipy.special as special
 import numpy as np
@@ -16,7 +17,7 @@ from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, default_float, is_inexact, promoted, working
 from meshcut.frontend.torch.ops.helpers import Array, real_only, unsupported_if
-from meshcut.frontend.torch.registry import SHAPE_RULES, Function, entry, expected, require, translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, Function, entry, expected, operand_type, require, translation
 
 _ONE_ROUNDING = "abs add div eq ge gt le lt maximum minimum mul ne neg relu sub threshold_backward".split()  # noqa: SIM905
 """Each of these is one operation of XLA's, which rounds as PyTorch does, so tensors need not be widened for it."""
@@ -30,6 +31,7 @@ def pointwise(names: str, arity: int = 1, is_float: bool = False) -> Callable[[F
         def translate(*args: Any, **kwargs: Any) -> Any:
             dtype = promoted(*args[:arity])
             dtype = default_float() if is_float and not is_inexact(dtype) else dtype
+            dtype = jax.dtypes.canonicalize_dtype(dtype)  # A mask compared with an integer needs no 64 bits.
             is_comparison = expected().dtype == bool  # It rounds a Python number to the tensor's dtype.
             is_plain = rounds_once and not kwargs and all(getattr(x, "dtype", None) == dtype for x in args[:arity])
 
@@ -138,16 +140,23 @@ def _divisor(y: Array) -> Array:
 
 @pointwise("div.Tensor div.Scalar div.out div_.Tensor div_.Scalar", 2, is_float=True)
 def divide(x: Array, y: Array) -> Array:
-    return x / y
+    is_count = not is_inexact(operand_type(0)) or (x.dtype == np.float64 and not x.ndim)
+    return _exact_quotient(x, y) if is_count and category(x.dtype) == 2 else x / y
+
+
+def _exact_quotient(x: Array, y: Array) -> Array:
+    """Gives a whole quotient exactly. XLA may multiply by a reciprocal, and 41 / 41 would then be truncated to 0."""
+    whole = jnp.round(quotient := x / y)
+    return jnp.where(whole * y == x, whole, quotient)
 
 
 @pointwise("div", 2)
 def divide_and_round(x: Array, y: Array, rounding_mode: str | None = None) -> Array:
     if rounding_mode is None:
-        return x / y if is_inexact(x.dtype) else cast(x, default_float()) / cast(y, default_float())
+        return x / y if is_inexact(x.dtype) else _exact_quotient(cast(x, default_float()), cast(y, default_float()))
     if rounding_mode == "floor":
         return floor_divide(x, y)
-    return jnp.trunc(x / y) if is_inexact(x.dtype) else lax.div(*jnp.broadcast_arrays(x, _divisor(y)))
+    return jnp.trunc(_exact_quotient(x, y)) if is_inexact(x.dtype) else lax.div(*jnp.broadcast_arrays(x, _divisor(y)))
 
 
 @pointwise("floor_divide", 2)

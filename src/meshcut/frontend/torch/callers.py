@@ -1,0 +1,77 @@
+"""Looks at the Python code that asks for a tensor's value, for the two uses that do not need it while tracing.
+
+One is an assertion, which can be checked as the step runs. The other is text that is only shown.
+"""
+
+import ast
+import dis
+import inspect
+import linecache
+from itertools import dropwhile
+from types import FrameType
+
+from meshcut.ir.graph import installed_path
+from meshcut.job.user_code import is_model_file
+
+_PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
+_SHOWING = ("print", "pprint", "write", "log", "debug", "info", "warn", "error", "set_description", "set_postfix")
+
+
+def _caller() -> FrameType | None:
+    frame = inspect.currentframe()
+    while frame and (
+        frame.f_globals.get("__package__") == __package__ or frame.f_code.co_name == "handle_torch_function"
+    ):
+        frame = frame.f_back
+    return frame
+
+
+def is_only_shown() -> bool:
+    """Tells whether the statement that is formatting a value only prints, logs or raises, or is a library's."""
+    frame = _caller()
+    if frame is None or installed_path(path := frame.f_code.co_filename) or not is_model_file(path):
+        return True
+    nodes = ast.walk(ast.parse("".join(linecache.getlines(path, frame.f_globals))))
+    return any(_shows(node) and node.lineno <= frame.f_lineno <= node.end_lineno for node in nodes)  # type: ignore[attr-defined]
+
+
+def _shows(node: ast.AST) -> bool:
+    if isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
+        return ast.unparse(node.value.func).rpartition(".")[2].startswith(_SHOWING)
+    return isinstance(node, ast.Raise | ast.Assert)
+
+
+def outcome_without_error() -> bool | None:
+    """Returns the truth value for which the branch that is asking for one does not raise, or None if neither raises.
+
+        assert (ids >= 0).all()
+        if not torch.isfinite(scale).all():
+            raise ValueError("...")
+
+    One way out of such a branch does nothing but raise. So the trace takes the other, and the step fails if that was
+    wrong. `torch.distributions` validates all its arguments like this.
+    """
+    if (frame := _caller()) is None:
+        return None
+    code = [each for each in dis.get_instructions(frame.f_code) if each.opname not in _PASSED_OVER]
+    branch, *following = _from(code, frame.f_lasti)
+    if not (branch.opname.startswith("POP_JUMP") and branch.opname.endswith(("_IF_TRUE", "_IF_FALSE"))):
+        return None
+    jumps_if = branch.opname.endswith("_IF_TRUE")
+    if _only_raises(following):
+        return jumps_if
+    return not jumps_if if _only_raises(_from(code, branch.argval)) else None
+
+
+def _from(code: list[dis.Instruction], offset: int) -> list[dis.Instruction]:
+    return list(dropwhile(lambda each: each.offset < offset, code))
+
+
+def _only_raises(code: list[dis.Instruction]) -> bool:
+    """Tells whether these instructions reach a `raise` with no jump, return or assignment on the way."""
+    for each in code:
+        if each.opname == "RAISE_VARARGS":
+            return True
+        if each.opcode in dis.hasjrel or each.opname.startswith(("RETURN", "YIELD", "STORE_ATTR", "STORE_SUBSCR")):
+            return False
+    return False
