@@ -35,6 +35,17 @@ taken it for negligible, but the machine that takes a leaver's ranks is always d
 
 An agent also waited 5 s for its heirs to be named even with `--drain-wait 0`, which broke the limit of an older test, where the log is down. It is 1 s now.
 
+## What an independent test found
+
+A second agent in the leaver's own directory counted as its heir, and confirmed the leaver's own files. We had allowed that on purpose, since that directory
+stays in use. But the leaver then said that its disk was no longer needed, and with `--copies 1` its deletion lost every commit. Such an agent is now no heir.
+The leaver does not wait for a new machine in that case, or every stop on a shared file system with etcd would take a minute. That fix alone still failed
+the test in one of two runs. Our reading is that the other agent had taken the leaver's rank, and committed to that directory before it was deleted. So the leaver now
+always says that such a directory must be kept.
+
+The checker, at a load of 176, signalled an agent 60 ms after it had joined. It had no shard and left, but said nothing, because it learnt that the run is on
+local disks only with the program. It now learns that from the coordinator's greeting.
+
 ## How long it takes
 
 `benchmarks/drain.py`, with three workers and three spares on six cores and one ext4 disk, of a machine whose load was 50 to 110. The state is 150 MB, and

@@ -29,8 +29,13 @@ that is away until after the next kept step keeps it, which wastes room and harm
 ## The disk
 
 The default needs room for eight saves where it needed four. Our first version ignored that, so a disk that the documents had called large enough would have
-filled up with history and then refused every save. Deleting older commits when a save fails would cure that, but then another user's passing file could
-delete them all. So each commit is told how many more saves the fullest disk can take, and keeps only as many older commits as leave room for two. On a disk
+filled up with history and then refused every save. So each commit is told how many more saves the fullest disk can take, and keeps only as many older commits as leave room for two. On a disk
 that holds four saves the run behaves as it did. The price is one `statvfs` and a `stat` of each shard at a commit.
+
+We had rejected giving up older commits when a save fails, because another user's passing file could then delete them all. That was the wrong way round. An
+independent test let another file fill the disk after the six commits were there. No commit could come to thin them, so the run never saved again, where
+`--keep 2` went on. A new commit is worth more than an old one, so each save that fails on a full disk now retires one older commit, and says so. That entry is
+tried once, since a log that is full too must not hold up the steps. Where the limit is a quota, which `statvfs` does not show, the next commit
+then took the room back and every other save failed. So the number of older commits does not grow for the next 100 commits.
 
 With local disks, healing and a drain also move up to three times as much. A run that an earlier release began has `--keep 2` in its record, and goes on with that.

@@ -134,7 +134,7 @@ class AgentProcess(Process):
         if answers and self.world.network.connects(self.machine.name, coordinator.machine.name):
             self._connections[index] = connection = Connection(self, coordinator, index)
             coordinator.accepted.append(connection)
-            self.feed(s.CoordinatorReached(index))
+            self.feed(s.CoordinatorReached(index, bool(self.copies)))
 
     def _send(self, connection: Connection, message: m.Message | None) -> None:
         self.world.network.send(self, connection.coordinator, connection, message)

@@ -97,7 +97,7 @@ class CoordinatorProcess(Process):
             result = s.LogFailed(str(error))
         if isinstance(result, s.GenerationBegun | s.Committed):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
-        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack):
+        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RoomMade):
             self.start_thread(self._shards.collect, result.log.retained)
         self.later(0, self.feed, result)
 

@@ -102,6 +102,16 @@ def test_an_agent_with_no_heir_in_another_domain_waits_a_minute_and_says_that_it
         assert "its disk must be kept" in (reason := world.events("left")[0]["reason"]) and "1 of 2 failure" in reason
 
 
+@pytest.mark.parametrize(("sites", "copies"), [("a:x b a:x", 2), ("a:x b c:x", 2), ("a:x b:x c:x", 1)])
+@pytest.mark.parametrize("has_heir", [False, True])
+def test_an_agent_in_the_same_directory_is_no_heir(sites, copies, has_heir):
+    with Drained(sites + " d" * has_heir, ranks=2, copies=copies) as world:
+        world.drain(0)
+        assert world.time_to_leave(0) < 2 and world.kept_disks == ["host0"]
+        assert "uses the same directory" in world.events("left")[0]["reason"]
+        assert bool(Shards(world.run_dir, world.hosts[-1].disk).saves()) or not has_heir
+
+
 def test_an_export_finds_copies_on_heirs_that_have_never_had_ranks():
     with Drained("a b c d e") as world:
         world.drain(0, 1, 2)
@@ -152,6 +162,15 @@ def test_a_hand_over_outlasts_its_leader(coordinators):
         world.operator.later(30, world.coordinator_hosts[0].power_on)
         assert world.time_to_leave(0, 1) < (35 if coordinators == 1 else 20) and not world.kept_disks
         world.assert_is_spread()
+
+
+def test_an_agent_that_has_only_just_joined_says_that_its_disk_is_not_needed():
+    with Drained("a b c", off=(2,), ranks=2) as world:
+        world.hosts[2].blocked_stage = "fetch"
+        world.hosts[2].power_on()
+        world.run(0.2)
+        world.drain(2)
+        assert world.time_to_leave(2) < 1 and [event["keep_disk"] for event in world.events("left")] == [False]
 
 
 def test_with_no_leader_an_agent_waits_only_if_it_has_shards():

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from meshcut.checkpoint import CommitLog, Damaged, Save, SaveFailed, Shards
+from meshcut.checkpoint.failures import DiskFull
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -289,3 +290,20 @@ def test_a_leader_takes_the_whole_policy_from_the_log():
         assert len(world.commits) > 10 and all(step % 7 == 0 for step in world.commits[-5:])
         log = world.open_log()
         assert log.placement.copies == 3 and len(log.commits) > 5
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_older_commits_make_room_when_something_else_has_filled_a_disk(copies, monkeypatch):
+    with Scripted(ranks=2, slots=1, copies=copies, keep="auto", commit_every=20) as world:
+        world.run(10)
+        disk, put, kept = world.machines["host0"].disk, Shards.put, len(world.open_log().commits)
+
+        def put_if_there_is_room(shards: Shards, save: Save, *args) -> None:
+            if shards._disk is disk and len({*shards.saves(), save}) > kept - 1:
+                raise DiskFull("No space left on device")
+            put(shards, save, *args)
+
+        monkeypatch.setattr(Shards, "put", put_if_there_is_room)
+        before = world.commits[-1]
+        world.run(20)
+        assert kept == 6 and len(world.events("retired")) == 2 and world.commits[-1] > before

@@ -65,6 +65,8 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             if checked == count:
                 return f"All {count:,} earlier batches are as they were."
             return f"Checking the earlier batches in the background: {checked:,} of {count:,}."
+        case "retired":
+            return f"The older commit of step {event['step']} was given up, to make room on a full disk."
         case "save_failed":
             return f"Step {event['step']} was not saved: {event['reason']}"
     return None

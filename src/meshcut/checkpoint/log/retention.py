@@ -20,6 +20,11 @@ Located = tuple[int, Save]
 """The index of a commit's entry, and its save."""
 
 
+def least_room(*rooms: int | None) -> int | None:
+    """Returns the least of those figures for a disk's room that are known."""
+    return min((room for room in rooms if room is not None), default=None)
+
+
 def affordable(most: int, kept: int, room: int | None) -> int:
     """Returns how many older commits to keep, given that `kept` are, and that the disks have `room` for more saves.
 

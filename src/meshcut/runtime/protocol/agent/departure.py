@@ -22,6 +22,8 @@ class Departure:
     def __init__(self, machine: str, effects: list[s.Effect]) -> None:
         self.heirs: m.Heirs | None = None
         """The machines that the present leader has named."""
+        self.twin = ""
+        """A machine that stays and uses this one's directory, so that later commits may be put there."""
         self.is_over = False
         """Whether the copies have been handed over, or the agent has given up."""
         self._machine, self._effects = machine, effects
@@ -62,7 +64,9 @@ class Departure:
         if answer.attempt != self._attempt or self.is_over:
             return
         self._retry_at, self._problem = now + RETRY_S, answer.problem
-        if not answer.problem:
+        if self.twin:
+            self.give_up(f"{self.twin} uses the same directory")
+        elif not answer.problem:
             self.is_over = True
             self._say("left", "has handed over its copies, and its disk is no longer needed", keep_disk=False)
 

@@ -2,6 +2,7 @@
 
 A machine hears of its heirs only when no commit can put new copies on it any more, and when the commit log has their
 addresses. An export then finds the copies, even if no heir ever gets a rank. agent/departure.py has the other side.
+An agent in the directory of one that is leaving is no heir, since its copies would go with that directory.
 """
 
 from collections.abc import Sequence
@@ -24,9 +25,13 @@ class Departures:
         self.is_awaited = False
         """Whether some machine has yet to finish its hand-over, as of the last `review`."""
         self._heirs: Heirs | None = None
-        """The latest that the log has."""
-        self._asked: tuple[int, set[Machine]] | None = None
-        """The generation and the machines, without their ranks, of the latest request to the log."""
+        """The latest that have been sent to the log."""
+        self._is_recorded = False
+        self._named: tuple[int, set[Machine]] | None = None
+        """Their generation, and their machines without the ranks."""
+        self._directories_of_heirs: set[str] = set()
+        self.twins: dict[str, str] = {}
+        """For each directory of a machine that is leaving, a machine that stays and uses it too."""
         self._serial = 0
 
     def review(self, generation: int, has_last_commit: bool) -> None:
@@ -35,22 +40,28 @@ class Departures:
         self.is_awaited = bool(leaving)
         if not any(has_last_commit or not member.ranks for member in leaving) or not self._log_queue.idle:
             return
+        statuses = [member.status for member in self._membership.members.values()]
+        doomed = {status.directory for status in statuses if status.leaving} - {""}
+        self.twins = {one.directory: one.machine for one in statuses if one.directory in doomed and not one.leaving}
         staying = self._membership.staying()
-        asked = generation, {replace(machine, ranks=()) for machine in staying}
-        if asked != self._asked:
-            self._asked, self._serial = asked, self._serial + 1
-            self._log_queue.ask(RecordHeirs(Heirs((generation, self._serial), self._arrange(staying))))
+        heirs = {one: machine for one, machine in staying.items() if one.status.directory not in doomed}
+        if (named := (generation, {replace(machine, ranks=()) for machine in heirs.values()})) != self._named:
+            self._named, self._serial, self._is_recorded = named, self._serial + 1, False
+            self._directories_of_heirs = {member.status.directory for member in heirs} - {""}
+            self._heirs = Heirs((generation, self._serial), self._arrange(list(heirs.values())))
+            self._log_queue.ask(RecordHeirs(self._heirs))
 
     def recorded(self, heirs: Heirs) -> None:
         """Notes that the log has these heirs."""
-        self._heirs = heirs
+        self._is_recorded |= heirs == self._heirs
 
     def heirs_for(self, member: Member, generation: int, has_last_commit: bool) -> Heirs | None:
         """Returns the heirs that a member is to be told of, if it may hand over and has not heard of them."""
-        heirs, status = self._heirs, member.status
+        heirs, status = self._heirs if self._is_recorded else None, member.status
         if heirs is None or heirs.serial[0] != generation or (member.ranks and not has_last_commit):
             return None
-        return heirs if status.is_handing_over and status.heirs_serial != heirs.serial else None
+        is_news = status.is_handing_over and status.heirs_serial != heirs.serial
+        return heirs if is_news and status.directory not in self._directories_of_heirs else None
 
     def _arrange(self, staying: Sequence[Machine]) -> Placement:
         """Returns the placement that the run will probably go on with, so that the copies need not move again.
