@@ -32,7 +32,7 @@ def shape_depends_on_data(name: str) -> Untraceable:
     return Untraceable(
         f"The shape of the result of {name} depends on a tensor's elements, but every step must have the same shapes.",
         "Keep all elements and mask them: for x[mask].mean(), write torch.where(mask, x, 0).sum() / mask.sum().\n"
-        "Where a function takes the size, as one_hot and repeat_interleave do, pass it.",
+        "Where a function takes the size, as one_hot, bincount and repeat_interleave do, pass it.",
     )
 
 
@@ -64,4 +64,11 @@ def view_at_unknown_index() -> Untraceable:
         "x[i], where i is a tensor with no dimensions, is a view in eager PyTorch but a copy here, and one of the two "
         "is then written.",
         "Read with x[i].clone(), and write with x[i] = value.",
+    )
+
+
+def loss_scaling() -> Untraceable:
+    return Untraceable(
+        "GradScaler skips a step by a Python branch on the gradients, but the step is traced once, with no data.",
+        "Give autocast dtype=torch.bfloat16, which needs no scaling.",
     )
