@@ -61,7 +61,7 @@ The shared counter has a cost. A parameter that joins a run later gets no bias c
 Each layer is still recorded, and twice. The interpreter caches the code of each distinct call, so a layer costs only PyTorch's dispatch: 15 s for 70B's `make` and two steps.
 Recording one layer and copying it would save most of that, but has to know that Python does the same in each, which only running it shows.
 
-MEASURED
+
 
 ## Schedules
 

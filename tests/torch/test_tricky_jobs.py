@@ -26,7 +26,6 @@ REFUSED = {
     "counter_that_is_text",
     "counter_that_seeds_a_generator",
     "layers_that_take_turns",
-    "loss_scaling",
     "loss_that_is_parsed_from_text",
     "schedule_from_the_optimizers_own_count",
     "selection_by_a_mask",

@@ -7,6 +7,7 @@ import ast
 import dis
 import inspect
 import linecache
+import sys
 from itertools import dropwhile
 from types import FrameType
 
@@ -33,6 +34,14 @@ def is_only_shown() -> bool:
         return True
     nodes = ast.walk(ast.parse("".join(linecache.getlines(path, frame.f_globals))))
     return any(_shows(node) and node.lineno <= frame.f_lineno <= node.end_lineno for node in nodes)  # type: ignore[attr-defined]
+
+
+def is_model_code() -> bool:
+    """Tells whether it is model code that is looking at a value's class, and not PyTorch or Meshcut."""
+    frame: FrameType | None = sys._getframe(2)
+    while frame and frame.f_code.co_name == "__instancecheck__":
+        frame = frame.f_back
+    return frame is not None and is_model_file(frame.f_code.co_filename)
 
 
 def _shows(node: ast.AST) -> bool:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.frontend.torch import private
+from meshcut.frontend.torch import callers, private
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
 
@@ -52,6 +52,11 @@ class Number:
 
     def __format__(self, format_spec: str) -> str:
         return format(self.tensor, format_spec)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Makes `isinstance(loss.item(), float)` true in a model's code."""
+        return self.kind if callers.is_model_code() else type(self)
 
     def __hash__(self) -> int:
         return hash(float(self))
