@@ -44,3 +44,37 @@ def test_a_wrong_translation_fails_only_against_eager_pytorch():
         making(), lambda model, optimizer, data: step(model, optimizer, data | {"x": twice(data["x"])}), batch
     )
     assert result.failures and all("eager PyTorch" in each.stage for each in result.failures)
+
+
+def test_fused_experts_and_a_frozen_copy_start_from_the_published_weights(tmp_path):
+    import copy
+
+    from meshcut.torch import job
+    from tests.torch.architectures import mixtral, text
+
+    (published := mixtral()).save_pretrained(tmp_path)
+
+    def make():
+        policy = type(published).from_pretrained(tmp_path, num_hidden_layers=1)
+        model = torch.nn.ModuleDict({"policy": policy, "reference": copy.deepcopy(policy).requires_grad_(False)})
+        return model, torch.optim.SGD(policy.parameters(), 0.1)
+
+    def step(model, optimizer, batch):
+        losses = {name: each(**batch).loss for name, each in model.items()}
+        losses["policy"].backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return losses
+
+    def require_published(model, optimizer, batch):
+        """The eager side is given the mesh's state, so this sees what was loaded."""
+        if type(experts := model.reference.model.layers[0].mlp.experts.gate_up_proj) is torch.nn.Parameter:
+            assert torch.equal(experts, published.model.layers[0].mlp.experts.gate_up_proj)
+        return step(model, optimizer, batch)
+
+    built = job({"data": 2}, make, require_published, text)
+    result = meshcut.check(built, virtual=True, force_rewrites=False)
+    assert result, result.failures
+    assert any("weights" in each.stage and "gate_up_proj" in each.leaf for each in result.comparisons)
+    exported = built.model_folder().weights["model.safetensors"].arrays.values()
+    assert all(array.leaf.startswith("params/policy.") for array in exported)

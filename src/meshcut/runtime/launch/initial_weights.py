@@ -58,6 +58,8 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
         return None
     with as_target(accelerator := compiler.accelerator_of(options)):
         graph = trace_init(job, Target(accelerator=accelerator).platform)
+    if not (given or declared or graph.reads):
+        return None
     choice = WeightChoice({name: stored_type(value.type) for name, value in graph.values.items()})
     for sources in (given, declared, _reads_of(graph)):
         choice.add(sources)
