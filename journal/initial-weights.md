@@ -51,7 +51,7 @@ This is the one place where paths count, and it is a guess in the sense that it 
 | a student's master took its teacher's `logit_scale` | equal scalars with one last name counted as evidence | separate constants count only in parts whose other leaves all agree |
 | with a policy and a reference from one array, the master followed the reference | the nearest loaded leaf won silently | all loaded leaves that reach a value must agree but for rounding, which is measured on the files |
 
-The review then ran 1,000 random `init`s. Only scalar weights still went wrong: a function of one other than a copy kept its first value. That is now refused. A scalar in layers that are stacked
+The review then ran 1,000 random `init`s. Only scalar weights still went wrong: a function of one other than a copy kept its first value. That is now refused, after a second run of the review had shown that a reshaped scalar under `vmap` still passed. A scalar in layers that are stacked
 together with their copies is refused too, although it could be filled: its broadcast looks like a separate `jnp.ones`.
 
 ## Names

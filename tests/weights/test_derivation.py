@@ -92,10 +92,11 @@ def test_what_a_stacked_layer_derives_from_a_constant_weight_is_refused(tmp_path
 
 
 @pytest.mark.parametrize("stack", [(), (3,)])
-def test_a_function_of_a_scalar_weight_that_the_graph_does_not_show_is_refused(tmp_path, stack):
+@pytest.mark.parametrize("function", [jnp.ravel, lambda w: w + 0])
+def test_a_function_of_a_scalar_weight_that_the_graph_does_not_show_is_refused(tmp_path, stack, function):
     def both(key):
         params = {"w": normal(key, (6,)), "gate": jnp.ones(())}
-        return {"params": cast(params, "f2"), "flat": jax.tree.map(lambda w: jnp.ravel(w + 0), params)}
+        return {"params": cast(params, "f2"), "flat": jax.tree.map(function, params)}
 
     job = holding(lambda key: jax.vmap(both)(jax.random.split(key, 3)) if stack else both(key))
     with pytest.raises(BadInput, match="params/gate and flat/gate"):

@@ -74,7 +74,9 @@ class Derivation:
         if any(value.rank for value in ancestors & self._ancestors(weight)):
             return True
         form, filling = self._forms[self._others[name]], self._forms[weight]
-        if filling.is_telling or self._lineage.is_random(self._final[name]) or (weight.rank and not form.is_computed):
+        is_reshaped = self._others[name].shape != weight.shape and self._others[name].type.size == weight.type.size
+        is_plain = weight.rank and not form.is_computed and not is_reshaped
+        if filling.is_telling or is_plain or self._lineage.is_random(self._final[name]):
             return False
         scalars = (self._forms[value] for value in ancestors if value.constant is not None and not value.rank)
         return any(

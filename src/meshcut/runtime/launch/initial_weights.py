@@ -64,11 +64,11 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
     while True:
         derivation = Derivation(graph, choice.arrays)
         _refuse_if_unclear(derivation, choice)
+        _refuse_if_misnamed(graph, derivation, choice)
+        _refuse_if_stale(derivation, choice)
         if not (finer := derivation.finer_copies()):
             break
         choice.arrays |= {name: choice.arrays[original] for name, original in finer.items()}
-    _refuse_if_misnamed(graph, derivation, choice)
-    _refuse_if_stale(derivation, choice)
     needed = {param.name for param in derivation.region().params}
     choice.arrays = {name: array for name, array in choice.arrays.items() if name in needed}
     return Start(given, choice, {*choice.arrays, *derivation.sources}, _note(graph, derivation, choice))
