@@ -33,7 +33,6 @@ from meshcut.runtime.telemetry.events import EventTail, decode_events
 LEADER_HOST = "127.0.0.2"
 """Agents reach it from 127.0.0.1, so the leader looks after their connections as it does those of other machines."""
 PATIENCE_S = 90.0
-SETTLING_S = 3.0
 JOB = """
 import jax.numpy as jnp, numpy as np, meshcut
 from jax.sharding import PartitionSpec as P
@@ -126,18 +125,18 @@ def command(folder: Path, core: int, *arguments: object) -> Iterator[None]:
 
 
 def start(fleet: Fleet, history: History, machines: int) -> dict[str, float]:
-    """Starts all the agents at once, and a spare."""
+    """Starts all the agents at once, and a spare. The row lasts until the first commit, which dials each of them."""
     history.next("leading", 0)
     began_at = time.time()
     for _ in range(machines + 1):
         fleet.add()
     ended_at = history.next("step", began_at)["time"]
     stepping_at = max(at for at, _ in fleet.measured("stepping", began_at) if at < ended_at)
+    history.next("commit", began_at)
     return {"first_step_begins_s": stepping_at - began_at} | fleet.longest_waits(began_at)
 
 
 def run_steadily(fleet: Fleet, history: History, seconds: float) -> dict[str, float]:
-    time.sleep(SETTLING_S)
     began_at, leader = time.time(), history.leader
     cores = leader.cpu_percent(seconds) / 100
     if history.of("abort", began_at):
