@@ -91,6 +91,17 @@ def test_what_a_stacked_layer_derives_from_a_constant_weight_is_refused(tmp_path
         start_of(holding(lambda key: jax.vmap(both)(jax.random.split(key, 3))), f"params={file}")
 
 
+@pytest.mark.parametrize("stack", [(), (3,)])
+def test_a_function_of_a_scalar_weight_that_the_graph_does_not_show_is_refused(tmp_path, stack):
+    def both(key):
+        params = {"w": normal(key, (6,)), "gate": jnp.ones(())}
+        return {"params": cast(params, "f2"), "flat": jax.tree.map(lambda w: jnp.ravel(w + 0), params)}
+
+    job = holding(lambda key: jax.vmap(both)(jax.random.split(key, 3)) if stack else both(key))
+    with pytest.raises(BadInput, match="params/gate and flat/gate"):
+        start_of(job, f"params={saved(tmp_path / 'w.safetensors', {'w': values(*stack, 6), 'gate': values(*stack)})}")
+
+
 def test_a_copy_of_weights_that_are_all_one_number_is_filled(params):
     job = holding(lambda key: STATES["average"](jax.tree.map(lambda w: jnp.full(w.shape, 7.0, "f4"), WEIGHTS)))
     assert_same(first_state(job, params), STATES["average"](WEIGHTS))
@@ -205,6 +216,15 @@ def test_a_copy_of_two_leaves_that_were_one_is_filled_only_if_they_still_agree(t
     np.testing.assert_array_equal(first_state(job, same)["copy"], 2 * values(6))
     with pytest.raises(BadInput, match="makes copy from an array that is both a and b"):
         start_of(job, saved(tmp_path / "different.safetensors", {"a": values(6), "b": values(6, seed=1)}))
+
+
+def test_a_master_copy_of_two_models_that_began_as_one_is_filled_only_if_they_agree_but_for_rounding(tmp_path):
+    job = holding(lambda key: {"policy": (w := normal(key, (6,))).astype("f2"), "master": w, "reference": w})
+    base = saved(tmp_path / "base.safetensors", {"reference": values(6)})
+    same = saved(tmp_path / "same.safetensors", {"policy": values(6).astype("f2")})
+    np.testing.assert_array_equal(first_state(job, [same, base])["master"], values(6))
+    with pytest.raises(BadInput, match="makes master from an array that is both reference and policy"):
+        start_of(job, [saved(tmp_path / "tuned.safetensors", {"policy": values(6, seed=1).astype("f2")}), base])
 
 
 def test_the_note_names_each_part_of_the_state_by_where_it_starts_from(tmp_path):
