@@ -28,12 +28,13 @@ TOLERANCES = {torch.float64: 1e-7, torch.complex128: 1e-7, torch.bfloat16: 3e-2,
 
 UNDEFINED = re.compile(r"(new_)?empty(_like|_strided|_permuted)?|resize_|resize_as_|empty_permuted")
 """These leave memory as they find it, so only the shapes and dtypes are compared."""
-UP_TO_SIGN = {
+DEFINED_PART = {
+    "mode": lambda values, places: values,
     "linalg.eigh": lambda values, vectors: (values, vectors.abs()),
     "linalg.svd": lambda u, s, vh: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ vh[..., : s.shape[-1], :]),
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),
 }
-"""The vectors of these factorizations have no defined sign, so something that does not depend on it is compared."""
+"""PyTorch defines neither the signs of these vectors nor which place of a mode it returns, so the rest is compared."""
 ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median", "sort", "argsort", "msort")
 """PyTorch does not say which of several equal elements these return, so their samples are made free of ties."""
 
@@ -74,11 +75,11 @@ def as_function(info, sample, dtype):
         given = iter(inputs)
         args, kwargs = private.map_leaves(lambda x: next(given) if isinstance(x, torch.Tensor) else x, arguments)
         returned = info.op(*args, **kwargs)
-        results = private.leaves(UP_TO_SIGN[info.name](*returned) if info.name in UP_TO_SIGN else returned)
+        results = private.leaves(DEFINED_PART[info.name](*returned) if info.name in DEFINED_PART else returned)
         outputs = [each for each in results if isinstance(each, torch.Tensor) and each.requires_grad]
         if not outputs:
             return results
-        weights = [torch.arange(x.numel()).add(1).sin().reshape(x.shape).to(x.dtype) for x in outputs]
+        weights = [torch.arange(x.numel()).add(1).double().sin().reshape(x.shape).to(x.dtype) for x in outputs]
         variables = [each for each in inputs if each.requires_grad]
         return results, torch.autograd.grad(outputs, variables, weights, materialize_grads=True)
 
@@ -136,6 +137,8 @@ def judge(info, sample, dtype):
         return "refused", str(error).splitlines()[0]
     except Exception as error:
         return "crashed", f"{type(error).__name__}: {str(error)[:200]}"
+    if any("more bins than its minlength" in each for each in failed):
+        return "refused", "The step fails, because the result has another shape for this data."
     if failed or len(results) != len(expected):
         return "wrong", f"{failed}, {len(results)} results"
     compares_values = not is_random and not UNDEFINED.fullmatch(info.name)

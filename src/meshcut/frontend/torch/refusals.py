@@ -32,7 +32,7 @@ def shape_depends_on_data(name: str) -> Untraceable:
     return Untraceable(
         f"The shape of the result of {name} depends on a tensor's elements, but every step must have the same shapes.",
         "Keep all elements and mask them: for x[mask].mean(), write torch.where(mask, x, 0).sum() / mask.sum().\n"
-        "Where a function takes the size, as one_hot and repeat_interleave do, pass it.",
+        "Where a function takes the size, as one_hot, bincount and repeat_interleave do, pass it.",
     )
 
 
@@ -64,4 +64,18 @@ def view_at_unknown_index() -> Untraceable:
         "x[i], where i is a tensor with no dimensions, is a view in eager PyTorch but a copy here, and one of the two "
         "is then written.",
         "Read with x[i].clone(), and write with x[i] = value.",
+    )
+
+
+def loss_scaling() -> Untraceable:
+    return Untraceable(
+        "This GradScaler was made outside make(), where PyTorch turned it off for lack of a GPU.",
+        "Make it in make(), as an attribute of the model, or give autocast dtype=torch.bfloat16.",
+    )
+
+
+def text_from_data() -> Untraceable:
+    return Untraceable(
+        "This makes text of a value that only the step will know, but the step is traced once, with no data.",
+        "Return the value as a metric. Text that goes straight to print() or a logger is allowed, and shows no value.",
     )

@@ -30,9 +30,11 @@ from jax.extend.core import primitives
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
 from meshcut.frontend.torch import devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.frontend.torch.dtypes import Array, to_torch
 from meshcut.frontend.torch.functions import Functions
 from meshcut.frontend.torch.interpreter import Interpreter
+from meshcut.frontend.torch.loss_scaling import step_unless_overflowed
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.random import truncated_normal
 from meshcut.frontend.torch.random_draws import Draws
@@ -69,6 +71,8 @@ class Replay(Interpreter):
             stack.enter_context(private.as_compiling())
             stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
+            stack.enter_context(private.scaling_with(step_unless_overflowed))
+            stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(Functions(self)))
             stack.enter_context(self.resumed())
@@ -160,6 +164,12 @@ class Replay(Interpreter):
         holds = self.value((condition != 0).reshape(()) if outcome else (condition == 0).reshape(()))
         self._record_check(message, holds)
 
+    def require_unread_text(self) -> None:
+        """Refuses text that is made of an unknown value, if the user's code might compute with it."""
+        if not is_only_shown():
+            self.origin = Origin(source_info_util.current().traceback)
+            raise self.refuse(refusals.text_from_data())
+
     def refuse(self, refusal: refusals.Untraceable) -> BadInput:
         """Returns the error to raise for the current call. It is raised again at the end if it is caught."""
         error = refusal.at(self.origin.traceback or source_info_util.current().traceback)
@@ -175,7 +185,7 @@ class Replay(Interpreter):
                 raise self.refuse(refusal) from None
 
     def dispatch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
-        if private.backward_node() is None and (number := private.newest_node_number()) not in self._forward_lines:
+        if (number := private.newest_node_number()) not in self._forward_lines and private.backward_node() is None:
             self._forward_lines[number] = source_info_util.current().traceback
         return super().dispatch(op, args, kwargs)
 
@@ -186,6 +196,8 @@ class Replay(Interpreter):
             return settled
         result = super().compute(op, args, kwargs)
         self._random.note(op, args, result)
+        if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
+            self.contents(result).shared = args[0]
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
@@ -212,6 +224,10 @@ class Replay(Interpreter):
             self.log.append(xxhash.xxh3_128_digest(np.ascontiguousarray(values.contents(value)).tobytes()))
             return value
         contents = self.contents(tensor)
+        if contents.shared is not None:
+            now = super().operand(contents.shared)
+            if values.contents(now).tobytes() != values.contents(contents.value).tobytes():
+                contents.value, contents.views = now, {}
         label = contents.value.label
         self.log.append((label[1] if label and label[0] == self._step else label, tensor.storage_offset()))
         if self._is_recomputing and self._is_activation(tensor, contents.value):
@@ -276,6 +292,11 @@ class Replay(Interpreter):
     def _record_check(self, message: str, holds: Value) -> None:
         frames = model_frames(self.origin.traceback)
         self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+
+
+def _as_float(x: Any) -> Any:
+    """Stands in for `float` where BatchNorm divides by the number of batches so far, if its momentum is None."""
+    return x.item() * 1.0 if isinstance(x, TracedTensor) else float(x)
 
 
 def _strongly_typed(array: Any) -> Any:
