@@ -12,6 +12,7 @@ from typing import Any
 from unittest import mock
 
 import torch
+from torch.nn.modules.batchnorm import _BatchNorm
 from torch.optim.optimizer import _get_value
 
 from meshcut.frontend.torch.heap import Snapshot
@@ -55,15 +56,16 @@ class Setting(Number):
 def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
     """Returns a context in which `math`'s functions take a `Number`.
 
-    So do `min`, `max`, `float` and `int`, in the user's functions and the optimizers that the snapshot has reached.
+    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in the snapshot.
     """
     functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
     kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
     functions += [function for kind in kinds for function in _functions_beside(kind)]
+    functions += _functions_beside(_BatchNorm)
     namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
     as_objects = {(id(each.__globals__), name) for each in functions for name in _not_only_called(each.__code__)}
     substitutes: dict[Any, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
-    substitutes |= {"float": _conversion(float), "int": _conversion(int)}
+    substitutes |= {"float": _conversion(float), "int": _conversion(int), "type": _type_of}
     added = [(each, name) for each in namespaces for name in substitutes if name not in each]
     added = [(variables, name) for variables, name in added if (id(variables), name) not in as_objects]
     for variables, name in added:
@@ -121,6 +123,10 @@ def _unary(name: str) -> Callable[..., Any]:
         return getattr(torch, name)((x.tensor if isinstance(x, Number) else x).detach().double()).item()
 
     return function
+
+
+def _type_of(*args: Any, **kwargs: Any) -> Any:
+    return args[0].kind if len(args) == 1 and isinstance(args[0], Number) else type(*args, **kwargs)
 
 
 def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:
