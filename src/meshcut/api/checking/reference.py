@@ -34,6 +34,7 @@ class Reference:
     2. Under a mesh with the job's axes and a single device, which a bare `PartitionSpec` needs.
     3. With the constraints taken out of its jaxpr, for those on a mesh of devices that this machine lacks, and with
        its Pallas kernels in interpret mode, the only one that runs on a CPU.
+    4. Lowered with 64-bit types on. JAX cannot lower some operations that were traced under a local `enable_x64`.
     """
 
     def __init__(self, function: Callable[..., Any], name: str, axes: list[str]):
@@ -44,6 +45,7 @@ class Reference:
             (jit(function), nullcontext),
             (jit(function), lambda: jax.set_mesh(one_device)),
             (jit(for_one_cpu(function)), nullcontext),
+            (_LoweredInSixtyFourBits(jit(for_one_cpu(function))), nullcontext),
         ]
 
     def __call__(self, *arguments: Any) -> Any:
@@ -61,13 +63,26 @@ class Reference:
                 try:
                     with context():
                         result = action(jitted)
-                except (RuntimeError, ValueError) as error:
+                except (RuntimeError, TypeError, ValueError) as error:
                     logger.debug("The reference for %s tries another way, after: %s", self._name, error)
                     errors.append(error)
                 else:
                     del self._ways[:index]
                     return result
             raise errors[0]
+
+
+class _LoweredInSixtyFourBits:
+    """A jitted function that is traced under the caller's settings, and lowered with 64-bit types on."""
+
+    def __init__(self, jitted: Any) -> None:
+        self.trace = jitted.trace
+
+    def __call__(self, *arguments: Any) -> Any:
+        traced = self.trace(*arguments)
+        with jax.enable_x64():
+            compiled = traced.lower().compile()
+        return compiled(*arguments)
 
 
 def _float_dtypes(jaxpr: Jaxpr) -> Iterator[np.dtype]:
