@@ -43,6 +43,11 @@ The leaver does not wait for a new machine in that case, or every stop on a shar
 the test in one of two runs. Our reading is that the other agent had taken the leaver's rank, and committed to that directory before it was deleted. So the leaver now
 always says that such a directory must be kept.
 
+When the signals came a second apart, the leader's machine handed over and ended the run, and its heirs exited with the only copies and said nothing,
+since they had not begun a hand-over. Now every agent that ends with copies says so, however it ends. The same test noted that `train` on a finished run
+exits with 0 if its own disk holds the commit, although the other domain is gone. It makes no commit, and that exit code is documented, so it stays. The command now says
+that its copy may be the last.
+
 The checker, at a load of 176, signalled an agent 60 ms after it had joined. It had no shard and left, but said nothing, because it learnt that the run is on
 local disks only with the program. It now learns that from the coordinator's greeting.
 

@@ -64,7 +64,7 @@ def test_commits_wait_for_a_second_host_and_outlast_a_lost_one_and_a_drain_of_al
         eventually(lambda: "waits up to 60 s" in last[0].errors)
         run.process.terminate()
         assert run.result(143)["committed_step"] == run.events("step")[-1]["step"]
-        assert "its disk must be kept" in last[0].refusal(143)
+        assert "its disk must be kept" in last[0].refusal(143) and "its disk must be kept" in last[1].refusal(0)
 
     monkeypatch.setenv(REHEARSAL_VARIABLE, "1")
     meshcut_json("train", JOB, "--mesh", "data=2,model=1", "--steps", 4, "--run-dir", tmp_path / "plain")

@@ -196,6 +196,7 @@ def _launch(
         raise MeshcutError(outcome.error)
     if outcome.unverified:
         _verify_from_own_disk(training, log, outcome.unverified)
+        reporter.note(f"Only this disk's copy of the commit is verified, and it may be the last: {outcome.unverified}.")
     if not cluster.etcd:
         confirm_outcome(training, log, outcome.committed_step)
     if outcome.unaudited == "no machines":
