@@ -3,6 +3,7 @@
 import pytest
 
 from meshcut.checkpoint import Shards
+from meshcut.runtime.protocol.messages import STALL_LIMIT_S
 from tests.checkpoint.support import Node
 from tests.simulation.network import Condition
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
@@ -68,8 +69,10 @@ def test_a_run_with_too_few_domains_waits_at_its_start_and_after_a_loss(sites, c
         if leader_is_lost:
             world.coordinator_hosts[0].power_off()
         world.assert_waits(reason)
+        before = world.commits[-1]
         world.hosts[-1].power_on()
         world.run(10)
+        assert world.commits[-1] > before
         assert_goes_on(world)
         world.assert_is_spread()
 
@@ -166,7 +169,65 @@ def test_a_run_never_falls_back_on_one_domain_when_its_only_other_is_faulty(flaw
         FLAWS[flaw](world, world.hosts[2])
         world.run(100)
         assert not world.commits
-        assert world.outcomes or any(map(world.events, ("waiting", "slow", "failure")))
+        assert any(map(world.events, ("waiting", "slow", "failure")))
+        assert not world.outcomes or flaw in ("no data", "another corpus")  # Those may be the job's own fault.
+
+
+REPAIRS = {
+    "a full disk": lambda world, host: setattr(host.disk, "full", 0),
+    "cut copy links": lambda world, host: world.network.conditions.clear(),
+    "no power": lambda world, host: host.power_on(),
+}
+
+
+@pytest.mark.parametrize("flaw", REPAIRS)
+def test_a_run_commits_once_its_only_other_domain_has_been_mended(flaw):
+    with Racks("a a b", step_s=0.5, commit_every=2) as world:
+        FLAWS[flaw](world, world.hosts[2])
+        world.run(10)
+        REPAIRS[flaw](world, world.hosts[2])
+        world.run(40)
+        assert_goes_on(world)
+        world.assert_is_spread()
+
+
+@pytest.mark.parametrize("has_another_spare", [False, True])
+def test_a_run_names_the_spare_with_another_directory_that_it_waits_for_or_takes_the_next(has_another_spare):
+    with Racks("a:x b:x c" + " d" * has_another_spare) as world:
+        world.hosts[2].blocked_stage = "fork"
+        world.run(20)
+        assert not world.outcomes and bool(world.commits) == has_another_spare
+        if has_another_spare:
+            assert world.events("slow")[0]["host"] == "host2"
+        else:
+            assert "the workers on host2 are not ready" in world.events("waiting")[-1]["reason"]
+
+
+@pytest.mark.parametrize("away_s", [0.5, 6])
+@pytest.mark.parametrize("other", ["dies", "has no data", "has no data and restarts"])
+def test_the_agents_of_a_domain_take_turns_until_one_succeeds(other, away_s):
+    """The sound agent dies too, but only the first time, so it must not stay behind those that always fail."""
+    with Racks("a a b b b", off=(2, 3, 4), step_s=2.0, commit_every=5, stall_limit_s=STALL_LIMIT_S) as world:
+        late = sound, dying, faulty = world.hosts[2:]
+        faulty.has_data = other == "dies"
+        world.run(15)
+        for host in late:
+            host.power_on()
+        doomed = {sound, dying, faulty} if other == "dies" else {sound, dying}
+
+        def restart(host: Machine) -> None:
+            host.power_off()
+            world.operator.later(away_s, host.power_on)
+
+        for tick in range(3000):
+            for host in doomed & {worker.machine for worker in world.running_workers()}:
+                restart(host)
+                doomed -= {host} & {sound}
+            if other.endswith("restarts") and tick % 400 == 399:
+                restart(faulty)
+            world.run(0.25)
+        assert 2 in world.working and not world.outcomes
+        world.assert_is_spread()
 
 
 def test_a_single_copy_may_be_anywhere():

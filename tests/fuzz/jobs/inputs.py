@@ -88,26 +88,32 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
         require("stale-machine" in outcome.errors and '"1"' in outcome.errors, "unclear refusal", outcome.errors)
     expect(train(steps), 0, "train failed")
 
-    lone_step, has_gone_on = rng.randint(1, steps), False
+    def alter_one_batch() -> tuple[()]:
+        nonlocal late_step
+        step = rng.randint(1, steps)
+        late_step = step if 1 < step < steps else None
+        return write_inputs(marks=altered(step, step))
+
+    late_step = None  # Only the audit sees a change between the first batch and the last.
     changes = [
         ("data", lambda: write_inputs(marks=altered(rng.randint(1, steps), len(MARKS)))),
-        ("late" if 1 < lone_step < steps else "data", lambda: write_inputs(marks=altered(lone_step, lone_step))),
+        ("data", alter_one_batch),
         ("data", lambda: write_inputs(shift=100)),
         ("data", lambda: ("--set", "shift=1")),
         ("program", lambda: write_inputs(factor=500)),
         ("program", lambda: ("--set", "factor=7")),
     ]
     rng.shuffle(changes)
-    for kind, change in changes:
+    for name, change in changes:
         write_inputs()
-        if has_gone_on:
+        if late_step:
             expect(train(steps, "--from-step", steps), 0, "advice does not work")
-        name, has_gone_on = ("data", True) if kind == "late" else (kind, False)
+        late_step = None
         flags, other = change(), rng.choice(sorted({"data", "program", "mesh", "plan", "seed"} - {name}))
         outcome = train(steps + 1, *flags, "--allow-change", other)
-        if has_gone_on:  # Only the audit sees a change between the first batch and the last.
+        if late_step:
             expect(outcome, 1, "a change went unnoticed")
-            is_clear = f"step {lone_step} trained" in outcome.errors and f"--from-step {steps}" in outcome.errors
+            is_clear = f"step {late_step} trained" in outcome.errors and f"--from-step {steps}" in outcome.errors
             require(is_clear, "unclear refusal", outcome.errors)
             continue
         expect(outcome, 2, "a change went unnoticed")
