@@ -8,6 +8,7 @@ from typing import Any
 import torch
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
 from meshcut.frontend.torch.session import Session
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -48,7 +49,7 @@ def adopt(session: Session) -> list[torch.Tensor]:
     """
     twins: dict[int, Any] = {}
     for path, tensor in (real := real_tensors(session)).items():
-        if tensor.grad is not None or tensor._backward_hooks or tensor._post_accumulate_grad_hooks:
+        if tensor.grad is not None or any(getattr(tensor, name) for name in private.TENSOR_HOOKS):
             raise BadInput(f"{path} was made outside make(), and has a gradient or a hook. Create it inside make().")
         twin = tensor.detach().clone()
         if isinstance(tensor, torch.nn.Parameter):

@@ -20,6 +20,7 @@ import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.patching import replaced
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 
@@ -61,7 +62,7 @@ class _Leaves:
         by_twin = {id(twin): name for name, twin in self._twins.items()}
         found = {}
         for key, view in views.items():
-            twin = view if view._base is None else view._base
+            twin = private.base_of(view)
             if id(twin) not in by_twin:
                 raise _NotAView(key)
             dtype = str(view.dtype).removeprefix("torch.")

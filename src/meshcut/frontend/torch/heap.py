@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.holders import Holder, holders_of
 from meshcut.frontend.torch.numbers import Number
 
@@ -130,7 +131,7 @@ class Snapshot:
         self._by_path: dict[str, _Object] = {}
         self._by_id: dict[int, _Object] = {}
         self._queue: collections.deque[_Object] = collections.deque()
-        with torch._C.DisableTorchFunction():
+        with private.without_function_modes():
             for path, root in roots.items():
                 self._link(root, path, None)
             while self._queue:
@@ -220,7 +221,7 @@ class Snapshot:
 
     def restore(self) -> None:
         """Puts back whatever has changed since the snapshot, as far as Python allows it."""
-        with torch._C.DisableTorchFunction():
+        with private.without_function_modes():
             for found in self._by_path.values():
                 for group in found.groups:
                     if group.holder.write and not is_unchanged(group.contents, group.holder.read()):

@@ -36,7 +36,6 @@ _PICKLED = (Iterator, bytearray, array.array, np.random.Generator, np.random.Ran
 """These show their state only to pickle. Other objects in C are left alone, since pickling a table would copy it."""
 _CACHED = type(functools.cache(len))
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
-_TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 
 @dataclass(frozen=True)
@@ -74,7 +73,7 @@ def holders_of(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, types.FunctionType):
         yield from _of_function(thing)
     elif isinstance(thing, torch.Tensor):
-        yield _attributes(thing, ["grad"] * (thing.is_leaf or thing.retains_grad) + [*_TENSOR_HOOKS])
+        yield _attributes(thing, ["grad"] * (thing.is_leaf or thing.retains_grad) + [*private.TENSOR_HOOKS])
         yield _attributes(thing, [name for name in vars(thing) if not name.startswith("_")])
     else:
         yield from _of_instance(thing)

@@ -1,5 +1,6 @@
 """Gathers every private name of PyTorch's that the front end uses, so that a new release has one file to break."""
 
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from functools import cache, partial
@@ -15,6 +16,7 @@ from torch._subclasses.fake_tensor import (
     FakeTensorMode,
     UnsupportedOperatorException,
 )
+from torch.optim.optimizer import _get_value
 from torch.utils import _pytree
 from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes, _pop_mode, _push_mode
 
@@ -22,6 +24,9 @@ Operator = OpOverload
 VALUE_DEPENDS_ON_DATA = DataDependentOutputException
 SHAPE_DEPENDS_ON_DATA = DynamicOutputShapeException
 NO_SHAPE_RULE = (UnsupportedOperatorException, NotImplementedError)
+TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
+BatchNorm = torch.nn.modules.batchnorm._BatchNorm
+count_to_python: Any = _get_value
 
 map_leaves: Callable[..., Any] = _pytree.tree_map
 leaves: Callable[[Any], list[Any]] = _pytree.tree_leaves
@@ -186,3 +191,18 @@ def scaling_with(function: Callable[..., Any]) -> Iterator[None]:
 def without_own_unscaling(optimizer: Any) -> AbstractContextManager[Any]:
     """Keeps `GradScaler` from leaving its work to an optimizer that was made as a fused one."""
     return mock.patch.object(optimizer, "_step_supports_amp_scaling", False, create=True)
+
+
+def radam_in_float64() -> AbstractContextManager[Any]:
+    """Has RAdam count in float64. Its rectification cancels most digits, and eager PyTorch computes it in Python."""
+    return mock.patch.object(sys.modules["torch.optim.radam"], "_get_scalar_dtype", lambda: torch.float64)
+
+
+def version_of(tensor: torch.Tensor) -> int | None:
+    """Returns how often a real tensor has been written to, if PyTorch counts that."""
+    return None if tensor.is_inference() else int(tensor._version)
+
+
+def base_of(tensor: torch.Tensor) -> torch.Tensor:
+    """Returns the tensor of which this is a view, or else itself."""
+    return tensor if tensor._base is None else tensor._base

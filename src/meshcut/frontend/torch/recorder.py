@@ -266,7 +266,7 @@ class Recorder:
     def _checks(self) -> dict[str, list[Value]]:
         """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
         found = {GUARD: [guard.holds for guard in self._guards]} if self._guards else {}
-        for text, conditions in self._replay._checks.items():
+        for text, conditions in self._replay.conditions.items():
             found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
         return found
 

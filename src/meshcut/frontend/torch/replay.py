@@ -56,7 +56,8 @@ class Replay(Interpreter):
         self.log: list[Hashable] = []
         """Describes each call since `begin_step`. Two steps with equal logs compute the same function."""
         self._step, self._random = next(_step_numbers), Draws(is_step=False)
-        self._checks: dict[str, list[Value]] = defaultdict(list)
+        self.conditions: dict[str, list[Value]] = defaultdict(list)
+        """The booleans that are false if eager PyTorch would raise an error in this step, by its line and message."""
         self.foresee: Callable[[torch.Tensor], Any] = lambda tensor: None
         """Returns the value of a scalar that is not known, if the caller can vouch for it in every step, or None."""
         self._forward_lines: dict[int, Any] = {}
@@ -97,7 +98,7 @@ class Replay(Interpreter):
         self.key, self.log, self._step = values.given(key), [], next(_step_numbers)
         self._random = Draws(is_step=True)
         self._random.seed()
-        self._checks.clear()
+        self.conditions.clear()
         self._gradients.clear()
 
     def bind(self, tensor: torch.Tensor, array: Any) -> torch.Tensor:
@@ -157,7 +158,7 @@ class Replay(Interpreter):
 
     def checks(self) -> dict[str, Any]:
         """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
-        return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self._checks.items()}
+        return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self.conditions.items()}
 
     def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None:
         """Makes the step fail unless a tensor of one element has this truth value."""
@@ -291,7 +292,7 @@ class Replay(Interpreter):
 
     def _record_check(self, message: str, holds: Value) -> None:
         frames = model_frames(self.origin.traceback)
-        self._checks[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+        self.conditions[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
 
 
 def _as_float(x: Any) -> Any:

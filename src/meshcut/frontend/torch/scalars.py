@@ -4,17 +4,14 @@ import contextlib
 import dis
 import inspect
 import math
-import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache, partial, reduce
 from types import CodeType, FunctionType
 from typing import Any
-from unittest import mock
 
 import torch
-from torch.nn.modules.batchnorm import _BatchNorm
-from torch.optim.optimizer import _get_value
 
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.numbers import Number
@@ -61,7 +58,7 @@ def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
     functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
     kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
     functions += [function for kind in kinds for function in _functions_beside(kind)]
-    functions += _functions_beside(_BatchNorm)
+    functions += _functions_beside(private.BatchNorm)
     namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
     as_objects = {(id(each.__globals__), name) for each in functions for name in _not_only_called(each.__code__)}
     substitutes: dict[Any, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
@@ -74,10 +71,8 @@ def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
         substitutes = {getattr(math, name): _unary(name) for name in _MATH}
         substitutes[math.pow] = partial(_power, math.pow)
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
-        substitutes[_get_value] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
-        # RAdam's rectification cancels most digits of float32, and eager PyTorch computes it in Python.
-        in_float64 = mock.patch.object(sys.modules["torch.optim.radam"], "_get_scalar_dtype", lambda: torch.float64)
-        with replaced(substitutes, namespaces), in_float64:
+        substitutes[private.count_to_python] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
+        with replaced(substitutes, namespaces), private.radam_in_float64():
             yield
     finally:
         for variables, name in added:

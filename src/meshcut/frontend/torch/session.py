@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import random_draws
+from meshcut.frontend.torch import private, random_draws
 from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -107,14 +107,14 @@ class Session:
 
         def identify(tensor: torch.Tensor, path: str) -> Any:
             if not isinstance(tensor, TracedTensor):
-                return id(tensor), None if tensor.is_inference() else tensor._version
+                return id(tensor), private.version_of(tensor)
             owner = storages.setdefault(storage_id(tensor), path)
             return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
 
         roots = {"model": self.model, "optimizer": self.optimizer, "step": self.code.step}
         roots |= {"evaluate": self.code.evaluate, **(_generators() if with_generators else {})}
         roots["PyTorch's settings"] = {"grad_enabled": torch.is_grad_enabled(), "dtype": torch.get_default_dtype()}
-        with torch._C.DisableTorchFunction():
+        with private.without_function_modes():
             return Snapshot(roots, self.names(), identify)
 
 
