@@ -61,7 +61,42 @@ The shared counter has a cost. A parameter that joins a run later gets no bias c
 Each layer is still recorded, and twice. The interpreter caches the code of each distinct call, so a layer costs only PyTorch's dispatch: 15 s for 70B's `make` and two steps.
 Recording one layer and copying it would save most of that, but has to know that Python does the same in each, which only running it shows.
 
+## Against the JAX twins
 
+`benchmarks/pytorch/llama.py` and `llama_twin.py`, on 64x8 with 32 GB and only the batch annotated:
+
+| | Predicted step | Peak | Sent | Planning | The planner's memory |
+|---|--:|--:|--:|--:|--:|
+| 8B, PyTorch | 5,169 s | 31.4 GB | 48 GB | 44 s | 1.6 GB |
+| 8B, JAX | 5,285 s | 29.1 GB | 45 GB | 20 s | 1.1 GB |
+| 70B, PyTorch | 47,585 s | 30.6 GB | 625 GB | 52 s | 1.8 GB |
+| 70B, JAX | 46,869 s | 27.4 GB | 928 GB | 20 s | 1.4 GB |
+
+The aim for 8B was 30 s, and is missed. The PyTorch plans were timed at a load of about 150, and the twins' at about 40. Imports take 5 to 8 s, and the search builds two plans.
+8B's predicted step was 4,885 s before the counter was shared and other changes were merged, so the search does not always find its best plan. The cause was not looked for.
+
+Median steps of `benchmarks/pytorch/decoder.py` and `examples/decoder.py` on 4x2, and of FSDP2 on 8 workers, in three alternating rounds. Each had eight workers on the same four cores:
+
+| | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| PyTorch through Meshcut | 1.89 s | 1.80 s | 2.16 s |
+| JAX through Meshcut | 2.64 s | 2.01 s | 2.20 s |
+| FSDP2, float32 | 3.42 s | 3.36 s | 3.01 s |
+
+So it is no slower than its twin, and 1.4 to 1.9 times as fast as FSDP2. The machine's load moved the figures by more than the difference between the twins.
+A cold start took 62 to 65 s against the twin's 24 to 26, and 18 s from the cache.
+
+## Memory
+
+`benchmarks/pytorch/memory.py` loads a Llama of 3.67 GB on eight workers, takes a step of SGD, and exports it. These are the kernel's high-water marks:
+
+| | A worker | Any other process of `train` | `export` |
+|---|--:|--:|--:|
+| Only the head is trained | 1.15 GB | 0.74 GB | 0.13 GB |
+| All is trained, under a cap of 1.5 GB | 1.87 GB | 1.17 GB | 0.13 GB |
+| All is trained, with no cap | 2.37 GB | 0.80 GB | 0.13 GB |
+
+So loading and exporting stay under a third of the model. Training all of it does not stay under half, because a worker holds its eighth three times: as weights, as gradients and as the snapshot.
 
 ## Schedules
 

@@ -1,6 +1,6 @@
 """Loads a Llama of 3.7 GB on eight workers, takes a step, exports it, and prints the most that any process held.
 
-python benchmarks/pytorch/memory.py SCRATCH_DIR
+python benchmarks/pytorch/memory.py SCRATCH_DIR [--memory 1.5GB] [--set trained=lm_head]
 """
 
 import contextlib
@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 
-def build(mesh, folder):
+def build(mesh, folder, trained=""):
     import torch
     from transformers import AutoModelForCausalLM
 
@@ -21,6 +21,8 @@ def build(mesh, folder):
 
     def make():
         model = AutoModelForCausalLM.from_pretrained(folder).train()
+        for name, weight in model.named_parameters():
+            weight.requires_grad_(name.startswith(trained))
         return model, torch.optim.SGD(model.parameters(), lr=1e-3)
 
     def step(model, optimizer, ids):
