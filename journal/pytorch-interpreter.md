@@ -60,7 +60,7 @@ Tests of our own and an independent review found the rest:
 - `f"{count}"` gave a placeholder that a step could compute with, and `2 ** -count` was truncated.
 - A plain `jax.jit` cannot lower `argmax` or a draw that was traced under a local `enable_x64`. Our harness had lowered with it on, as the compiler does, and so missed that `meshcut check` did not.
 
-One sweep built every architecture of Transformers' four main auto classes that a generic tiny configuration fits and eager PyTorch could run, and compared all gradients within 1e-3.
+One sweep built the models of four of Transformers' auto classes that a generic tiny configuration fits and eager PyTorch could run, and compared all gradients within 1e-3.
 Of 246, 235 agreed. Five vision models differed in float32 and agreed in float64 with perturbed weights. One differed while its router was all zeros, which is a tie in `topk`. One had an empty weight, which the
 script could not compare. FSMT, LED, Longformer and JetMoE need data in Python, and are refused.
 

@@ -29,7 +29,7 @@ TOLERANCES = {torch.float64: 1e-7, torch.complex128: 1e-7, torch.bfloat16: 3e-2,
 UNDEFINED = re.compile(r"(new_)?empty(_like|_strided|_permuted)?|resize_|resize_as_|empty_permuted")
 """These leave memory as they find it, so only the shapes and dtypes are compared."""
 DEFINED_PART = {
-    "mode": lambda values, places: values,
+    "mode": lambda values, places: values.detach(),
     "linalg.eigh": lambda values, vectors: (values, vectors.abs()),
     "linalg.svd": lambda u, s, vh: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ vh[..., : s.shape[-1], :]),
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),

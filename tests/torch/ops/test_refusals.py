@@ -88,7 +88,14 @@ def raises(x, n):
     return x
 
 
+def indexes_in_a_hook(x, n):
+    y = x.requires_grad_()[n % 4]
+    y.register_hook(lambda gradient: gradient * x.detach()[n])
+    return torch.autograd.grad(y.sum(), x)
+
+
 FAILING = {
+    "in a hook": indexes_in_a_hook,
     "embedding": lambda x, n: F.embedding(n, x),
     "index": lambda x, n: x[-n - 1],
     "gather": lambda x, n: x.gather(0, n[:, None]),

@@ -11,6 +11,7 @@ import sys
 from itertools import dropwhile
 from types import FrameType
 
+from meshcut.frontend.torch import private
 from meshcut.ir.graph import installed_path
 from meshcut.job.user_code import is_model_file
 
@@ -25,6 +26,11 @@ def _caller() -> FrameType | None:
     ):
         frame = frame.f_back
     return frame
+
+
+def is_called_by_autograd() -> bool:
+    """Tells whether one of autograd's own formulas is calling, and not a hook or a custom function."""
+    return (frame := _caller()) is not None and frame.f_code is private.RUNS_BACKWARD
 
 
 def is_only_shown() -> bool:

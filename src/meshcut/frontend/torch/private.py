@@ -30,6 +30,8 @@ without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._D
 without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
 no_torch_function: Any = torch._C._disabled_torch_function_impl
 assert_in_step: Callable[[torch.Tensor, str], None] = torch._assert_async
+RUNS_BACKWARD = torch.autograd.graph._engine_run_backward.__code__
+"""The last Python code on the stack while one of autograd's own formulas runs."""
 AUTOCAST_ON_CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.AutocastCPU)
 _CPU = torch.device("cpu")
 _COMPOSITE = torch._C.DispatchKey.CompositeImplicitAutograd

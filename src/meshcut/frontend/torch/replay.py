@@ -30,7 +30,7 @@ from jax.extend.core import primitives
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
 from meshcut.frontend.torch import devices, kernels, private, refusals, tensors, values
-from meshcut.frontend.torch.callers import is_only_shown
+from meshcut.frontend.torch.callers import is_called_by_autograd, is_only_shown
 from meshcut.frontend.torch.dtypes import Array, to_torch
 from meshcut.frontend.torch.functions import Functions
 from meshcut.frontend.torch.interpreter import Interpreter
@@ -286,7 +286,7 @@ class Replay(Interpreter):
         return self.fold_in(key, number)
 
     def check(self, message: str, holds: Value) -> None:
-        if private.backward_node() is None:  # A backward pass uses the same indices again.
+        if not self._is_recomputing and not is_called_by_autograd():  # These use the forward pass's indices again.
             self._record_check(message, holds)
 
     def _record_check(self, message: str, holds: Value) -> None:

@@ -41,7 +41,8 @@ def svd(x: Array, full_matrices: bool = False, compute_uv: bool = True, driver: 
 def pseudo_inverse(x: Array, atol: Any = None, rtol: Any = None, hermitian: bool = False) -> Any:
     if not x.size:
         return 0
-    u, sizes, vh = svd(jnp.tril(x) + jnp.tril(x, -1).mT.conj() if hermitian else x)
+    lower = jnp.tril(x, -1) + jnp.triu(jnp.tril(x.real)) / 2
+    u, sizes, vh = svd(lower + lower.mT.conj() if hermitian else x)
     atol = jnp.zeros(()) if atol is None else atol
     rtol = jnp.where(atol > 0, 0, jnp.finfo(x.dtype).eps * max(x.shape[-2:])) if rtol is None else rtol
     inverses = jnp.where(sizes > jnp.maximum(atol[..., None], rtol[..., None] * sizes[..., :1]), 1 / sizes, 0)
