@@ -60,6 +60,9 @@ Tests of our own and an independent review found the rest:
 - `f"{count}"` gave a placeholder that a step could compute with, and `2 ** -count` was truncated.
 - A plain `jax.jit` cannot lower `argmax` or a draw that was traced under a local `enable_x64`. Our harness had lowered with it on, as the compiler does, and so missed that `meshcut check` did not.
 
+The figures in `docs/pytorch-operators.md` are from two runs. The one with all samples took about 12 minutes in 12 processes, and its only wrong results were two of `bincount`'s dtype, which was then fixed and run alone.
+float16 was not run.
+
 One sweep built the models of four of Transformers' auto classes that a generic tiny configuration fits and eager PyTorch could run, and compared all gradients within 1e-3.
 Of 246, 235 agreed. Five vision models differed in float32 and agreed in float64 with perturbed weights. One differed while its router was all zeros, which is a tie in `topk`. One had an empty weight, which the
 script could not compare. FSMT, LED, Longformer and JetMoE need data in Python, and are refused.
@@ -71,7 +74,7 @@ script could not compare. FSMT, LED, Longformer and JetMoE need data in Python, 
 | 8B | 4 s | 9 s | 3 s | 29 s, for three builds | 45 s | 1.6 GB | 30 s |
 | 70B | 4 s | 17 s | 6 s | 20 s, for one build | 47 s | 1.8 GB | 60 s |
 
-The twins take 31 s and 29 s. So 8B misses its target mostly in the search, which builds three plans to use up the memory cap. Its first plan is built after 26 s.
+SmolLM2-135M (`examples/pytorch/fine_tune.py` on four workers) plans in 23 s, against the prototype's 55 s. The twins take 31 s and 29 s. So 8B misses its target mostly in the search, which builds three plans to use up the memory cap. Its first plan is built after 26 s.
 
 Each distinct *call* is translated once, and the profile of recording is flat: Python runs the step twice, and the optimizer is nearly half of it. Tracing each distinct *layer* once was not built. The design:
 

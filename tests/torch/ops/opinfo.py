@@ -216,7 +216,7 @@ def main():
         for (name, dtype, _), (verdicts, ops) in zip(jobs, pool.map(_run_and_forget, jobs), strict=True):
             counts = Counter(verdict for verdict, _, _ in verdicts)
             totals[dtype] += counts
-            whole[dtype].update({"all": bool(counts), "right": set(counts) == {"right"}})
+            whole[dtype].update({"all": int(bool(counts)), "right": int(set(counts) == {"right"})})
             used |= ops if counts["right"] else set()
             for kind in ("wrong", "crashed", "refused")[: 2 + flags.verbose]:
                 for _, reason, sample in [each for each in verdicts if each[0] == kind][:1]:

@@ -145,8 +145,8 @@ def _count_bins(x: torch.Tensor, weights: torch.Tensor | None = None, minlength:
     if not minlength:
         return torch.bincount(x, weights)
     private.assert_in_step((x < minlength).all(), "bincount needs more bins than its minlength")
-    weights = torch.ones_like(x, dtype=torch.int64) if weights is None else weights.detach()
-    weights = weights if weights.dtype in (torch.int64, torch.float32) else weights.double()
+    dtype = torch.int64 if weights is None else torch.float32 if weights.dtype == torch.float32 else torch.float64
+    weights = torch.ones_like(x, dtype=dtype) if weights is None else weights.detach().to(dtype)
     return weights.new_zeros(minlength).index_add_(0, x.long(), weights)
 
 

@@ -280,7 +280,7 @@ def nextafter(x: Array, y: Array) -> Array:
     return jnp.nextafter(cast(x, promoted(x, y)), cast(y, promoted(x, y)))
 
 
-@translation("_assert_async _functional_assert_async")
+@translation("_assert_async")
 def assert_true(holds: Array, message: str = "an assertion failed", *_: Any) -> tuple[()]:
     require(holds != 0, message)
     return ()
