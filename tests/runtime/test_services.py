@@ -283,8 +283,8 @@ def test_a_history_with_large_metrics_is_mirrored_in_parts_that_a_slow_link_deli
     lines = [events.encode_event("step", {"step": step, "metrics": {"x": [0.5] * 10_000}}) for step in range(100)]
     events.append_lines(tmp_path, b"".join(lines))
     channel = mock.Mock(closed=False, drain=mock.AsyncMock())
-    channel.send.side_effect = lambda _: setattr(channel, "closed", True)
-    asyncio.run(mirror_events(events.EventTail(tmp_path), channel, lambda _: True))
+    channel.send.side_effect = lambda part: setattr(channel, "closed", lines[-1] in part.lines)
+    asyncio.run(asyncio.wait_for(mirror_events(events.EventTail(tmp_path), channel, lambda _: True), 60))
     parts = [call.args[0].lines for call in channel.send.call_args_list]
     assert [line for part in parts for line in part] == lines
     assert max(len(b"".join(part)) for part in parts) < 1 << 18
