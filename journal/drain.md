@@ -33,6 +33,9 @@ An heir had confirmed a file that its own healing had just renamed, and whose di
 taken it for negligible, but the machine that takes a leaver's ranks is always doing both at once. An heir now syncs before it confirms, and the same
 2,000 pass. One of 4,000 more failed through the simulator's own mistake: it deleted the disk of an agent that had restarted since its signal.
 
+After the changes below, 6,000 new schedules with drains and lost racks passed. So did 4,000 each of the usual, the stalling and the lasting kinds, on
+the first version.
+
 An agent also waited 5 s for its heirs to be named even with `--drain-wait 0`, which broke the limit of an older test, where the log is down. It is 1 s now.
 
 ## What an independent test found

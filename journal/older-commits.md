@@ -38,4 +38,7 @@ independent test let another file fill the disk after the six commits were there
 tried once, since a log that is full too must not hold up the steps. Where the limit is a quota, which `statvfs` does not show, the next commit
 then took the room back and every other save failed. So the number of older commits does not grow for the next 100 commits.
 
+One case is open. If the log is in the directory and its disk has no free block at all, that entry cannot be written, and the run saves nothing until a little is
+freed; 256 kB was enough. Nothing is lost. A reserve file beside the log would help only until whatever filled the disk took that room too, and we did not build it.
+
 With local disks, healing and a drain also move up to three times as much. A run that an earlier release began has `--keep 2` in its record, and goes on with that.
