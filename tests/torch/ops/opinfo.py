@@ -29,7 +29,7 @@ TOLERANCES = {torch.float64: 1e-7, torch.complex128: 1e-7, torch.bfloat16: 3e-2,
 UNDEFINED = re.compile(r"(new_)?empty(_like|_strided|_permuted)?|resize_|resize_as_|empty_permuted")
 """These leave memory as they find it, so only the shapes and dtypes are compared."""
 DEFINED_PART = {
-    "mode": lambda values, places: values,
+    "mode": lambda values, places: values.detach(),
     "linalg.eigh": lambda values, vectors: (values, vectors.abs()),
     "linalg.svd": lambda u, s, vh: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ vh[..., : s.shape[-1], :]),
     "svd": lambda u, s, v: (s, (u[..., : s.shape[-1]] * s[..., None, :]) @ v[..., : s.shape[-1]].mH),
@@ -216,7 +216,7 @@ def main():
         for (name, dtype, _), (verdicts, ops) in zip(jobs, pool.map(_run_and_forget, jobs), strict=True):
             counts = Counter(verdict for verdict, _, _ in verdicts)
             totals[dtype] += counts
-            whole[dtype].update({"all": bool(counts), "right": set(counts) == {"right"}})
+            whole[dtype].update({"all": int(bool(counts)), "right": int(set(counts) == {"right"})})
             used |= ops if counts["right"] else set()
             for kind in ("wrong", "crashed", "refused")[: 2 + flags.verbose]:
                 for _, reason, sample in [each for each in verdicts if each[0] == kind][:1]:
