@@ -20,6 +20,14 @@ from meshcut.frontend.torch.program import Program, evaluation_key, step_key
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Code, Session, leaf_name
 
+_LONG_SUMS = (
+    torch.ops.aten.linalg_vector_norm.default,
+    torch.ops.aten._log_softmax.default,
+    torch.ops.aten._softmax.default,
+)
+"""On a CPU, PyTorch adds these up in order, and over a vocabulary that loses four digits. The error is a bias, so it
+would not count as rounding noise. The reference therefore computes them in float64, and rounds the result."""
+
 
 @contextlib.contextmanager
 def eager_run(code: Code, program: Program, batches: Batches, eval_batches: Batches | None) -> Iterator["EagerRun"]:
@@ -79,6 +87,11 @@ class _SameDraws(private.DispatchMode):
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
+        if op is torch.ops.aten._foreach_norm.Scalar:
+            norm = torch.ops.aten.linalg_vector_norm.default
+            return [self.__torch_dispatch__(norm, types, (each, *args[1:]), kwargs) for each in args[0]]
+        if op in _LONG_SUMS and args[0].dtype == torch.float32 and kwargs.get("dtype") is None:
+            return op(args[0].double(), *args[1:], **kwargs).float()
         if not kernels.draws(op) or "attention" in op.name():
             return op(*args, **kwargs)
         real: dict[int, torch.Tensor] = {}
