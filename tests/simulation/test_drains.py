@@ -112,6 +112,13 @@ def test_an_agent_in_the_same_directory_is_no_heir(sites, copies, has_heir):
         assert bool(Shards(world.run_dir, world.hosts[-1].disk).saves()) or not has_heir
 
 
+def test_of_two_agents_that_leave_one_directory_only_the_last_to_commit_frees_it():
+    with Drained("a:x b a:x c", ranks=2, step_s=1.0, commit_every=1) as world:
+        world.drain(0, 2)
+        assert world.time_to_leave(0, 2) < 5 and world.kept_disks == ["host2"]
+        world.assert_is_spread()
+
+
 def test_an_export_finds_copies_on_heirs_that_have_never_had_ranks():
     with Drained("a b c d e") as world:
         world.drain(0, 1, 2)

@@ -64,7 +64,7 @@ class Departure:
         if answer.attempt != self._attempt or self.is_over:
             return
         self._retry_at, self._problem = now + RETRY_S, answer.problem
-        if self.twin:
+        if self.twin not in ("", self._machine):
             self.give_up(f"{self.twin} uses the same directory")
         elif not answer.problem:
             self.is_over = True

@@ -31,7 +31,7 @@ class Departures:
         """Their generation, and their machines without the ranks."""
         self._directories_of_heirs: set[str] = set()
         self.twins: dict[str, str] = {}
-        """For each directory of a machine that is leaving, a machine that stays and uses it too."""
+        """For each directory of a machine that is leaving, a machine that may still put commits there."""
         self._serial = 0
 
     def review(self, generation: int, has_last_commit: bool) -> None:
@@ -42,7 +42,9 @@ class Departures:
             return
         statuses = [member.status for member in self._membership.members.values()]
         doomed = {status.directory for status in statuses if status.leaving} - {""}
-        self.twins = {one.directory: one.machine for one in statuses if one.directory in doomed and not one.leaving}
+        committing = () if has_last_commit else (member.status for member in self._membership.working)
+        users = (*(status for status in statuses if not status.leaving), *committing)
+        self.twins = {status.directory: status.machine for status in users if status.directory in doomed}
         staying = self._membership.staying()
         heirs = {one: machine for one, machine in staying.items() if one.status.directory not in doomed}
         if (named := (generation, {replace(machine, ranks=()) for machine in heirs.values()})) != self._named:
