@@ -309,3 +309,24 @@ Someone who wrote neither the old fault nor the new one read both, the judge, an
 | The fault's window lasts until the step with the skewed batch is reached | The old fault was wrong. It took that step to begin within 1 s of the batch's making, but a loader may be 64 batches ahead. In run 40 the window closed at 3.5 s, the step began at 5.5 s, and its right abort was called needless. No rank's abort was timed. |
 | Every rank's 10 s count from the report of the step before | As strict. That is the promise. It is a second stricter where the step comes at once, and it is now applied where the step comes late. A step that hangs is still timed from the last report. The judge, the skew, the 2 s and two commits that follow, and the limit on the next commit are the same. |
 | An abort of an earlier step is flagged | As strict, with two limits. It is flagged under P47, not P46, and not if the run then ends with code 1. An abort of either of the two steps before the skewed one is let pass. The old window let any abort pass, in about a dozen steps. |
+
+## Failure domains, the audit of data, and the rest of 8 January 2027
+
+An independent review read every change from 66007733 to 03595e88 that removes or alters a line of a test or of the checker. None hides a
+failure of the system. It planted eight bugs in what is still promised, and the tests caught each: four in the guard on imports, and one each in the
+check of Meshcut's own paths, the comparison of the first batch, the commit before a NaN, and the size of a mirrored part.
+
+| Change | Verdict |
+|---|---|
+| The simulator's tests of devices and mounts became `test_failure_domains.py` | Weaker in five places, all repaired, and the system passed each at once. Three scenarios had gone: the agents of a domain take turns, a run commits once its only other domain is mended, and a run names the spare that it waits for. The limit for a commit after a domain returns had grown from 10 s to 13 s. Any flaw of the only other domain could end the run; now only missing or different data may. Ending it for those two is new: the old run went back to one host, which is now forbidden. |
+| The simulator's old seeds stop agents with `--drain-wait 0` | Weaker, and repaired. With the default of 60 s, 7 of the 78 schedules with a stop on local disks failed. Six only outlast the limit by the documented wait. In seed 1453 the run does say why it waits, but the judge looks only at the last event, which is a deposed leader's commit. A new test plays all 78 with the default, adds the wait to the limit, and allows that one seed's silence. |
+| The job fuzzer expects exit code 1 for a change between the first batch and the last | As strict, but it drew a step earlier, so every seed played something else. The old order of draws is back. |
+| `await_recovery_on_local_disks` | The old check was wrong there: docs/storage.md already said that a commit may be reported only after healing. The new one still fails if a reported commit is lost, and requires the resumed step to be reported. The failure that led to it was inferred from the code, and not reproduced. |
+| A main thread is frozen in a futex wait | As strict, with the same limits. Frozen with the GIL it pauses the whole worker, which cannot report. That cause was inferred too. |
+| The mirror test's channel closes after the last line | The old mock was wrong, since it expected sends on a closed channel. The data and the assertions are the same. |
+| `--keep 2` in three tests | The same: it was the default. Without it, the commit before a NaN is kept too. |
+| The oracle counts domains; the checker has racks; scenarios are also judged one by one | Stricter. |
+| The planted "shard from another step" also turns off the comparison of replicas | As strict. The checker must still find the bug by itself. |
+| The tests of guessing whether data has changed, and of modules that are imported afresh | Those mechanisms are deleted. The audit's tests change one batch in eight ways and require its number. Every xfail that went either passes in a successor or belonged to a deleted mechanism. |
+| The tests of a job's own reads | Withdrawn with the promise, as docs/security.md says. Those of imports and of Meshcut's own paths keep their assertions. |
+| On the newest JAX, `make test` runs only tests/between.txt | Less coverage in CI, by design. All tests still run on the oldest. |
