@@ -121,4 +121,5 @@ The prototype's 6.4e-4 on GPT-2 was unexplained. Running eager PyTorch in float6
 On GPT-2 the difference is eager float32's own rounding, and Meshcut is twelve times as close to float64. The prototype's own batches were not run again.
 `meshcut check` first failed the example: 15 of Adam's second moments were up to 1.4e-3 from eager PyTorch's, against 5e-4 allowed, and perturbing the inputs did not explain it.
 It was a bias of PyTorch's own long sums on a CPU. With the reference's softmaxes in float64 the worst leaf was at 1.7e-4, and with its gradient norms too, at 8.6e-5.
+The check then passed on four workers, with every rewrite forced, in 263 s and 10.6 GB.
 The example memorises one page, and from step 15 on that magnifies any rounding, PyTorch's included. On four workers and through a kill, its losses were within 1.2e-5 of eager for 11 steps, 7.8e-5 for 14, and 2.2e-3 for 20.
