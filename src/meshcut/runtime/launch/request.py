@@ -96,6 +96,8 @@ class Training:
     # later than the promised 10 s. Raise it only if an abort names it (journal/gpu-workers.md).
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
+    # It keeps milestones to evaluate or go back to, and has no gain to measure. It is off because each takes a whole
+    # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
 
