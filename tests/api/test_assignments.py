@@ -123,6 +123,13 @@ def test_any_assignment_changes_the_hash_of_its_global(imported, assignment):
     assert assignments._hash_globals(config)[name] != before.get(name)
 
 
+def test_a_mark_that_one_library_puts_on_a_method_of_another_is_no_assignment(imported, monkeypatch):
+    """Importing torch does this to the method that every enumeration shares."""
+    before = assignments._hash_globals(config := imported(CONFIG))
+    monkeypatch.setattr(config.enum.Enum.__new__, "mark", 1, raising=False)
+    assert assignments._hash_globals(config) == before
+
+
 @pytest.mark.processes
 def test_a_module_that_has_only_been_used_is_accepted_and_one_that_is_assigned_to_is_not(imported):
     importlib.import_module("flax.linen").Dense(1)  # Flax numbers its modules.

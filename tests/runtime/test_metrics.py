@@ -8,6 +8,7 @@ import numpy as np
 from meshcut import rpc
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.progress import MachineProgress
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.metrics import to_json, to_message
 from meshcut.runtime.services import large_metrics
 from meshcut.runtime.telemetry import events
@@ -59,7 +60,7 @@ def test_large_metrics_are_offered_once_a_second_until_they_are_acknowledged():
     progress.step_done(0.0, m.StepDone(1, 1, large, {}, 0.0))
     assert not progress.metrics
     assert [tick / 2 for tick in range(6) if progress.take_large_metrics(tick / 2)] == [0.0, 1.0, 2.0]
-    progress.batches_ready(11.0, m.BatchesReady(1, 3, hashes={3: {}}))  # No step is granted before its batch is made.
+    progress.batches_ready(11.0, m.BatchesReady(1, 3, hashes={3: BatchHashes({})}))  # A grant needs its batch.
     progress.set_grant(12.0, m.Grant(3, (), 1, -1))
     assert not progress.take_large_metrics(100.0)
 

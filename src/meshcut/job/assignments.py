@@ -239,9 +239,11 @@ def _array_parts(value: Any) -> Iterable[Any]:
 
 
 def _is_from_a_library(value: Any) -> bool:
-    """Tells whether a function or a class is the very one that an installed module has under its name."""
-    module = sys.modules.get(getattr(value, "__module__", None) or "")
-    return not is_users_module(module) and getattr(module, getattr(value, "__qualname__", ""), None) is value
+    """Tells whether a function, a method or a class is the very one that an installed module has under its name."""
+    found = module = sys.modules.get(getattr(value, "__module__", None) or "")
+    for name in getattr(value, "__qualname__", "").split("."):
+        found = getattr(found, name, None)
+    return found is value and not is_users_module(module)
 
 
 def _is_pythons(key: str, value: Any) -> bool:
