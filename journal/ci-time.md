@@ -80,3 +80,19 @@ It ran at 31215d0e from a fresh clone, while other work took 14 to 18 of the 32 
   run those side by side.
 - We had assumed that only tests with workers depend on real time. Those of etcd, the RPC layer and the transport's faults do too,
   so `tests/conftest.py` marks them.
+
+## The first quiet run
+
+At ae3b6bf4, from a fresh clone on 32 cores, `.ci/run` took **19 minutes 21 s**, against 45 at 66007733. Other work held up to four of the cores for its first ten minutes.
+We had estimated 13 to 16 minutes. The run used 495 core-minutes, so no schedule could take under 15.5, and each further 30 core-minutes of tests adds a minute.
+
+| Phase | Seconds |
+|---|--:|
+| `make demo`, with its installation | 46 |
+| the other installations, side by side | 52 |
+| 1,243 timed tests | 737 |
+| 3,691 tests at idle priority, beside them and then alone | 1,059 |
+| the newest JAX; the accelerators | 452; 586 |
+
+Two tests failed. One had a mock of an older shape. The other found a bug that depended on the order of imports: torch marks a method that all enumerations share,
+and the search for a caller's assignments took that for one. `tests/durations.txt` comes from this run.
