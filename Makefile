@@ -80,8 +80,9 @@ mypy lint-imports: $(INSTALLED)
 %-processes:
 	@$(PHASES) run $@ $(PYTEST) -q -n $(PROCESS_JOBS) -m processes --junitxml build/phases/$@.xml
 
+# The time that a test spends waiting for a core counts towards pytest's limit, which is only there to end a hang.
 %-idle:
-	@$(PHASES) run $@ $(IDLE) $(PYTEST) -q -n $(JOBS) -m "not processes" --junitxml build/phases/$@.xml
+	@$(PHASES) run $@ $(IDLE) $(PYTEST) -q -n $(JOBS) --timeout 1800 -m "not processes" --junitxml build/phases/$@.xml
 
 test-oldest: oldest-processes oldest-idle
 oldest-processes oldest-idle: $(INSTALLED) system-packages
