@@ -60,6 +60,9 @@ An independent review found these in the first version. None of the first tests 
 - An evaluation source on the training files, with the old batch size, kept the place from being handed over. The first fix looked at what `batch(0)` calls.
   It then turned out that such a source was also handed a place, which went stale by the next change. A place now counts only once training has called it.
 - The first test under Slurm failed twice because it took the state `SIGNALING` for the end of the allocation. The job itself was right.
+- At first `status` put the held commit among `kept_steps`. The independent promise check (seed 280108, at fbdbaa51) then found P62 broken in eight scenarios: under
+  `--keep 3` the list had gaps, such as 132, 141, 144, 147, and the check takes a gap for lost commits. Nothing was lost, and every other promise held. But `kept_steps` had changed its
+  meaning for an explicit `--keep`, and a script could trip over that as the check did. Held commits now have a field of their own, `held_steps`. The check is unchanged.
 
 ## What no check can do
 

@@ -81,7 +81,8 @@ def test_a_late_mismatch_names_the_steps_and_a_commit_from_which_the_run_can_be_
     (tmp_path / "hold").unlink()
     message = run.refusal(exit_code=1)
     assert "batch(20) to batch(21), which steps 21 to 22" in message and "--from-step 40" in message
-    assert kept(tmp_path) == [40, 60] and run_status(tmp_path / "run").unaudited_from == 40
+    status = run_status(tmp_path / "run")
+    assert kept(tmp_path) == [40, 60] and (status.held_steps, status.kept_steps) == ([40], [60])
     repaired = start(60, "--from-step=40")
     assert repaired.result()["metrics"] == {"sum": sum(range(60))} and kept(tmp_path) == [60]
     assert "All 40 earlier batches are as they were" in repaired.errors

@@ -25,9 +25,9 @@ class RunStatus(msgspec.Struct, frozen=True):
     committed_step: int | None
     state_digest: str | None
     kept_steps: list[int]
-    """The committed steps that are not retired, and whose log entries are intact."""
-    unaudited_from: int | None
-    """If an audit has yet to pass, the kept commit after which the steps may have had other data."""
+    """The committed steps that the run's policy keeps, and whose log entries are intact."""
+    held_steps: list[int]
+    """The commits that are held until an audit has passed. The steps after the first may have had other data."""
     log_problem: str | None
     step: int | None
     step_time: float | None
@@ -69,7 +69,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],
-        unaudited_from=min(audit.steps_held, default=None) if audit else None,
+        held_steps=audit.steps_held if audit else [],
         log_problem=problem,
         step=step,
         step_time=step_time,
@@ -120,7 +120,7 @@ def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     for skip_damaged in (False, True):
         try:
             log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return _FromLog(log.run, log.commits, log.started_at, problem, log.audit)
+            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit)
         except checkpoint.Damaged as damage:
             problem = problem or str(damage)
         except checkpoint.LogUnavailable as error:
