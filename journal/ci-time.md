@@ -96,3 +96,6 @@ We had estimated 13 to 16 minutes. The run used 495 core-minutes, so no schedule
 
 Two tests failed. One had a mock of an older shape. The other found a bug that depended on the order of imports: torch marks a method that all enumerations share,
 and the search for a caller's assignments took that for one. `tests/durations.txt` comes from this run.
+
+The next run, at b64e8398 with nothing else running, passed in **20 minutes 3 s** and used 534 core-minutes. So the target is missed by seconds, and has no room for more tests.
+The last 4.5 minutes belong to the idle queue alone. Its dearest tests are the fuzzers of `tests/fuzz/test_programs.py`.

@@ -1193,3 +1193,16 @@ and the other is `overrun_is_never_noticed`. All 60 older reproductions exited w
 **That CI failed in one run of its campaign.** A `meshcut train` exited with 143 as it started, before any fault, and so its run never committed. It had stopped as a standby does only on a signal.
 In the same half second one of the older reproductions, `agent_in_another_runs_dir.sh`, ended on that machine with `kill $(jobs -p)`. Bash then still lists that script's agent, which had ended long before.
 Process IDs were wrapping about every 50 s, and the agent's was 48 s old. So we take it that the script signalled a stranger, though nothing recorded the sender. The test is unchanged. Do not run that script beside anything else.
+
+## After failure domains, the audit and the new leader
+
+The independent check ran unchanged, with seed 280108, on 19 scenarios with 81 faults. It has no drain, rack or PyTorch job yet.
+
+| Commit | Held | Broken | Worst abort | Worst recovery |
+|---|--:|---|--:|--:|
+| fbdbaa51 | 44 | P62: `status` listed [a commit that the audit held](audit.md#what-went-wrong) among those of `--keep` | 8.4 s | 33 s |
+| b64e8398, which mends that | 45 | none | 8.3 s | 32 s |
+
+Of the reproductions, all 25 for wrong weights, tokens, code and copies exit with 0, as does the one for 144 machines. So do the older ones, which ran at several commits from
+the last hour of changes, but for five. Two cannot set up their fault, as before. Two need Python 3.12 and were started under 3.11, and `agent_in_another_runs_dir.sh` was left out.
+The six for Slurm's and etcd's newer releases and for moving etcd were not run, and nothing has been done about them. The verdicts in [promises.md](promises.md) have not been brought up to date.
