@@ -16,7 +16,7 @@ import meshcut
 from meshcut.api.checking.check import check_job
 from meshcut.api.checking.comparison import Expectation, default_rtol
 from meshcut.compiler import Options
-from meshcut.frontend import from_jaxpr
+from meshcut.frontend.jax import from_jaxpr
 from meshcut.jax_compat import abstract_mesh
 from meshcut.rules.context import COMBINE
 from tests.runtime.commands import JOB

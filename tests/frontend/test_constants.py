@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.frontend.constants import ConstantFolder
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.constants import ConstantFolder
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.rules import decomposition_for
 
 TABLE = np.arange(24, dtype=np.int32).reshape(2, 3, 4)

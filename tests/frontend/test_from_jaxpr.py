@@ -6,8 +6,8 @@ import pytest
 from jax import lax
 
 from meshcut.errors import BadInput
-from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.frontend.trip_counts import MOST_EXPECTED_TRIPS
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.trip_counts import MOST_EXPECTED_TRIPS
 from meshcut.rules import decomposition_for
 
 

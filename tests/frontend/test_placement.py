@@ -15,7 +15,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.errors import IgnoredAnnotation
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.rules import decomposition_for
 
 if "out_memory_spaces" in inspect.signature(compute_on).parameters:

@@ -23,7 +23,7 @@ from meshcut.passes import (
     TileTemporaries,
     run_passes,
 )
-from meshcut.passes.decisions import Conflict, Decisions
+from meshcut.passes.floats.decisions import Conflict, Decisions
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.passes.remat.scans import find_scan_pairs
@@ -286,10 +286,10 @@ def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
 
 
 def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):
-    monkeypatch.setattr("meshcut.passes.decisions.examined_by", lambda op: [])
-    monkeypatch.setattr("meshcut.passes.decisions.find_meetings", lambda flow: [])
+    monkeypatch.setattr("meshcut.passes.floats.decisions.examined_by", lambda op: [])
+    monkeypatch.setattr("meshcut.passes.floats.decisions.find_meetings", lambda flow: [])
     monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
-    monkeypatch.setattr("meshcut.passes.materialize.find_forks", lambda flow: [])
+    monkeypatch.setattr("meshcut.passes.floats.materialize.find_forks", lambda flow: [])
     function = tied_gradient(TIES["maximum"], scanned)
     with pytest.raises(AssertionError):
         assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))

@@ -15,7 +15,7 @@ from jax.lax import optimization_barrier as barrier
 import meshcut
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
-from meshcut.passes.decisions import Decisions
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.tiling.temporaries import Temporary
 from meshcut.rules import rounding
 from meshcut.rules.registry import RULES

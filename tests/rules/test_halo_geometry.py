@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.rules import ShardContext, decomposition_for, rule_for
 from meshcut.rules.helpers.halo import Sweep, positions_moved
 from meshcut.sharding import Mesh, Window, ceil_div

@@ -4,7 +4,7 @@ import jax
 import jax.extend.core.primitives
 from jax.extend.core import Primitive
 
-from meshcut.frontend import from_jaxpr
+from meshcut.frontend.jax import from_jaxpr
 from meshcut.rules.registry import DECOMPOSITIONS, RULES
 from tests.support.jax_versions import existing
 

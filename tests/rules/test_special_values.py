@@ -11,7 +11,7 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.backends.xla.virtual import VirtualMesh
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.rules import decomposition_for, rule_for
 from meshcut.target import Target
 from tests.support import native, partitioned

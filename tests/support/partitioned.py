@@ -17,7 +17,7 @@ import numpy as np
 from jax.sharding import PartitionSpec
 
 from meshcut.backends.xla.virtual import Disturb, VirtualMesh, poison_padding
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.ir import Region, Spec
 from meshcut.ir.keys import to_stored
 from meshcut.jax_compat import KEEPS_NANS

@@ -7,8 +7,7 @@ from functools import cached_property, partial
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import DeviceFunction
-from meshcut.frontend.annotations import AnnotatedLeaf
-from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.ir import Region
 from meshcut.ir.keys import stored_sharding, stored_type
 from meshcut.passes import Rewrite

@@ -8,8 +8,7 @@ from meshcut.compiler.named_boundary import with_named_boundary
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.annotations import AnnotatedLeaf
-from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.ir import Constrain, Spec
 from meshcut.sharding import Mesh
 

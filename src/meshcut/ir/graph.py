@@ -198,7 +198,7 @@ class Op:
     context: Settings = ()
     """The settings of JAX that the user changed around this operation alone. Its code is traced under them."""
     origin: Hashable = None
-    """What this has in common with its copies, while a pass runs. See passes/decisions.py."""
+    """What this has in common with its copies, while a pass runs. See passes/floats/decisions.py."""
 
     @property
     def phase(self) -> Phase:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from meshcut.ir import Op, Region, ReshardPoint, Value
 from meshcut.passes.base import Pass
-from meshcut.passes.materialize import materialize_decided_values
+from meshcut.passes.floats.materialize import materialize_decided_values
 
 NEARBY_OPS = 48
 """Uses that are at most this many operations apart belong to one cluster."""

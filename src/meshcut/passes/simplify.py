@@ -23,7 +23,7 @@ from meshcut.ir import Barrier, Loop, Op, Region, Scan, Value
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
-from meshcut.passes.ties import order_ranked_scatters
+from meshcut.passes.floats.ties import order_ranked_scatters
 
 
 class Simplify(Pass, frozen=True):

@@ -5,7 +5,7 @@ way, and each may be sharded differently. That is harmless until a *decision* re
 with a result that jumps, such as a comparison, a sort, or a conversion to an integer. Such a result is an *outcome*.
 
 Dtypes settle most of it, also for a user's own primitives: a float result is taken to be rounded, and any other result
-of float operands is an outcome. The tables below list the exceptions. passes/decisions.py builds on this.
+of float operands is an outcome. The tables below list the exceptions. passes/floats/decisions.py builds on this.
 """
 
 import enum

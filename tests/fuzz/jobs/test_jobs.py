@@ -26,7 +26,7 @@ def test_no_change_of_a_fuzzed_jobs_inputs_goes_unnoticed():
 
 
 IGNORE_STATIC_FIELDS = """
-from meshcut.frontend import retracing
+from meshcut.frontend.jax import retracing
 
 assert retracing.same_signature
 retracing.same_signature = lambda one, other: True

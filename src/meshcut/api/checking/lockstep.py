@@ -27,8 +27,8 @@ from meshcut.api.checking.variants import with_float32_sums
 from meshcut.backends.executable import Leaf
 from meshcut.compiler import Compiled
 from meshcut.errors import BadInput
-from meshcut.frontend.jaxprs import type_of
-from meshcut.frontend.retracing import with_checked_batches
+from meshcut.frontend.jax.jaxprs import type_of
+from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir import Region
 from meshcut.ir.evaluate import evaluate
 from meshcut.ir.graph import is_narrow_float

@@ -14,7 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut.api.checking.comparison import distance, widened
-from meshcut.frontend.jaxprs import weakly_typed
+from meshcut.frontend.jax.jaxprs import weakly_typed
 
 ROUNDINGS = 4
 """An input moves by up to this many times the machine epsilon of the narrowest type in the function."""

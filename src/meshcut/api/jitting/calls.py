@@ -8,7 +8,7 @@ from typing import Any
 import jax
 
 from meshcut import jax_compat
-from meshcut.frontend.jaxprs import shape_of
+from meshcut.frontend.jax.jaxprs import shape_of
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,7 @@ from meshcut.api.jitting.calls import Call, Parameters
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.compiler import compile_function
 from meshcut.errors import BadInput
-from meshcut.frontend.jaxprs import weakly_typed
+from meshcut.frontend.jax.jaxprs import weakly_typed
 from meshcut.ir import ArrayType
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.ir.settings import own_settings

@@ -6,9 +6,9 @@ from typing import Any, NamedTuple
 import jax
 import jax.numpy as jnp
 
-from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.frontend.jaxprs import make_jaxpr
-from meshcut.frontend.placement import ConstraintPolicy
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.jaxprs import make_jaxpr
+from meshcut.frontend.jax.placement import ConstraintPolicy
 from meshcut.ir import Region, Value
 from meshcut.ir.settings import Settings, function_settings, own_settings
 from meshcut.job.definition import Job, named_leaves

@@ -13,9 +13,9 @@ from meshcut.ir import Cond, Region, Value
 from meshcut.ir.build import recomputed, slice_for
 from meshcut.ir.graph import renamed
 from meshcut.passes.base import Pass, chosen_from
-from meshcut.passes.copies import number_values
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.describe import describe_code
+from meshcut.passes.floats.copies import number_values
 from meshcut.passes.simplify import Simplify
 
 

@@ -19,8 +19,8 @@ from meshcut.ir import Op, Region, Scan, Value
 from meshcut.ir.build import ScanBuilder
 from meshcut.passes.base import Pass, PassDoesNotApply, chosen_from
 from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.remat.scans import ScanPair, pairs_in, rematerialize
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.tracing import call

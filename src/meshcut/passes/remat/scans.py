@@ -24,8 +24,8 @@ from meshcut.ir.control_flow import Const, Input, Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, chosen_from
 from meshcut.passes.decide_once import decide_once, is_settled
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.simplify import Simplify
 from meshcut.rules.rounding import is_float
 

@@ -8,10 +8,10 @@ from collections import defaultdict
 
 from meshcut.ir import Op, Region
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.copies import mark_equal_operations
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
 from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import Decisions, mark_originals
+from meshcut.passes.floats.copies import mark_equal_operations
+from meshcut.passes.floats.decisions import Decisions, mark_originals
 from meshcut.passes.remat.keep_activations import keep_forward_values
 from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
 from meshcut.passes.stages.lifting import Lifter, has_stages

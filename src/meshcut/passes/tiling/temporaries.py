@@ -31,8 +31,8 @@ from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decide_once import decide_once
-from meshcut.passes.decisions import Decisions
 from meshcut.passes.describe import describe_code
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.tiling import Site, Sites, Split, write_loops
 from meshcut.rules import rule_for

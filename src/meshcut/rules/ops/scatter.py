@@ -50,7 +50,7 @@ _KINDS = {
     "scatter-max": _Kind(lax.scatter_max, lax.max, ReduceOp.MAX, "max"),
 }
 SCATTER_IN_ORDER = {name: f"{name}-in-order" for name in ("scatter-add", "scatter-sub", "scatter-mul")}
-"""The name that passes/ties.py gives to a scatter whose updates must be combined in the order of one device."""
+"""The name that passes/floats/ties.py gives to a scatter whose updates must be combined in the order of one device."""
 _KINDS |= {ordered: _KINDS[name] for name, ordered in SCATTER_IN_ORDER.items()}
 _ON_BOOLS = {
     ReduceOp.SUM: ReduceOp.OR,

@@ -18,7 +18,7 @@ from meshcut import places, rpc
 from meshcut.corpus import hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.frontend.retracing import with_checked_batches
+from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
 from meshcut.job.target_devices import on_host

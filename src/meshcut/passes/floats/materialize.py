@@ -10,8 +10,8 @@ from collections.abc import Iterable, Iterator
 from jax import lax
 
 from meshcut.ir import Barrier, Identity, Op, Region, Value
-from meshcut.passes.decisions import Decisions
-from meshcut.passes.meetings import find_forks
+from meshcut.passes.floats.decisions import Decisions
+from meshcut.passes.floats.meetings import find_forks
 from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.rules.rounding import is_elementwise, is_opaque, name_of, outcomes_of
 

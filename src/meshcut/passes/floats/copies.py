@@ -13,7 +13,7 @@ from jax.lax import optimization_barrier_p
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.fingerprint import constant_key, operation_key
-from meshcut.passes.bit_masks import PACKING_STEPS, is_packing, pack, unpack
+from meshcut.passes.floats.bit_masks import PACKING_STEPS, is_packing, pack, unpack
 from meshcut.passes.tracing import trace
 from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.rules.rounding import Arithmetic, arithmetic_of

@@ -28,8 +28,8 @@ import numpy as np
 
 from meshcut.ir import Cond, Op, Region, Value
 from meshcut.ir.verify import InvalidGraph
-from meshcut.passes.float_flow import FloatFlow
-from meshcut.passes.meetings import find_meetings
+from meshcut.passes.floats.float_flow import FloatFlow
+from meshcut.passes.floats.meetings import find_meetings
 from meshcut.rules.rounding import (
     constant_gain,
     examined_by,

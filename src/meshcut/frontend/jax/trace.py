@@ -10,14 +10,14 @@ import jax
 import numpy as np
 
 from meshcut.errors import BadInput, IgnoredAnnotation
-from meshcut.frontend.annotations import AnnotatedLeaf, by_prefix, by_rules, of_state, replicated
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
-from meshcut.frontend.from_jaxpr import import_jaxpr
-from meshcut.frontend.function import TracedFunction
-from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
-from meshcut.frontend.placement import ConstraintPolicy
-from meshcut.frontend.retracing import require_one_program
-from meshcut.frontend.signatures import leaf_types
+from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
+from meshcut.frontend.jax.annotations import by_prefix, by_rules, of_state, replicated
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
+from meshcut.frontend.jax.placement import ConstraintPolicy
+from meshcut.frontend.jax.retracing import require_one_program
+from meshcut.frontend.jax.signatures import leaf_types
 from meshcut.ir import Region
 from meshcut.ir.annotate import Spec
 from meshcut.ir.fingerprint import Fingerprint, fingerprint

@@ -20,12 +20,12 @@ import numpy as np
 from jax.extend.core import ClosedJaxpr, Jaxpr, jaxprs_in_params
 
 from meshcut.errors import BadInput
-from meshcut.frontend.batched_while import with_scalar_test
-from meshcut.frontend.constants import ConstantFolder
-from meshcut.frontend.manual_axes import on_one_device, require_one_device
-from meshcut.frontend.placement import ConstraintPolicy, ignored_request, platform_branch
+from meshcut.frontend.jax.batched_while import with_scalar_test
+from meshcut.frontend.jax.constants import ConstantFolder
+from meshcut.frontend.jax.manual_axes import on_one_device, require_one_device
+from meshcut.frontend.jax.placement import ConstraintPolicy, ignored_request, platform_branch
+from meshcut.frontend.jax.trip_counts import counted_trips
 from meshcut.frontend.sources import source_of
-from meshcut.frontend.trip_counts import counted_trips
 from meshcut.ir.annotate import Spec
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Scan, While
 from meshcut.ir.graph import Op, Region, Source, Value
@@ -309,9 +309,9 @@ def _refuse_captured_refs(jaxpr: Jaxpr, consts: Sequence[Any]) -> None:
 def _params_to_keep(op: Op, equation: Any) -> dict[str, Any]:
     """A constraint keeps its sharding. A jaxpr that stays in the graph, such as a kernel, forgets its mesh."""
     if op.name in CONSTRAINTS:
-        return equation.params
+        return dict(equation.params)
     if op.name not in CALLS and op.name not in STRUCTURED and any(map(_is_under_mesh, jaxprs_in_params(op.params))):
-        return without_meshes(op.params)
+        return dict(without_meshes(op.params))
     return op.params
 
 

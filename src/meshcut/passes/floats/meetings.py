@@ -17,7 +17,7 @@ from operator import or_
 from typing import TYPE_CHECKING, NamedTuple
 
 from meshcut.ir import Op, Value
-from meshcut.passes.harmless import Harmless
+from meshcut.passes.floats.harmless import Harmless
 from meshcut.rules.rounding import (
     is_cut,
     is_float,
@@ -30,7 +30,7 @@ from meshcut.rules.rounding import (
 )
 
 if TYPE_CHECKING:
-    from meshcut.passes.decisions import Decisions
+    from meshcut.passes.floats.decisions import Decisions
 
 
 class Meeting(NamedTuple):

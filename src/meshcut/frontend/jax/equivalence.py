@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from jax.extend.core import ClosedJaxpr
 
-from meshcut.frontend.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.ir import Barrier, Op, Region, Source, Value
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.settings import function_settings, own_settings

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import jax
 
-from meshcut.frontend.jaxprs import type_of
+from meshcut.frontend.jax.jaxprs import type_of
 from meshcut.ir import ArrayType
 from meshcut.job.definition import leaf_name, named_leaves
 
@@ -30,7 +30,7 @@ def leaf_types(tree: Any) -> dict[str, ArrayType]:
 def same_signature(one: Any, other: Any) -> bool:
     """Tells whether `jax.jit` would reuse one trace for these two pytrees of `ShapeDtypeStruct`s."""
 
-    def types(tree: Any) -> list[tuple]:
+    def types(tree: Any) -> list[tuple[object, ...]]:
         return [(leaf.shape, leaf.dtype, leaf.weak_type) for leaf in jax.tree.leaves(tree)]
 
     return _structure(one) == _structure(other) and types(one) == types(other)
@@ -56,7 +56,7 @@ def describe_change(before: Any, after: Any) -> Change:
     )
 
 
-def _changed_container(before: Any, after: Any, path: tuple) -> str | None:
+def _changed_container(before: Any, after: Any, path: tuple[Any, ...]) -> str | None:
     """Describes the outermost container that differs in its class or its static fields."""
     if _structure(before) == _structure(after):
         return None
@@ -81,4 +81,4 @@ def _describe_node(structure: Any) -> str:
     if (node := structure.node_data()) is None:
         return "an array"
     container, static = node
-    return container.__name__ + ("" if static is None else f" with the static data {str(static)[:200]}")
+    return str(container.__name__) + ("" if static is None else f" with the static data {str(static)[:200]}")

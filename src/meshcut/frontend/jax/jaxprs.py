@@ -76,7 +76,8 @@ def type_of(leaf: Any) -> ArrayType:
 
 def weakly_typed(array: np.ndarray) -> jax.Array:
     """Returns the array with a weak type, so that it is promoted as a Python number is."""
-    return convert_element_type_p.bind(array, new_dtype=array.dtype, weak_type=True, sharding=None)
+    weak: jax.Array = convert_element_type_p.bind(array, new_dtype=array.dtype, weak_type=True, sharding=None)
+    return weak
 
 
 def _require_arrays(result: Any, name: str) -> None:

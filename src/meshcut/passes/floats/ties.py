@@ -14,7 +14,7 @@ from functools import cache
 import jax.numpy as jnp
 
 from meshcut.ir import Cond, Identity, Loop, Op, Region, Value
-from meshcut.passes.decisions import Decisions
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.rules.factors import Factor, factors_of
 from meshcut.rules.helpers.addressing import Addressing
 from meshcut.rules.ops.scatter import SCATTER_IN_ORDER

@@ -10,37 +10,21 @@ compiler chooses for "opt/count". `meshcut.jit` gives them as a pytree prefix in
 
 import re
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import jax
 from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut.errors import BadInput
-from meshcut.frontend.flax_metadata import rule_pairs, specs_from_metadata
-from meshcut.frontend.jaxprs import type_of
-from meshcut.ir import ArrayType, Spec
+from meshcut.frontend.function import AnnotatedLeaf
+from meshcut.frontend.jax.flax_metadata import rule_pairs, specs_from_metadata
+from meshcut.frontend.jax.jaxprs import type_of
+from meshcut.ir import Spec
 from meshcut.job.definition import Job, leaf_name, named_leaves
-from meshcut.planner import Constraint
-from meshcut.sharding import Mesh
 
 _MOST_LEAVES_LISTED = 12
 _HIGHEST_RANK = 64
 """No array has more dimensions than this, so any rule can be parsed as if for an array of this rank."""
-
-
-class AnnotatedLeaf(NamedTuple):
-    """One array among a function's arguments or results, with the sharding that the user asked for."""
-
-    name: str
-    """The leaf's path, such as "params/embed"."""
-    type: ArrayType
-    spec: Spec
-    origin: str = ""
-    """The annotation that `spec` came from, such as `state_rules["embed$"]`, for reports. It is empty if none did."""
-
-    def constraint(self, mesh: Mesh) -> Constraint:
-        """Returns the annotation as the planner takes it, with its axis names looked up in this mesh."""
-        return Constraint(self.spec.resolve(mesh, f'"{self.name}"'), self.origin)
 
 
 def replicated(tree: Any) -> list[AnnotatedLeaf]:

@@ -24,7 +24,7 @@ from collections.abc import Hashable, Iterable
 from functools import cached_property
 
 from meshcut.ir import Op, Value
-from meshcut.passes.float_flow import FloatFlow
+from meshcut.passes.floats.float_flow import FloatFlow
 from meshcut.rules.ops.elementwise import ROUND_TERMS
 from meshcut.rules.rounding import (
     Arithmetic,
@@ -274,7 +274,7 @@ def _nonlinear_operands(op: Op) -> list[Value]:
 
 def _is_never_negative(op: Op) -> bool:
     if name_of(op) == "integer_pow":
-        return op.params["y"] % 2 == 0
+        return int(op.params["y"]) % 2 == 0
     return name_of(op) in _NEVER_NEGATIVE or (name_of(op) == "mul" and op.operands[0] is op.operands[1])
 
 

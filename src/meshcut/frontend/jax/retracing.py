@@ -19,9 +19,9 @@ from typing import Any
 import jax
 
 from meshcut.errors import BadInput
-from meshcut.frontend.equivalence import ValueNumbering
-from meshcut.frontend.jaxprs import Trace, make_jaxpr, shape_of
-from meshcut.frontend.signatures import Change, describe_change, leaf_types, same_signature
+from meshcut.frontend.jax.equivalence import ValueNumbering
+from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
+from meshcut.frontend.jax.signatures import Change, describe_change, leaf_types, same_signature
 from meshcut.job.definition import Job
 
 MOST_SIGNATURES = 32

@@ -18,8 +18,7 @@ from typing import Any, NamedTuple
 
 import jax
 
-from meshcut.frontend.annotations import AnnotatedLeaf
-from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.ir import Region, Spec, Value
 from meshcut.ir.fingerprint import fingerprint
 
