@@ -17,6 +17,8 @@ class WorkKind(enum.Enum):
 
     FLOP = "flop"
     """One multiplication or addition in a matmul, a convolution or a similar dense kernel."""
+    ATTENTION = "attention"
+    """One flop of the matmuls in fused attention, with its share of the softmax."""
     FACTORIZATION = "factorization"
     """One flop of a Cholesky, QR or similar factorization, or of a triangular solve."""
     BUTTERFLY = "butterfly"
@@ -46,6 +48,7 @@ class WorkCosts:
     comparison: float = 500
     candidate: float = 100
     hash: float = 120
+    attention: float = 1.5
 
     def __post_init__(self) -> None:
         if not all(cost > 0 for cost in astuple(self)):

@@ -6,6 +6,7 @@ The planner and the partitioner read only rules, and know no primitive by name. 
     context.py     what a rule's `lower` function can ask about its device, and how it communicates
     registry.py    finds the rule or the decomposition for an operation
     fallbacks.py   decompositions that depend on an operation's types or definition, and not on its name
+    attention/     fused attention, and the ways to compute it
     helpers/       geometry and communication that several rules share
     pallas/        the analysis and the rewriting of Pallas kernels
     ops/           the rules for JAX's primitives

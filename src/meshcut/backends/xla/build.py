@@ -16,6 +16,7 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.reports import Reports
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.rules.attention import cudnn
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -29,7 +30,10 @@ def collectives_for(
 ) -> ShardMapCollectives:
     """Returns the lowering of transfers. A plan for accelerators keeps theirs when CPUs stand in for them."""
     if target.accelerator or platform_name != "cpu":
-        return TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
+        collectives = TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
+        if platform_name == "cuda" and target.accelerator and target.accelerator.gpu:
+            collectives.kernels = cudnn.kernels(target.accelerator.gpu)
+        return collectives
     return ShardMapCollectives(mesh, platform_name, checksums)
 
 

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import jax
 import jax.numpy as jnp
@@ -50,6 +50,8 @@ class ShardMapCollectives:
         self.mesh, self.ordering = mesh, ordering_for(platform_name)
         self._platform_name, self._has_checksums = platform_name, checksums
         self._sites = itertools.count(1)
+        self.kernels: dict[str, Callable[..., Any]] = {}
+        """The device's own code for Meshcut's primitives."""
 
     def start(self) -> Token:
         status = jnp.zeros(len(Status._fields), jnp.uint32)
@@ -60,7 +62,9 @@ class ShardMapCollectives:
 
     def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
         """XLA's own kernels serve every primitive. But on CPUs, it drops an optimization barrier before it fuses."""
-        return self._materialize if primitive == "materialize" and self._platform_name == "cpu" else None
+        if primitive == "materialize" and self._platform_name == "cpu":
+            return self._materialize
+        return self.kernels.get(primitive)
 
     def _materialize(self, block: jax.Array) -> jax.Array:
         """Makes XLA store a block, as the carry of a loop that makes no trips for a reason that XLA does not see."""

@@ -1,13 +1,14 @@
 """Holds the rules and decompositions for JAX's primitives. Importing a module registers those that it defines."""
 
 from meshcut.rules.ops import (  # noqa: F401
+    attention,
     convolution,
+    cudnn_attention,
     cumulative,
     custom_partitioning,
     dynamic_slice,
     elementwise,
     fourier,
-    fused_attention,
     gather,
     linalg,
     matmul,

@@ -1,5 +1,7 @@
 """cuDNN's attention reaches the GPU's compiler with each device's share. It cannot be run without a GPU."""
 
+from functools import partial, reduce
+
 import jax
 import jax.numpy as jnp
 import pytest
@@ -14,6 +16,7 @@ from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.trace import trace_function
 from meshcut.hardware import TARGETS
+from meshcut.passes import Microbatch
 from meshcut.sharding import Mesh
 
 MESH, SPLIT = Mesh.of({"data": 4, "model": 2}), P("data", None, "model")
@@ -25,10 +28,10 @@ def as_if_cudnn_were_installed(monkeypatch):
     monkeypatch.setattr(fused_attention_stablehlo, "check_cudnn_version", lambda: 91000)
 
 
-def lowered(attention):
+def lowered(attention, *rewrites):
     gradient = jax.grad(lambda *arrays: attention(*arrays).astype(jnp.float32).sum(), (0, 1, 2))
     traced = trace_function(gradient, [QUERY, KEY, KEY], MESH.sizes, SPLIT, SPLIT, platform="cuda")
-    planned = Variant.as_written(traced, MESH, TARGETS["h100"]).candidate(None).lower()
+    planned = reduce(Variant.then, rewrites, Variant.as_written(traced, MESH, TARGETS["h100"])).candidate(None).lower()
     return lower(planned.device_function, AcceleratorPlatform(TARGETS["h100"])).module
 
 
@@ -38,6 +41,13 @@ def test_the_batch_and_the_groups_of_heads_are_split_with_no_communication():
     assert len(calls) == 2 and sent_bytes(module, MESH) == 14  # An all-reduce of two words, for the checksums.
     for call in calls:
         assert [mlir.shape(each) for each in call.operands[:3]] == [(2, 512, 4, 64), (2, 512, 1, 64), (2, 512, 1, 64)]
+
+
+def test_it_passes_through_microbatches():
+    attention = partial(jax.nn.dot_product_attention, is_causal=True, implementation="cudnn")
+    module = lowered(attention, Microbatch(2, ((0, 0), (1, 0), (2, 0))))
+    calls = [each for each in mlir.operations(module, "stablehlo.custom_call") if "cudnn" in mlir.call_target(each)]
+    assert [mlir.shape(call.operands[0]) for call in calls] == [(1, 512, 4, 64)] * 2
 
 
 def test_its_own_dropout_is_refused_because_a_split_would_change_the_mask():

@@ -4,19 +4,23 @@ The kernel itself passes through to the GPU's compiler, on each device's share o
 """
 
 import math
+from typing import Any
+
+import jax
 
 from meshcut.ir import Op, Value
+from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.registry import rule
-from meshcut.target import Work
+from meshcut.target import Work, WorkKind
 
 _HEADS_BEFORE_SEQUENCE = 1
 """JAX's number for the layout BNTH. The other is BTNH: batch, sequence, heads and features."""
 
 
 @rule("dot_product_attention_fwd", "dot_product_attention_bwd")
-def fused_attention(op: Op) -> Rule:
-    """Splits the batch and the key-value heads evenly. Each key-value head takes its group of query heads along."""
+def cudnn_attention(op: Op) -> Rule:
+    """Splits the batch, and the key-value heads evenly. Each key-value head takes its group of query heads along."""
     query, key, value, bias, query_lengths, _, offsets, _, pages, _ = op.operands[:10]
     is_backward = op.name.endswith("bwd")
     head_dim, sequence_dim = (1, 2) if op.params["layout"] == _HEADS_BEFORE_SEQUENCE else (2, 1)
@@ -25,7 +29,7 @@ def fused_attention(op: Op) -> Rule:
     # Offsets and page tables index the whole batch, and the gradient of a broadcast bias sums over what it lacks.
     summed = [size == 1 for size in bias.shape[:2]] if len(op.results) > 3 else [False, False]
     is_random = op.params["dropout_rate"] > 0  # cuDNN draws by position, so a split would change the mask.
-    batch = None if is_random or summed[0] or offsets.type.size or pages.type.size else _even_factor(batch_size)
+    batch = None if is_random or summed[0] or offsets.type.size or pages.type.size else Factor(batch_size)
     heads = None if is_random or summed[1] else _even_factor(key_heads)
     grouped: Dim = (heads, Factor(query_heads // key_heads, _never)) if heads and query_heads > key_heads else heads
 
@@ -49,13 +53,13 @@ def fused_attention(op: Op) -> Rule:
     scores = batch_size * query_heads * query.shape[sequence_dim] * key.shape[sequence_dim]
     flops = 2 * scores * (query.shape[-1] + value.shape[-1]) * (2.5 if is_backward else 1)
     remedy = "cuDNN's dropout cannot be split without changing its mask. Apply dropout outside the attention."
-    return Rule(
-        operands,
-        results[: len(op.results)],
-        work=Work(flops),
-        lower=lambda context, *blocks: op.primitive.bind(*blocks, **op.params),  # It sums over each group itself.
-        why_whole=remedy if is_random else "",
-    )
+
+    def lower(context: ShardContext, *blocks: jax.Array) -> Any:
+        """Runs the kernel, which sums over each group itself. Lengths in the padding must not be left to chance."""
+        return op.primitive.bind(*context.with_zero_padding(blocks), **op.params)
+
+    work = Work(flops / 2 if "CAUSAL" in op.params["mask_type"].name else flops, WorkKind.ATTENTION)
+    return Rule(operands, results[: len(op.results)], work=work, lower=lower, why_whole=remedy if is_random else "")
 
 
 def _even_factor(size: int) -> Factor:

@@ -1,0 +1,92 @@
+"""Computes one block of attention in plain JAX. This is the definition that every kernel must agree with."""
+
+from collections.abc import Sequence
+from functools import reduce
+from typing import NamedTuple
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.rules.attention.operation import Form
+
+Array = jax.Array
+
+
+class Rows(NamedTuple):
+    """What some of the keys contribute to each query's result, before it is divided by the total. All are float32."""
+
+    weighted: Array
+    """The sum of `exp(score - shift) * v`, laid out as `out` is."""
+    shift: Array
+    """At least the largest score. It is minus infinity if they all are."""
+    total: Array
+    """The sum of `exp(score - shift)`."""
+
+    def merged(self, other: "Rows") -> "Rows":
+        """Adds the contribution of other keys, as the online softmax does."""
+        shift = jnp.maximum(self.shift, other.shift)
+        ours, theirs = (jnp.exp(each.shift - _finite(shift)) for each in (self, other))
+        weighted = self.weighted * beside_out(ours) + other.weighted * beside_out(theirs)
+        return Rows(weighted, shift, self.total * ours + other.total * theirs)
+
+    def finished(self, form: Form, dtype: np.dtype) -> list[Array]:
+        """Returns the results of the primitive, once all keys have contributed."""
+        total = jnp.where(self.shift == -np.inf, 1, self.total) if form.zeroes_empty_rows else self.total
+        return [(self.weighted / beside_out(total)).astype(dtype), _finite(self.shift), total]
+
+
+def beside_out(statistic: Array) -> Array:
+    """Lays out one number for each row of scores, [*B, H, G, S], so that it broadcasts against `q` and `out`."""
+    return jnp.moveaxis(statistic, -1, -3)[..., None]
+
+
+def _finite(shift: Array) -> Array:
+    return jnp.where(shift == -np.inf, 0, shift)
+
+
+def allowed(extras: Sequence[Array], form: Form) -> Array | None:
+    """Returns which keys each query may see, or None if there is no mask."""
+    _, mask, ranges = form.extras(extras)
+    masks = [(low <= position) & (position <= high) for low, high, position in ranges]
+    masks += [] if mask is None else [mask]
+    return reduce(jnp.logical_and, masks) if masks else None
+
+
+def forward(q: Array, k: Array, v: Array, extras: Sequence[Array], form: Form) -> Rows:
+    """Returns what these keys contribute to the results of these queries."""
+    scores = _scores(q, k, extras, form)
+    shift = scores.max(-1)
+    weights = jnp.exp(scores - _finite(shift)[..., None])
+    return Rows(_matmul("...hgst,...the->...shge", weights, v, form), shift, weights.sum(-1))
+
+
+def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> list[Array]:
+    """Returns this block's float32 terms of the three gradients. `operands` are the primitive's first seven."""
+    q, k, v, out, shift, total, dout = operands
+    weights = jnp.exp(_scores(q, k, extras, form) - shift[..., None]) / total[..., None]
+    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
+    of_scores = weights * (_matmul("...shge,...the->...hgst", dout, v, form) - mean[..., None])
+    if not form.adds_fill and (mask := allowed(extras, form)) is not None:
+        of_scores = jnp.where(mask, of_scores, 0)
+    return [
+        _matmul("...hgst,...thd->...shgd", of_scores, k, form) * np.float32(form.scale),
+        _matmul("...hgst,...shgd->...thd", of_scores, q, form) * np.float32(form.scale),
+        _matmul("...hgst,...shge->...the", weights, dout, form),
+    ]
+
+
+def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form) -> Array:
+    scores = _matmul("...shgd,...thd->...hgst", q, k, form) * np.float32(form.scale)
+    if (bias := form.extras(extras).bias) is not None:
+        scores += bias
+    if (mask := allowed(extras, form)) is None:
+        return scores
+    fill = np.float32(form.fill)
+    return jnp.where(mask, scores, scores + fill if form.adds_fill else fill)
+
+
+def _matmul(signature: str, first: Array, second: Array, form: Form) -> Array:
+    """Multiplies in the type of `second`, and sums in float32."""
+    first = first.astype(second.dtype)
+    return jnp.einsum(signature, first, second, precision=form.precision, preferred_element_type=np.float32)
