@@ -20,8 +20,8 @@ from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
 from meshcut.hardware import read_target
 from meshcut.job.load import read_job_file
+from meshcut.report.status import run_status
 from meshcut.runtime.telemetry.events import append_lines
-from meshcut.runtime.telemetry.status import run_status
 from tests.checkpoint.support import small_schema
 from tests.runtime.commands import JOB, Command, train
 from tests.support.needs import needs_etcd

@@ -10,8 +10,8 @@ import pytest
 import meshcut
 from meshcut import storage
 from meshcut.checkpoint.replication.sites import default_failure_domain
+from meshcut.deploy.slurm.node import _with_own_domain
 from meshcut.errors import BadInput
-from meshcut.runtime.launch.slurm_node import _with_own_domain
 from tests.checkpoint.support import meshcut as command
 from tests.runtime.commands import JOB
 

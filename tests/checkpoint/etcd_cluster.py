@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import checkpoint
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.etcd.members import Members
+from meshcut.deploy.etcd.members import Members
 from meshcut.rpc import Address, Secret
 
 _claims, _unused_ports = [], []

@@ -7,13 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd import client, wal
+from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.etcd.certificates import tls_files
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.etcd.data_dir import DataDir
-from meshcut.checkpoint.etcd.wal import log_end
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.cli.etcd import etcd_settings_with_standbys
+from meshcut.deploy.etcd import wal
+from meshcut.deploy.etcd.data_dir import DataDir
+from meshcut.deploy.etcd.wal import log_end
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
@@ -177,7 +178,7 @@ def test_the_entries_of_retired_commits_leave_etcd(cluster, tmp_path):
 
 
 def test_a_full_database_loses_no_commit_and_says_what_to_do(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshcut.checkpoint.etcd.members.QUOTA_BYTES", 1 << 20)
+    monkeypatch.setattr("meshcut.deploy.etcd.members.QUOTA_BYTES", 1 << 20)
     with TrialCluster(tmp_path) as cluster:
         log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
         log.commit(1, CHECKSUMS, keep=None)

@@ -15,12 +15,13 @@ from unittest import mock
 import pytest
 
 from meshcut import checkpoint
-from meshcut.checkpoint.etcd import client, supervisor, wal
+from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.etcd.data_dir import DataDir
-from meshcut.checkpoint.etcd.log_comparison import serving_log_end
-from meshcut.checkpoint.etcd.members import Members, has_majority
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.deploy.etcd import supervisor, wal
+from meshcut.deploy.etcd.data_dir import DataDir
+from meshcut.deploy.etcd.log_comparison import serving_log_end
+from meshcut.deploy.etcd.members import Members, has_majority
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
 from meshcut.rpc.trust import TRUST_VARIABLE
@@ -324,7 +325,7 @@ def test_new_founds_nothing_once_a_member_has_been_found_running(cluster, tmp_pa
             cluster.kill(0)
         return False
 
-    with mock.patch("meshcut.checkpoint.etcd.members.has_majority", has_majority), pytest.raises(InterruptedError):
+    with mock.patch("meshcut.deploy.etcd.members.has_majority", has_majority), pytest.raises(InterruptedError):
         start_member_1_beside_founder_2(cluster, print)
 
 

@@ -13,11 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from meshcut import checkpoint, rpc
-from meshcut.checkpoint.etcd import proxy
 from meshcut.checkpoint.etcd.certificates import make_certificates
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.etcd.members import Members
 from meshcut.cli.etcd import etcd_settings
+from meshcut.deploy.etcd import proxy
+from meshcut.deploy.etcd.members import Members
 from meshcut.errors import BadInput
 from meshcut.permissions import TRUSTED_VARIABLE, exposure
 from meshcut.rpc import server

@@ -14,12 +14,12 @@ from meshcut import checkpoint, rpc
 from meshcut.checkpoint import remembered_etcd
 from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.etcd.certificates import TlsFiles
-from meshcut.checkpoint.etcd.log_comparison import serving_log_end
-from meshcut.checkpoint.etcd.wal import NO_LOG
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.replication import peers
 from meshcut.cli.status import status
+from meshcut.deploy.etcd.log_comparison import serving_log_end
+from meshcut.deploy.etcd.wal import NO_LOG
 from meshcut.errors import BadInput, MeshcutError
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import small_schema, write_step
@@ -140,7 +140,7 @@ def test_an_entry_whose_run_id_is_a_path_is_damaged():
 
 
 def test_a_waiting_etcd_member_keeps_few_idle_connections(monkeypatch):
-    monkeypatch.setattr("meshcut.checkpoint.etcd.log_comparison.REQUEST_TIMEOUT_S", None)
+    monkeypatch.setattr("meshcut.deploy.etcd.log_comparison.REQUEST_TIMEOUT_S", None)
     address = rpc.Address(port=free_ports(1))
     with serving_log_end(NO_LOG, address, TlsFiles(None, None, None), None), contextlib.ExitStack() as stack:
         strangers = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(70)]

@@ -88,14 +88,15 @@ def test_a_local_disk_is_taken_only_if_it_is_empty_or_was_this_runs(tmp_path):
     ours = Identity("aa", 0, "", etcd_name="ours")
     write_step(owned(tmp_path / "labelled", replace(ours, run="bb")), SCHEMA, Save(1, 1))
     run_in(tmp_path / "shared")
-    for name in ("ours", "theirs", "unknown"):  # As earlier versions left them, with no label.
+    for name in ("ours", "theirs", "unknown"):  # These have shards, and no label.
         write_step(Shards(tmp_path / name), SCHEMA, Save(1, 1))
         if name != "unknown":
             checkpoint.remember_etcd(tmp_path / name, checkpoint.Etcd(("http://host",), name))
-    for name in ("labelled", "shared", "theirs", "unknown"):
+    for name in ("labelled", "shared", "ours", "theirs", "unknown"):
         with pytest.raises(checkpoint.WrongDirectory):
             owned(tmp_path / name, ours).claim()
-    for name in ("ours", "empty"):
+    write_step(owned(tmp_path / "used", ours), SCHEMA, Save(1, 1))
+    for name in ("used", "empty"):
         owned(tmp_path / name, ours).claim()
         assert Shards(tmp_path / name).labels() == {"aa"}
 

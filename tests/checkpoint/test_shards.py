@@ -21,8 +21,8 @@ from meshcut.checkpoint import (
     Schema,
     Shards,
     digest,
+    safetensors_header,
 )
-from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.shards import schema, shard_file
 from meshcut.checkpoint.shards.shard_file import ReadAhead
 from meshcut.errors import BadInput

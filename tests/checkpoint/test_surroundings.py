@@ -1,10 +1,8 @@
 """Saved state in unkind surroundings: reads that fail for a while, other users, and odd places to export to."""
 
 import errno
-import fcntl
 import os
 import stat
-import struct
 from pathlib import Path
 
 import pytest
@@ -18,11 +16,9 @@ from meshcut.checkpoint import (
     Schema,
     Shards,
     Unreachable,
-    is_live,
     lock_run,
     open_log,
     read_saved,
-    refuse_if_live,
     remember_etcd,
 )
 from meshcut.cli.etcd import etcd_settings
@@ -92,19 +88,6 @@ def test_only_those_who_can_write_to_a_run_can_open_its_lock(tmp_path, directory
     tmp_path.chmod(directory)
     with lock_run(tmp_path):
         assert stat.S_IMODE((tmp_path / "lock").stat().st_mode) == lock
-
-
-def test_a_read_lock_on_an_old_readable_lock_file_blocks_neither_training_nor_collection(tmp_path):
-    (tmp_path / "lock").touch()
-    (tmp_path / "lock").chmod(0o644)
-    with open(tmp_path / "lock") as stranger:
-        fcntl.fcntl(stranger, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0))
-        refuse_if_live(tmp_path)
-        with lock_run(tmp_path):
-            log = saved_run(tmp_path)
-            save_step(log, Shards(tmp_path), 2, keep=1)
-            assert [save.step for save in Shards(tmp_path).saves()] == [2]
-            assert is_live(tmp_path)
 
 
 def test_status_does_not_say_that_there_is_no_commit_if_the_log_does_not_answer(tmp_path, monkeypatch, capsys):

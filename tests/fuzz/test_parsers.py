@@ -17,8 +17,9 @@ from hypothesis import strategies as st
 
 from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.formats import orbax, safetensors_header
+from meshcut.checkpoint.formats import orbax
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.shards import shard_file
 from meshcut.compiler import Options, cache, compile_function

@@ -12,10 +12,10 @@ import pytest
 
 import meshcut
 from meshcut.checkpoint import open_log
+from meshcut.deploy.slurm.allocation import SubmittedRun
+from meshcut.report.status import run_status
 from meshcut.rpc import Address, Secret
-from meshcut.runtime.launch.allocation import SubmittedRun
 from meshcut.runtime.os.addresses import open_listener
-from meshcut.runtime.telemetry.status import run_status
 from tests.runtime.commands import Command, eventually, train
 
 pytestmark = pytest.mark.processes

@@ -11,8 +11,8 @@ import pytest
 
 from meshcut import checkpoint
 from meshcut.checkpoint import ownership
+from meshcut.report.status import run_status
 from meshcut.runtime.telemetry import bookmark, events, summary
-from meshcut.runtime.telemetry.status import run_status
 from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.runtime.commands import eventually, files_of
 from tests.runtime.test_wrong_directory import point

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from meshcut.checkpoint import Checkpoint, Commit, Machine, Placement, Save
+from meshcut.deploy.slurm.holders import Holders
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
-from meshcut.runtime.launch.holders import Holders
 
 
 def placement(names):

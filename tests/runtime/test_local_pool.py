@@ -35,7 +35,7 @@ def test_a_dead_worker_fails_one_call_and_no_process_is_left():
     with runtime.LocalPool() as workers:
         workers.load(bundle_for(jnp.sum, {"a": 3}))
         started = set(psutil.Process().children(recursive=True)) - before
-        family = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
+        family = [process for process in started if "meshcut.runtime.worker.fork_server" in process.cmdline()]
         next(process for process in family if not process.children()).kill()
         with pytest.raises(MeshcutError, match="killed by SIGKILL"):
             workers.call([X])
@@ -48,7 +48,7 @@ def test_a_dead_fork_server_fails_one_call():
     with runtime.LocalPool() as workers:
         workers.load(bundle_for(jnp.sum, {"a": 2}))
         started = set(psutil.Process().children()) - before
-        (server,) = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
+        (server,) = [process for process in started if "meshcut.runtime.worker.fork_server" in process.cmdline()]
         for process in (*server.children(), server):
             process.kill()
         with pytest.raises(MeshcutError, match="Worker"):
@@ -61,7 +61,7 @@ def test_a_fork_server_that_dies_as_it_is_asked_for_workers_fails_no_call():
     with runtime.LocalPool() as workers:
         workers.load(bundle_for(jnp.max, {"a": 2}))
         started = set(psutil.Process().children()) - before
-        (server,) = [process for process in started if "meshcut.runtime.os.fork_server" in process.cmdline()]
+        (server,) = [process for process in started if "meshcut.runtime.worker.fork_server" in process.cmdline()]
         bundle = bundle_for(jnp.sum, {"a": 2})
         server.suspend()
         threading.Timer(0.5, server.kill).start()

@@ -17,10 +17,10 @@ from dataclasses import fields
 import psutil
 import pytest
 
+from meshcut.deploy.slurm import watcher as slurm_watcher
+from meshcut.deploy.slurm.job import SETTLE_S
+from meshcut.deploy.slurm.node import EXIT_PATIENCE_S
 from meshcut.runtime import TrainResult, read_events
-from meshcut.runtime.launch import slurm_watcher
-from meshcut.runtime.launch.slurm_job import SETTLE_S
-from meshcut.runtime.launch.slurm_node import EXIT_PATIENCE_S
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, eventually, is_gone
@@ -224,7 +224,7 @@ def the_first_node_is_lost_before_any_command_has_started(site):
     for member in site.etcd.processes.values():
         member.kill()
     slurm.run("scontrol", "update", "PartitionName=normal", "State=UP")
-    job.until(lambda: "waiting for the commit log" in job.output and slurm.processes_on("cpu1", "slurm_node"))
+    job.until(lambda: "waiting for the commit log" in job.output and slurm.processes_on("cpu1", "slurm.node"))
     with job.requeued():
         slurm.power_off("cpu0")
         slurm.mark_down("cpu0")
@@ -234,7 +234,7 @@ def the_script_is_killed(site):
     slurm, job = site.start(1), Job(site, *ONE_NODE)
     job.await_commit()
     with job.requeued():
-        for process in slurm.processes_on("cpu0", "launch.slurm_job"):
+        for process in slurm.processes_on("cpu0", "deploy.slurm.job"):
             process.kill()
     job.await_commit()
 
@@ -280,7 +280,7 @@ def the_last_allocation_is_still_alive(site):
     with job.requeued():
         for node in old:
             slurm.slurmd(node).kill()
-            for process in slurm.processes_on(node, "slurm_job"):  # It must not depend on the script.
+            for process in slurm.processes_on(node, "slurm.job"):  # It must not depend on the script.
                 process.suspend()
         slurm.mark_down(*old)
     job.until(lambda: [event for event in job.events("coordinator_started") if event["host"] not in old])

@@ -15,7 +15,6 @@ against the commit's checksums. docs/storage.md describes the files and the fail
 from meshcut.checkpoint.disk import Disk, UncachedDisk
 from meshcut.checkpoint.etcd_settings import (
     Etcd,
-    check_name,
     default_etcd_name,
     name_among_coordinators,
     remember_etcd,
@@ -40,7 +39,7 @@ from meshcut.checkpoint.records import (
     Save,
 )
 from meshcut.checkpoint.replication.copies import CopyService
-from meshcut.checkpoint.run_dir import open_log, read_saved
+from meshcut.checkpoint.run_dir import check_name, open_log, read_saved
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf, Schema

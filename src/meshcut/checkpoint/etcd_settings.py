@@ -63,7 +63,7 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def default_etcd_name(run_dir: str | Path) -> str:
     """Returns the name of a directory's log in etcd: the one that it remembers, or one made from its user and path."""
-    return _remembered_name(run_dir) or f"{os.getuid()}-{os.path.abspath(run_dir)}"
+    return remembered_name(run_dir) or f"{os.getuid()}-{os.path.abspath(run_dir)}"
 
 
 def name_among_coordinators(run_dir: str | Path, secret: Secret) -> str:
@@ -73,28 +73,10 @@ def name_among_coordinators(run_dir: str | Path, secret: Secret) -> str:
     of the job's secret. Two runs can agree in both, which `check_name` finds.
     """
     last_part = os.path.basename(os.path.abspath(run_dir))
-    return _remembered_name(run_dir) or f"{os.getuid()}-{last_part}-{secret.derive('name in etcd')[:6].hex()}"
+    return remembered_name(run_dir) or f"{os.getuid()}-{last_part}-{secret.derive('name in etcd')[:6].hex()}"
 
 
-def check_name(run_dir: str | Path, etcd: Etcd, machine: str, claims: bool) -> None:
-    """Refuses a default name that this machine has claimed for another path. With `claims`, it first claims it."""
-    from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra, which most runs do without.
-
-    if _remembered_name(run_dir):
-        return
-    path = os.fsencode(os.path.abspath(run_dir))
-    paths = EtcdLog(msgspec.structs.replace(etcd, name=f"{etcd.name} on {machine}"))
-    if claims:
-        paths.create(0, path)
-    if (first := paths.read(0) or path) != path:
-        raise BadInput(
-            f"{os.fsdecode(path)} would share its log in etcd with {os.fsdecode(first)}, which has the same name and "
-            "secret. For a new run, give every coordinator an --etcd-name of your choice. If the run has only moved, "
-            f"give --etcd-name {etcd.name}."
-        )
-
-
-def _remembered_name(run_dir: str | Path) -> str | None:
+def remembered_name(run_dir: str | Path) -> str | None:
     """Returns the name that the directory remembers. Damaged settings are ignored, since --etcd is their remedy."""
     with contextlib.suppress(Damaged):
         if remembered := remembered_etcd(run_dir):

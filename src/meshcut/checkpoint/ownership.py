@@ -48,7 +48,11 @@ def check(disk: Disk, run_dir: Path, identity: Identity) -> None:
     if identity.etcd_name is None:
         _check_log_entry(disk, run_dir, identity)
     elif not found:
-        _check_unlabelled_disk(disk, run_dir, identity.etcd_name)
+        try:
+            _check_is_free(disk, run_dir, identity.etcd_name)
+        except WrongDirectory:
+            if not _has_label(disk, run_dir, identity.run):  # Another worker may just have claimed it, and saved.
+                raise
 
 
 def claim(disk: Disk, run_dir: Path, identity: Identity) -> None:
@@ -96,8 +100,8 @@ def _check_log_entry(disk: Disk, run_dir: Path, identity: Identity) -> None:
         raise WrongDirectory(f"{run_dir} holds another run, or a fork of this one: log entry {identity.entry} differs")
 
 
-def _check_unlabelled_disk(disk: Disk, run_dir: Path, etcd_name: str) -> None:
-    """Accepts a directory that is empty, or that names this run's log in etcd although it has no label."""
+def _check_is_free(disk: Disk, run_dir: Path, etcd_name: str) -> None:
+    """Accepts a directory that has no shards, and nothing else of another run."""
     if disk.names(run_dir / "log"):
         raise WrongDirectory(f"{run_dir} belongs to another run, whose commit log is not in etcd")
     try:
@@ -107,5 +111,5 @@ def _check_unlabelled_disk(disk: Disk, run_dir: Path, etcd_name: str) -> None:
     if remembered and remembered.name != etcd_name:
         raise WrongDirectory(f"{run_dir} belongs to another run, whose name in etcd is {remembered.name}")
     shards = run_dir / "shards"
-    if not remembered and any(disk.names(shards / name) for name in disk.names(shards)):
+    if any(disk.names(shards / name) for name in disk.names(shards)):
         raise WrongDirectory(f"{run_dir} holds the shards of an unknown run")

@@ -11,7 +11,7 @@ import typer
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import JsonOption
 from meshcut.errors import MeshcutError
-from meshcut.runtime.telemetry.status import RunStatus, run_status
+from meshcut.report.status import RunStatus, run_status
 from meshcut.sharding import Mesh
 
 STEPS_SHOWN = 12

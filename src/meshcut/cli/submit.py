@@ -14,13 +14,13 @@ from meshcut import rpc
 from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import default_etcd_name
 from meshcut.cli import options as flags
+from meshcut.deploy.slurm import commands as slurm
+from meshcut.deploy.slurm.allocation import SubmittedRun
+from meshcut.deploy.slurm.holders import Holders, describe_wait
+from meshcut.deploy.slurm.watcher import Watcher
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.hardware import find_target
 from meshcut.permissions import is_open_to_strangers, make_own_directory, no_follow
-from meshcut.runtime.launch import slurm
-from meshcut.runtime.launch.allocation import SubmittedRun
-from meshcut.runtime.launch.holders import Holders, describe_wait
-from meshcut.runtime.launch.slurm_watcher import Watcher
 from meshcut.sharding import Mesh
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}

@@ -9,8 +9,8 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
-from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.selection import Selection
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import exposure, resolve_own_path

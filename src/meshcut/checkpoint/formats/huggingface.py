@@ -8,8 +8,8 @@ from pathlib import Path, PurePosixPath
 import msgspec
 import numpy as np
 
+from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish
-from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.formats.export import FOLDER_FILE, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk
-from meshcut.checkpoint.formats import safetensors_header
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput

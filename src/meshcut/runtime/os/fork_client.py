@@ -72,7 +72,7 @@ class ForkServer:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             environment = worker_environment() | _without_other_allocators()
-            self._process = processes.start_module("meshcut.runtime.os.fork_server", [theirs.fileno()], environment)
+            self._process = processes.start_module("meshcut.runtime.worker.fork_server", [theirs.fileno()], environment)
         self._socket.setblocking(False)
         self.pids: dict[int, int] = {}
         """The process id of each child that has been forked and has not exited."""

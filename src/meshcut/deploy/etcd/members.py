@@ -37,14 +37,14 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshcut.checkpoint.etcd import turns, wal
 from meshcut.checkpoint.etcd.certificates import TlsFiles, is_ip, tls_files
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster, holds_runs, member_name
-from meshcut.checkpoint.etcd.data_dir import DataDir
-from meshcut.checkpoint.etcd.log_comparison import approve, ask_log_end, greet_founder, serving_log_end
-from meshcut.checkpoint.etcd.wal import GIVEN_UP, NO_LOG, LogEnd
 from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.deploy.etcd import turns, wal
+from meshcut.deploy.etcd.data_dir import DataDir
+from meshcut.deploy.etcd.log_comparison import approve, ask_log_end, greet_founder, serving_log_end
+from meshcut.deploy.etcd.wal import GIVEN_UP, NO_LOG, LogEnd
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
 from meshcut.rpc.trust import HOW_TO_TRUST

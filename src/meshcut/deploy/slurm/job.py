@@ -8,7 +8,7 @@ It starts one Slurm job step on each node: `meshcut train` on the first two, of 
 - too many allocations have committed nothing, or a later one has taken over (see allocation.py); or
 - it is cancelled.
 
-Whatever else happens, it goes back to the queue. slurm_node.py sees to that if this program's own node is lost.
+Whatever else happens, it goes back to the queue. node.py sees to that if this program's own node is lost.
 """
 
 import argparse
@@ -27,11 +27,11 @@ from typing import TypeVar
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.deploy.slurm import node as slurm_node
+from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of, say
+from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm
+from meshcut.deploy.slurm.node import Orders, Report
 from meshcut.errors import MeshcutError
-from meshcut.runtime.launch import slurm_node
-from meshcut.runtime.launch.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of, say
-from meshcut.runtime.launch.slurm import WAS_KILLED_VARIABLE, ask_slurm
-from meshcut.runtime.launch.slurm_node import Orders, Report
 
 SETTLE_S = 15.0
 """Job steps that are ending for the same reason all end within this time of each other."""
@@ -79,14 +79,14 @@ class _JobStep:
         return None
 
     def report(self) -> Report | None:
-        """Returns how the command under slurm_node.py has ended, or None while it runs."""
+        """Returns how the command under node.py has ended, or None while it runs."""
         has_exited = self.has_exited
         with contextlib.suppress(ValueError):
             return msgspec.json.decode(self.last_line, type=Report)
         return Report() if has_exited else None
 
     def tell(self, orders: Orders | None) -> None:
-        """Tells slurm_node.py what to run, or with None to exit."""
+        """Tells node.py what to run, or with None to exit."""
         assert self._srun.stdin
         with contextlib.suppress(OSError):
             self._srun.stdin.write(msgspec.json.encode(orders) + b"\n")

@@ -30,9 +30,9 @@ from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.run_dir import etcd_log
+from meshcut.deploy.slurm import commands as slurm
+from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError
-from meshcut.runtime.launch import slurm
-from meshcut.runtime.launch.holders import Holders, describe_wait
 from meshcut.runtime.protocol.policy import Policy
 
 MOST_WASTED = 5

@@ -126,7 +126,7 @@ def writer_url(data_dir: Path) -> str | None:
     me, changes = _membership(data_dir)
     for change in changes:
         if change.get(_CHANGE_ACTION, _ACTION_ADD) == _ACTION_ADD and change[_CHANGE_MEMBER] == me:
-            return json.loads(change[_CHANGE_DETAILS])["peerURLs"][0]
+            return str(json.loads(change[_CHANGE_DETAILS])["peerURLs"][0])
     return None
 
 

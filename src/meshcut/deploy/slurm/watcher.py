@@ -17,10 +17,10 @@ import time
 
 import msgspec
 
+from meshcut.deploy.slurm import commands as slurm
+from meshcut.deploy.slurm.allocation import SubmittedRun, say
+from meshcut.deploy.slurm.holders import Holders
 from meshcut.errors import MeshcutError
-from meshcut.runtime.launch import slurm
-from meshcut.runtime.launch.allocation import SubmittedRun, say
-from meshcut.runtime.launch.holders import Holders
 
 ASK_EVERY_S = 10.0
 CONTROLLER_PATIENCE_S = 24 * 3600.0

@@ -7,9 +7,9 @@ import msgspec
 
 from meshcut import checkpoint
 from meshcut.checkpoint.records import Audit
+from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import refuse_if_exposed
-from meshcut.runtime.launch import slurm
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary, summarize
 
 RECENT_FAILURES = 5

@@ -31,8 +31,8 @@ import msgspec
 
 from meshcut.checkpoint.etcd.certificates import TlsFiles
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
-from meshcut.checkpoint.etcd.wal import LogEnd
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.deploy.etcd.wal import LogEnd
 from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 

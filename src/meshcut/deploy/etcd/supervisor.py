@@ -13,11 +13,11 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from meshcut.checkpoint.etcd import proxy, wal
 from meshcut.checkpoint.etcd.client import holds_runs
-from meshcut.checkpoint.etcd.data_dir import DataDir
-from meshcut.checkpoint.etcd.members import Members, has_majority, listen_address
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.deploy.etcd import proxy, wal
+from meshcut.deploy.etcd.data_dir import DataDir
+from meshcut.deploy.etcd.members import Members, has_majority, listen_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import make_own_directory
 from meshcut.rpc import Address

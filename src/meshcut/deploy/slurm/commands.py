@@ -1,7 +1,7 @@
 """Writes a run's Slurm batch script, and talks to Slurm's commands.
 
 Slurm only queues and places the run. Detecting faults and recovering stay with Meshcut, which does it in seconds
-where Slurm takes minutes. The script only runs slurm_job.py, which starts Meshcut on every node.
+where Slurm takes minutes. The script only runs job.py, which starts Meshcut on every node.
 """
 
 import hashlib
@@ -30,7 +30,7 @@ MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
 """The command line that runs this installation of Meshcut."""
 SCRIPT_NAME = "job.sbatch"
 WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
-"""The script sets this when it runs slurm_job.py a second time, only to send the job back to the queue."""
+"""The script sets this when it runs job.py a second time, only to send the job back to the queue."""
 
 _ERRAND_NAME = "meshcut-nodes-for-"
 _FILTERS = ("SQUEUE_", "SINFO_", "SCANCEL_")
@@ -126,7 +126,7 @@ def batch_script(request: Request) -> str:
     ]
     header = [f"#SBATCH {option:26} # {why}" if why else f"#SBATCH {option}" for option, why in options]
     command = [
-        ["set", "--", sys.executable, "-P", "-m", "meshcut.runtime.launch.slurm_job"],
+        ["set", "--", sys.executable, "-P", "-m", "meshcut.deploy.slurm.job"],
         ["--workers", str(request.workers_per_machine), "--spares", str(request.nodes - request.machines)]
         + ["--keep-nodelist"] * bool(request.named_nodes)
         + [f"--failure-domain={request.failure_domain}"] * bool(request.failure_domain),

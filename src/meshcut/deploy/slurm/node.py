@@ -1,4 +1,4 @@
-"""The program that slurm_job.py runs on each node. It runs `meshcut train` or `meshcut agent`, and reports its end.
+"""The program that job.py runs on each node. It runs `meshcut train` or `meshcut agent`, and reports its end.
 
 It starts before that command and outlives it, until the batch script dismisses it or Slurm ends the allocation. So as
 long as the job has a node, something is there to requeue it, even if the script's own node is lost. It also kills the
@@ -25,11 +25,11 @@ from collections.abc import Sequence
 
 import msgspec
 
+from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, Superseded, address_of, say
+from meshcut.deploy.slurm.commands import MESHCUT
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
-from meshcut.runtime.launch.allocation import RETRY_S, Allocation, Superseded, address_of, say
 from meshcut.runtime.launch.result import TrainResult
-from meshcut.runtime.launch.slurm import MESHCUT
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 from meshcut.threads import start_helper
 
@@ -83,7 +83,7 @@ class _Node:
     def __init__(self, allocation: Allocation, position: int, flags: Sequence[str]) -> None:
         self._allocation, self._position, self._flags = allocation, position, flags
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
-        self._process: subprocess.Popen | None = None
+        self._process: subprocess.Popen[bytes] | None = None
         self._was_stopped = False
         self._orders: queue.SimpleQueue[Orders | None] = queue.SimpleQueue()
         self._has_news = threading.Event()
@@ -115,7 +115,7 @@ class _Node:
         _tell_script("")
         return None
 
-    def _start(self, arguments: Sequence[str], listener: socket.socket | None) -> subprocess.Popen:
+    def _start(self, arguments: Sequence[str], listener: socket.socket | None) -> subprocess.Popen[bytes]:
         """Starts the command. Only it keeps the port, so that callers are refused once it has ended."""
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []
@@ -130,7 +130,7 @@ class _Node:
             self._process.terminate()
         return self._process
 
-    def _await_exit(self, process: subprocess.Popen) -> int:
+    def _await_exit(self, process: subprocess.Popen[bytes]) -> int:
         """Returns the command's exit code. One that has finished the run and then hangs is killed, and counts as 0."""
         had_finished = False
         while True:
@@ -165,7 +165,7 @@ class _Node:
         for line in reversed(re.findall(r'\{"fits": .*\}$', tail, re.MULTILINE)):
             with contextlib.suppress(ValueError, TypeError):
                 TrainResult(**json.loads(line))
-                return line
+                return str(line)
         return ""
 
     def _watch_slurm(self) -> None:
@@ -179,7 +179,7 @@ class _Node:
                 self._allocation.require_holders()
         self._leave(signal.SIGTERM)
 
-    def _watch_for_successor(self, process: subprocess.Popen) -> None:
+    def _watch_for_successor(self, process: subprocess.Popen[bytes]) -> None:
         records = self._allocation.run.open_records()
         try:
             while True:

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from meshcut.checkpoint.disk import Disk, publish
-from meshcut.checkpoint.etcd import wal
+from meshcut.deploy.etcd import wal
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,8 @@
+"""Runs a job under Slurm, for `meshcut submit`. Start reading at `commands.py`.
+
+commands      writes a run's batch script, and talks to Slurm's commands
+job, node     are what that script runs, and what that runs on each node
+watcher       watches a submitted job from outside, for what none of its own processes is there to do
+allocation    counts a job's allocations, tells an older one to leave, and sends the job back to the queue
+holders       chooses the nodes that an allocation needs for the shards on their disks
+"""
