@@ -23,6 +23,7 @@ from meshcut.checkpoint import (
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
+from meshcut.checkpoint.shards.store import FileStore
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh
@@ -225,7 +226,7 @@ async def test_a_read_only_disk_offers_its_copies(machines, monkeypatch):
 async def test_a_failing_disk_is_passed_over_and_a_bad_original_is_not_copied(machines, _):
     save = Save(1, 1)
     checksum = machines.shards[0].write(SCHEMA, save, 0, blocks_of(SCHEMA, state_at(SCHEMA, 1), 0))
-    machines.shards[1]._disk = FragileDisk(fail_at=4, failure=OSError)
+    machines.shards[1].store = FileStore(machines.shards[1].run_dir, FragileDisk(fail_at=4, failure=OSError))
     await machines.services[0].replicate(machines.log.placement, save, {0: checksum})
     assert machines.holders(save, 0) == [0, 2]
 

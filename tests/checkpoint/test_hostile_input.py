@@ -81,7 +81,7 @@ NOWHERE = st.builds(rpc.Address, st.just("127.0.0.1"), st.sampled_from([-1, 0, 2
 REQUESTS = (
     st.builds(peers.GetSize, SAVES, NUMBERS)
     | st.builds(peers.GetBytes, SAVES, NUMBERS, NUMBERS, NUMBERS)
-    | st.builds(peers.PinSaves, SAVES | st.none())
+    | st.builds(peers.PinSaves, st.lists(SAVES, max_size=3).map(tuple) | st.none())
     | st.builds(peers.Pull, SAVES, NUMBERS, NUMBERS, st.builds(checkpoint.Machine, st.just("m"), NOWHERE, st.just(())))
 )
 

@@ -6,8 +6,9 @@ import textwrap
 
 import pytest
 
-from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
+from meshcut.checkpoint import CommitLog, CopyService, Retained
 from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.shards.store import FileStore
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.coordinator.membership import Membership
@@ -21,7 +22,7 @@ MOST_SEEDS = 2000
 
 BUGS = {
     "a shard's directory is not synced": (
-        (Shards, "_sync_root", "self._disk.sync_directory(self._root)", "pass"),
+        (FileStore, "_sync_root", "self._disk.sync_directory(self._root)", "pass"),
         "durability",
     ),
     "a save is reported before it is copied": (

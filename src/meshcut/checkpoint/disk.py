@@ -50,6 +50,16 @@ class Disk:
         """Returns the file's length in bytes."""
         return os.stat(path).st_size
 
+    def version(self, path: Path) -> str:
+        """Returns the file's inode, its size, and when it was last changed."""
+        status = os.stat(path)
+        return f"{status.st_ino}:{status.st_size}:{status.st_ctime_ns}"
+
+    def drop_cache(self, path: Path) -> None:
+        """Evicts the file from the page cache, if it can."""
+        with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def free_bytes(self, path: Path) -> int | None:
         """Returns how much more the file system of this path can take, or None if it does not say."""
         status = os.statvfs(path)

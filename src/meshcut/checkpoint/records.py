@@ -77,6 +77,11 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
         return Save(self.generation, self.step)
 
     @property
+    def saves(self) -> tuple[Save, ...]:
+        """The saves whose files a reader of this commit needs."""
+        return (self.save,)
+
+    @property
     def shards(self) -> dict[int, int]:
         """The checksum of each shard by rank, leaving out the ranks that had nothing to save."""
         by_rank = enumerate(_CHECKSUM.iter_unpack(self.checksums))
