@@ -5,6 +5,7 @@
 The named passes always run. A *rewrite* is a pass that trades one cost for another, such as memory for
 arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
 
+    attention/  replaces plain attention by one fused operation
     remat/      recomputes activations in the backward pass
     tiling/     loops over tiles of large temporaries, or over microbatches
     rerolling/  turns unrolled layers back into scans
@@ -13,6 +14,7 @@ arithmetic. The compiler chooses among them (compiler.frontier.py), and stores i
 CONTRIBUTING.md shows how to add a pass.
 """
 
+from meshcut.passes.attention import FuseAttention
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.decide_once import DecideOnce
 from meshcut.passes.remat.branches import RematerializeBranches
@@ -28,7 +30,8 @@ from meshcut.passes.tiling.microbatches import Microbatch
 from meshcut.passes.tiling.temporaries import TileTemporaries
 
 Rewrite = (
-    KeepActivations
+    FuseAttention
+    | KeepActivations
     | TileTemporaries
     | MergeRowSlices
     | Microbatch
@@ -44,6 +47,7 @@ Rewrite = (
 __all__ = [
     "AddReshardPoints",
     "DecideOnce",
+    "FuseAttention",
     "KeepActivations",
     "MergeRowSlices",
     "Microbatch",

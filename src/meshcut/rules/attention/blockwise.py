@@ -186,9 +186,9 @@ def _highest_masked_score(whole: Block, form: Form) -> Array:
     sizes = [jnp.abs(each).max().astype(np.float32) for each in whole.operands]
     ceiling = jnp.asarray(form.fill, np.float32)
     if form.adds_fill:
-        bias = form.extras(whole.extras).bias
         ceiling += abs(form.scale) * whole.operands[0].shape[-1] * sizes[0] * sizes[1]
-        ceiling += 0 if bias is None else bias.max()
+    if (bias := form.extras(whole.extras).bias) is not None and (form.adds_fill or form.biases_fill):
+        ceiling += bias.max()
     return jnp.where(jnp.isfinite(jnp.stack(sizes)).all(), ceiling, np.nan)
 
 

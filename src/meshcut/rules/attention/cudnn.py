@@ -21,13 +21,11 @@ from jax import lax
 from meshcut import jax_compat
 from meshcut.rules.attention import blockwise, plain
 from meshcut.rules.attention.blockwise import Block
-from meshcut.rules.attention.operation import VANISHING, Form
+from meshcut.rules.attention.operation import ABSORBING_FILL, VANISHING, Form
 from meshcut.rules.attention.plain import Array, Rows, beside_out
 from meshcut.target import Gpu
 
 HIGHEST_FILL = -9900
-ABSORBING_FILL = -9e8
-"""Adding a fill as low as this rounds an ordinary score away."""
 SMALLEST_SIDE, LARGEST_SIDE = 2048, 8192
 """The limits of a block's side. A bias grows with its square, and so does the workspace of the deterministic backward
 kernel before cuDNN 9.25."""

@@ -25,6 +25,8 @@ DTYPES = ("float32", "bfloat16", "float16")
 """The types that `q`, `k` and `v` may have. All three have the same, and the scores are always float32."""
 VANISHING = 104
 """A score that lies this far below the largest of its row has a weight of exactly zero in float32."""
+ABSORBING_FILL = -9e8
+"""A fill as low as this is below any ordinary score, and rounds one away if it is added to it."""
 
 
 class Range(NamedTuple, Generic[T]):
@@ -70,6 +72,8 @@ class Form(NamedTuple):
     """The score of a key that is not allowed. No gradient passes through it."""
     adds_fill: bool = False
     """Whether that score is `x + fill` instead, which does pass a gradient."""
+    biases_fill: bool = False
+    """Whether that score is `fill + bias` instead."""
     zeroes_empty_rows: bool = False
     """Whether a row whose scores are all minus infinity gives zeros. Otherwise it gives NaN."""
     precision: Any = None

@@ -82,7 +82,7 @@ def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form) -> Array:
         scores += bias
     if (mask := allowed(extras, form)) is None:
         return scores
-    fill = np.float32(form.fill)
+    fill = bias + np.float32(form.fill) if bias is not None and form.biases_fill else np.float32(form.fill)
     return jnp.where(mask, scores, scores + fill if form.adds_fill else fill)
 
 

@@ -1,0 +1,195 @@
+"""Turns the steps that mask and bias some scores into the one mask and the one bias of the fused operation.
+
+Libraries pass masks around as booleans, as ones and zeros, or as zeros and -1e9, and combine them by `&`, `*` or
+`where`. All of those are arrays with two values. So each is read as a `Choice`, by trying its operation on both values.
+"""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.ir import Op
+from meshcut.ir.build import constant
+from meshcut.passes.attention.algebra import Biasing, Exponential, Masking, Test
+from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.layouts import NotAttention, View, of_operand, view_of
+from meshcut.passes.attention.matching import Axes
+from meshcut.passes.attention.ranges import Between, RangeReader
+from meshcut.passes.attention.sampling import ELEMENTWISE, apply, static_array
+from meshcut.rules.attention.operation import ABSORBING_FILL, Band, Form
+
+MOST_DEPTH = 32
+Condition = Band | Between | Test
+
+
+class Choice(NamedTuple):
+    """An array that is `inside` where all the tests hold, and `outside` elsewhere."""
+
+    tests: tuple[Test, ...]
+    inside: np.ndarray
+    outside: np.ndarray
+
+    def spellings(self) -> list["Choice"]:
+        """Returns this and, if it has just one test, the same array in terms of the opposite test."""
+        if len(self.tests) != 1:
+            return [self]
+        return [self, Choice((Test(self.tests[0].view, not self.tests[0].holds),), self.outside, self.inside)]
+
+
+class Masks(NamedTuple):
+    """The fused operation's form, and the arrays from which its extra operands are to be made."""
+
+    form: Form
+    biases: list[Biasing]
+    tests: list[Test]
+    ranges: list[Between]
+    """The ranges that follow the band, if the form has one."""
+
+
+class _Mask(NamedTuple):
+    conditions: list[Condition]
+    fill: float
+
+
+class MaskReader:
+    """Reads the masks of attentions that have the same axes. Unrolled layers share theirs, so it keeps its results."""
+
+    def __init__(self, index: Index, axes: Axes):
+        self._index, self._axes, self._ranges = index, axes, RangeReader(index, axes)
+        self._choices: dict[View, Choice | None] = {}
+        self._conditions: dict[Test, Condition] = {}
+
+    def read(self, scores: Exponential) -> Masks:
+        """Returns the masks of some scores. Raises NotAttention if one fill cannot describe them."""
+        steps = [part for step in scores.steps for part in self._parts(step)]
+        biases = [step for step in steps if isinstance(step, Biasing)]
+        masks = [self._replacing(step) for step in steps if isinstance(step, Masking)]
+        form = Form(scores.scale, adds_fill=not masks)
+        if not masks:
+            masks, biases = self._added(biases)
+        elif not self._can_join(masks, are_added=False):
+            raise NotAttention("its masks give different scores to the keys that they hide")
+        elif biases and np.isfinite(masks[0].fill):
+            order = [kind for kind, _ in itertools.groupby(map(type, steps))]
+            if len(order) > 2:
+                raise NotAttention("it adds biases both before and after a mask")
+            form = form._replace(biases_fill=order[-1] is Biasing)
+        if not (fill := max((mask.fill for mask in masks), default=-np.inf)) < 1:
+            raise NotAttention(f"it gives a score of {fill:g} to the keys that it hides")
+
+        conditions = [condition for mask in masks for condition in mask.conditions]
+        tests = [each for each in conditions if isinstance(each, Test)]
+        ranges = [each for each in conditions if isinstance(each, Between)]
+        band = _intersection(conditions)
+        form = form._replace(
+            has_bias=bool(biases),
+            has_mask=bool(tests),
+            ranges=len(ranges) + (band is not None),
+            fill=fill,
+            adds_fill=form.adds_fill and bool(masks),
+            band=band,
+            density=max(float(self._keys_seen(band).mean()), 1) / self._axes.keys.size,
+            may_have_empty_rows=self._may_have_empty_rows(conditions),
+        )
+        return Masks(form, biases, tests, ranges)
+
+    def _parts(self, step: Masking | Biasing, depth: int = 3) -> list[Masking | Biasing]:
+        """Takes apart a bias that is a sum, since its terms may be masks, and drops one that is zero."""
+        if isinstance(step, Masking):
+            return [step]
+        if choice := self._choice(step.view):
+            return [] if choice.inside == 0 == choice.outside else [step]
+        op = self._index.producer(step.view.value)
+        if not op or op.name not in ("add", "sub") or not depth:
+            return [step]
+        factors = step.factor, step.factor if op.name == "add" else -step.factor
+        terms = map(Biasing, self._operands(op, step.view), factors)
+        return [part for term in terms for part in self._parts(term, depth - 1)]
+
+    def _replacing(self, step: Masking) -> _Mask:
+        choice = self._choice(step.test.view)
+        fitting = (x for x in (choice.spellings() if choice else ()) if x.inside == step.test.holds)
+        return _Mask(self._described(next((each.tests for each in fitting), (step.test,))), step.fill)
+
+    def _added(self, biases: list[Biasing]) -> tuple[list[_Mask], list[Biasing]]:
+        """Finds the biases that are zero or one negative number, and returns those as masks and the rest as they are."""
+        masks: dict[int, _Mask] = {}
+        for number, bias in enumerate(biases):
+            choice = self._choice(bias.view)
+            for tests, inside, outside in choice.spellings() if choice else ():
+                if inside == 0 and (fill := float(outside) * bias.factor) < 0:
+                    masks[number] = _Mask(self._described(tests), fill)
+        if not self._can_join(list(masks.values()), are_added=True):
+            largest = max(masks, key=lambda number: biases[number].view.has(self._axes.queries))
+            masks = {largest: masks[largest]}
+        return list(masks.values()), [bias for number, bias in enumerate(biases) if number not in masks]
+
+    def _can_join(self, masks: list[_Mask], are_added: bool) -> bool:
+        """Returns whether the highest fill can serve all the masks. Low ones differ only in rows that see no key."""
+        fills = {mask.fill for mask in masks}
+        if len(masks) < 2 or fills == {-np.inf} or (len(fills) == 1 and not are_added):
+            return True
+        conditions = [condition for mask in masks for condition in mask.conditions]
+        return all(fill <= ABSORBING_FILL for fill in fills) and not self._may_have_empty_rows(conditions)
+
+    def _described(self, tests: tuple[Test, ...]) -> list[Condition]:
+        for test in tests:
+            if test not in self._conditions:
+                self._conditions[test] = self._ranges.read(test)
+        return [self._conditions[test] for test in tests]
+
+    def _keys_seen(self, band: Band | None) -> np.ndarray:
+        rows, keys = np.arange(self._axes.queries.size), self._axes.keys.size
+        lowest, highest = band or (-len(rows), keys)
+        return np.asarray(np.maximum(np.minimum(rows + highest + 1, keys) - np.maximum(rows + lowest, 0), 0))
+
+    def _may_have_empty_rows(self, conditions: list[Condition]) -> bool:
+        if all(isinstance(each, Band) for each in conditions):
+            return not self._keys_seen(_intersection(conditions)).all()
+        return not all(map(self._ranges.allows_diagonal, conditions))
+
+    def _operands(self, op: Op, view: View) -> list[View]:
+        return [view_of(self._index, operand, of_operand(operand, view.layout)) for operand in op.operands]
+
+    def _choice(self, view: View, depth: int = MOST_DEPTH) -> Choice | None:
+        """Reads an array that has at most two values. A boolean one always does, if only as a test of itself."""
+        if view not in self._choices:
+            op, found = self._index.producer(view.value), None
+            if op and op.name in ELEMENTWISE and depth:
+                operands = (self._choice(each, depth - 1) for each in self._operands(op, view))
+                known = [each for each in itertools.takewhile(bool, operands) if each]
+                found = _combined(op, known) if len(known) == len(op.operands) else None
+            if not found and (view.value.dtype != np.bool_ or view.value.type.size == 1):
+                found = self._known_choice(view)
+            if not found and view.value.dtype == np.bool_:
+                found = Choice((Test(view, True),), np.asarray(True), np.asarray(False))
+            self._choices[view] = found
+        return self._choices[view]
+
+    def _known_choice(self, view: View) -> Choice | None:
+        if (array := static_array(self._index, view.value)) is None:
+            return None
+        first = np.asarray(array.flat[0])
+        if (is_first := array == first).all():
+            return Choice((), first, first)
+        second, test = np.asarray(array.flat[is_first.argmin()]), constant(is_first)
+        is_either = (is_first | (array == second)).all()
+        return Choice((Test(View(test, view.layout, test), True),), first, second) if is_either else None
+
+
+def _combined(op: Op, operands: list[Choice]) -> Choice | None:
+    """Applies an operation to choices, if it gives one value where all their tests hold and another everywhere else."""
+    for spelling in itertools.product(*(each.spellings() for each in operands)):
+        cases = itertools.product(*([x.inside, x.outside] if x.tests else [x.inside] for x in spelling))
+        inside, *others = (apply(op, *case) for case in cases)
+        if all(other == inside for other in others):
+            return Choice((), inside, inside)
+        if all(other == others[0] for other in others):
+            return Choice(tuple(dict.fromkeys(test for each in spelling for test in each.tests)), inside, others[0])
+    return None
+
+
+def _intersection(conditions: list[Condition]) -> Band | None:
+    bands = [each for each in conditions if isinstance(each, Band)]
+    return Band(max(band.lowest for band in bands), min(band.highest for band in bands)) if bands else None

@@ -1,0 +1,131 @@
+"""Reads one test of a mask as a band or a range (rules/attention/operation.py), which need no array of all the pairs.
+
+The test is taken apart into terms that vary with the query or with the key, but not with both. So `i - j < 128` and
+`j > i - 128` are the same band, and `document[i] == document[j]` is a range whose bounds come from the batch.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.ir import Op
+from meshcut.passes.attention.algebra import Test
+from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.layouts import Digit, View, digits_of, of_operand, view_of
+from meshcut.passes.attention.matching import Axes
+from meshcut.passes.attention.sampling import static_array
+from meshcut.rules.attention.operation import Band
+
+Terms = Sequence[tuple[int, View]]
+"""A sum of arrays, each with a sign."""
+
+_LIMITS = {"eq": (0, 0), "ge": (0, np.inf), "gt": (1, np.inf), "le": (-np.inf, 0), "lt": (-np.inf, -1)}
+"""The values of the whole number `a - b` for which each comparison of `a` with `b` holds."""
+_OPPOSITES = {"ne": "eq", "ge": "lt", "gt": "le", "le": "gt", "lt": "ge"}
+_EXACT_IN_FLOAT32 = 1 << 22
+
+
+class Between(NamedTuple):
+    """The test `lowest <= position - sum(base) <= highest`. The position is 0 if absent, and a limit may be infinite."""
+
+    position: View | None
+    base: Terms
+    lowest: float
+    highest: float
+
+
+class RangeReader:
+    """Reads the tests of one attention."""
+
+    def __init__(self, index: Index, axes: Axes):
+        self._index, self._queries, self._keys = index, axes.queries, axes.keys
+
+    def read(self, test: Test) -> Band | Between | Test:
+        """Returns the simplest description of a test, which may be the test itself."""
+        view, wanted = test.view, int(test.holds)
+        if not view.has(self._queries):
+            return Between(view, (), wanted, wanted)
+        if not view.has(self._keys):
+            return Between(None, [(1, view)], -wanted, -wanted)
+        return self._comparison(test) or self._known_band(test) or test
+
+    def allows_diagonal(self, found: Band | Between | Test) -> bool:
+        """Returns whether it is certain that each query may see the key at its own position."""
+        if isinstance(found, Test) or self._queries.size != self._keys.size or not found.lowest <= 0 <= found.highest:
+            return False
+        if isinstance(found, Band):
+            return True
+        if found.position is None:
+            return False
+        dims = (tuple(self._queries if each == self._keys else each for each in dim) for dim in found.position.layout)
+        return list(found.base) == [(1, View(found.position.identity, tuple(dims), found.position.value))]
+
+    def _operands(self, op: Op, view: View) -> list[View]:
+        return [view_of(self._index, operand, of_operand(operand, view.layout)) for operand in op.operands]
+
+    def _comparison(self, test: Test) -> Band | Between | None:
+        op = self._index.producer(test.view.value)
+        if not op or (name := op.name if test.holds else _OPPOSITES.get(op.name, "")) not in _LIMITS:
+            return None
+        (first, second), (lowest, highest) = self._operands(op, test.view), _LIMITS[name]
+        inner = self._index.producer(first.value)
+        if inner and inner.name == "abs" and lowest == -np.inf and (line := self._line([(1, second)], None)):
+            reach = line[1] + highest
+            terms, lowest, highest = self._terms(1, *self._operands(inner, first)), -reach, reach
+        else:
+            terms = [*self._terms(1, first), *self._terms(-1, second)]
+
+        by_key = [term for term in terms if term[1].has(self._keys)]
+        numbers = [term for term in terms if self._line([term], None)]
+        by_query = [term for term in terms if term not in by_key and term not in numbers]
+        if any(view.has(self._queries) for _, view in by_key):
+            return None
+        _, offset = self._line(numbers, None) or (0, 0)
+        keys, queries = self._line(by_key, self._keys), self._line(by_query, self._queries)
+        if keys and queries and keys[0] * queries[0] == -1:
+            limits = sorted(keys[0] * (limit - offset - keys[1] - queries[1]) for limit in (lowest, highest))
+            return self._band(*limits) if lowest <= highest else None
+        if len(by_key) == 1 and lowest <= highest and all(np.can_cast(x.value.dtype, np.int32) for _, x in terms):
+            ((sign, position),) = by_key
+            limits = sorted(sign * (limit - offset) for limit in (lowest, highest))
+            return Between(position, [(-sign * each, view) for each, view in by_query], *limits)
+        return None
+
+    def _terms(self, sign: int, view: View) -> Terms:
+        """Takes apart a sum that varies with both the query and the key, if its type is wide enough not to wrap."""
+        op, dtype = self._index.producer(view.value), view.value.dtype
+        if op and view.has(self._queries) and view.has(self._keys) and dtype.kind in "if" and dtype.itemsize >= 4:
+            is_exact_cast = op.name == "convert_element_type" and np.can_cast(op.operands[0].dtype, dtype)
+            if signs := (1,) if is_exact_cast else {"add": (1, 1), "sub": (1, -1), "neg": (-1,)}.get(op.name):
+                parts = zip(signs, self._operands(op, view), strict=True)
+                return [term for each, operand in parts for term in self._terms(sign * each, operand)]
+        return [(sign, view)]
+
+    def _line(self, terms: Terms, along: Digit | None) -> tuple[int, int] | None:
+        """Returns the slope and the first value of a sum of known whole numbers, if it is linear in one digit."""
+        total = np.zeros(along.size if along else 2)
+        for sign, view in terms:
+            is_along = digits_of(view.layout) in ([], [along])
+            if (array := static_array(self._index, view.value) if is_along else None) is None:
+                return None
+            numbers = array.astype(np.float64).ravel()
+            if not (abs(numbers) < _EXACT_IN_FLOAT32).all() or (numbers % 1).any():
+                return None
+            total += sign * numbers
+        slopes = np.unique(np.diff(total))
+        return (int(slopes[0]), int(total[0])) if len(slopes) == 1 else None
+
+    def _known_band(self, test: Test) -> Band | None:
+        """Looks at every element of a mask that is known when compiling, however it was made."""
+        digits = digits_of(test.view.layout)
+        if set(digits) != {self._queries, self._keys} or (array := static_array(self._index, test.view.value)) is None:
+            return None
+        allowed = array.reshape([digit.size for digit in digits]) == test.holds
+        allowed = allowed if digits[0] == self._queries else allowed.T
+        offsets = np.flatnonzero(np.concatenate([allowed[:0:-1, 0], allowed[0]])) + 1 - self._queries.size
+        is_band = offsets.size and (np.diff(offsets) == 1).all() and (allowed[1:, 1:] == allowed[:-1, :-1]).all()
+        return self._band(offsets[0], offsets[-1]) if is_band else None
+
+    def _band(self, lowest: float, highest: float) -> Band:
+        return Band(int(max(lowest, 1 - self._queries.size)), int(min(highest, self._keys.size - 1)))

@@ -1,0 +1,206 @@
+"""Adds the fused operations for a match to the graph, with the code that arranges their operands and results."""
+
+import math
+from collections.abc import Callable, Hashable
+from functools import reduce
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax import lax
+
+from meshcut.ir import Op, Region, Source, Value
+from meshcut.ir.build import constant
+from meshcut.ir.graph import Renaming
+from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.layouts import (
+    FEATURE,
+    Layout,
+    MatmulDims,
+    NotAttention,
+    View,
+    after_move,
+    cut,
+    digits_of,
+    overlaps,
+)
+from meshcut.passes.attention.masks import Masks
+from meshcut.passes.attention.matching import Match, Result
+from meshcut.passes.attention.ranges import Between
+from meshcut.passes.base import shared_table
+from meshcut.passes.tracing import instantiate, trace
+from meshcut.rules.attention.operation import DTYPES, Band, Extras, Form, Range, attention_backward_p, attention_p
+
+Array = jax.Array
+
+
+def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tuple[Op, Renaming]:
+    """Returns the new forward operation, and the value that is to replace each of the match's results."""
+    seed, dtype = found.extent.seed, _dtype_of(found)
+    first, gradients = found.results[0], [each for each in found.results if each.name != "out"]
+    regions = {index.home[each.value] for each in gradients}
+    if index.home[first.value] is not index.home[seed.results[0]] or len(regions) > 1:
+        raise NotAttention("its matmuls lie in different loops")
+    zero = constant(np.zeros((), dtype))  # A recomputation that serves only `dv` reads no values.
+    inputs = {"v": View(zero, (), zero)} | found.inputs
+
+    ahead = _Writer(index, found, index.home[first.value], seed.source, dtype)
+    form, extras = ahead.extras(masks_of(first))
+    out, *statistics = ahead.call(_forward, form, *(ahead.operand(name, inputs[name]) for name in "qkv"), *extras)
+    made = {"out": out}
+    if gradients:
+        behind = _Writer(index, found, regions.pop(), gradients[-1].matmul.source, dtype)
+        inputs |= {name: view for each in gradients for name, view in each.inputs.items()}
+        inputs["out"] = _saved_out(index, first, dtype) or View(out, ahead.layout("out"), out)
+        q, k, v, saved, dout = (behind.operand(name, inputs[name]) for name in ("q", "k", "v", "out", "dout"))
+        form, extras = behind.extras(masks_of(gradients[-1]))
+        results = behind.call(_backward, form, q, k, v, saved, *statistics, dout, *extras)
+        made.update(zip(("dq", "dk", "dv"), results, strict=True))
+    renaming = {}
+    for each in found.results:
+        writer = _Writer(index, found, index.home[each.value], each.matmul.source, dtype)
+        renaming[each.value] = writer.result(each, made[each.name])
+    forward = index.producer(out)
+    assert forward
+    return forward, renaming
+
+
+def _dtype_of(found: Match) -> Any:
+    """Returns the type of the operands. It is narrow only if every input is, and every result is rounded to it."""
+    inputs = [view.value.dtype for view in found.inputs.values()]
+    inside = [value.dtype for value in found.extent.layouts]
+    if other := next((dtype for dtype in inside if dtype.name not in DTYPES), None):
+        raise NotAttention(f"it computes in {other}")
+    if min(dtype.itemsize for dtype in inside) < min(dtype.itemsize for dtype in inputs):
+        raise NotAttention("it rounds its scores or weights to a narrower type than any of its operands")
+    dtypes = {*inputs, *(each.value.dtype for each in found.results)}
+    return inputs[0] if len(dtypes) == 1 and inputs[0].name in DTYPES else np.dtype(np.float32)
+
+
+def _saved_out(index: Index, result: Result, dtype: Any) -> View | None:
+    """Returns the form of `out` that the backward pass reads already, so that it need not be kept a second time."""
+    forms = [(result.value, result.layout)] if (result.name, result.factor) == ("out", 1) else []
+    for value, layout in forms if result.value.dtype == dtype else ():
+        for op in filter(None, index.users(value)):
+            if op.source.is_backward:
+                return View(value, layout, value)
+            if (moved := after_move(op, layout)) is not None:
+                forms.append((op.results[0], moved))
+    return None
+
+
+class _Writer:
+    """Writes operations into one region."""
+
+    def __init__(self, index: Index, found: Match, region: Region, source: Source, dtype: Any):
+        self._index, self._found, self._region, self._source, self._dtype = index, found, region, source, dtype
+
+    def call(self, function: Callable[..., Any], option: Hashable, *operands: Value) -> list[Value]:
+        """Adds the code of `function(option, *operands)`, which is traced once for all layers."""
+        traces, types = shared_table("attention"), tuple(operand.type for operand in operands)
+        if (function, option, types) not in traces:
+            traces[function, option, types] = trace(lambda *arrays: function(option, *arrays), types)
+        ops: list[Op] = []
+        names = [self._index.name_in(self._region, operand) for operand in operands]
+        results = instantiate(traces[function, option, types], names, self._source, ops)
+        self._index.add(self._region, ops)
+        return results
+
+    def layout(self, name: str) -> Layout:
+        """Returns the layout of one of the fused operation's operands or results."""
+        seed = self._found.extent.seed
+        if name in ("q", "k", "dq", "dk"):
+            return self._found.axes.of(
+                name, math.prod(seed.operands[0].shape[x] for x in MatmulDims.of(seed, 0).summed)
+            )
+        layouts = [view.layout for each, view in self._found.inputs.items() if each in ("v", "dout")]
+        layouts += [each.layout for each in self._found.results if each.name in ("out", "dv")]
+        ends = (x.stride * x.size for layout in layouts for x in digits_of(layout) if x.axis == FEATURE)
+        return self._found.axes.of(name, max(ends, default=1))
+
+    def operand(self, name: str, view: View) -> Value:
+        """Returns an input as the fused operation takes it."""
+        return self.call(_arranged, (view.layout, self.layout(name), self._dtype), view.value)[0]
+
+    def result(self, result: Result, made: Value) -> Value:
+        """Returns what the fused operation has made in the form that the graph had it in."""
+        if not math.isclose(result.factor, 1, rel_tol=1e-7):
+            (made,) = self.call(_sum, ((result.factor,), np.float32), made)
+        return self.call(_arranged, (self.layout(result.name), result.layout, result.value.dtype), made)[0]
+
+    def extras(self, masks: Masks) -> tuple[Form, list[Value]]:
+        """Returns the operation's form, and the operands that bias and mask its scores."""
+        axes, bias, mask = self._found.axes, None, None
+        if masks.biases:
+            arrays = [self._beside_scores(each.view, np.float32) for each in masks.biases]
+            (bias,) = self.call(_sum, (tuple(each.factor for each in masks.biases), np.float32), *arrays)
+        if masks.tests:
+            arrays = [self._beside_scores(each.view, np.bool_) for each in masks.tests]
+            (mask,) = self.call(_all_hold, tuple(each.holds for each in masks.tests), *arrays)
+        ranges = list(map(self._range, masks.ranges))
+        if band := masks.form.band:
+            ranges.insert(0, Range(*self.call(_band, (band, len(axes.scores), axes.queries.size, axes.keys.size))))
+        matmuls = [self._found.extent.seed, *(each.matmul for each in self._found.results)]
+        is_precise = any(op.params["precision"] not in (None, (lax.Precision.DEFAULT,) * 2) for op in matmuls)
+        precision = lax.Precision.HIGHEST if is_precise else None
+        form = masks.form._replace(zeroes_empty_rows=self._found.zeroes_empty_rows, precision=precision)
+        return form, Extras(bias, mask, ranges).flat()
+
+    def _beside_scores(self, view: View, dtype: Any) -> Value:
+        """Lays out an array so that it broadcasts against the scores."""
+        layout = tuple(dim if any(map(view.has, dim)) else () for dim in self._found.axes.scores)
+        return self.call(_arranged, (view.layout, layout, dtype), view.value)[0]
+
+    def _range(self, between: Between) -> Range[Value]:
+        def number(value: float) -> Value:
+            clipped = np.clip(value, np.iinfo(np.int32).min, np.iinfo(np.int32).max)
+            return constant(np.full((1,) * len(self._found.axes.scores), clipped, np.int32))
+
+        def bound(limit: float) -> Value:
+            if not math.isfinite(limit) or not between.base:
+                return number(limit)
+            signs, arrays = zip(*((sign, self._beside_scores(x, np.int32)) for sign, x in between.base), strict=True)
+            return self.call(_sum, ((*signs, 1), np.int32), *arrays, number(limit))[0]
+
+        position = self._beside_scores(between.position, np.int32) if between.position else number(0)
+        return Range(bound(between.lowest), bound(between.highest), position)
+
+
+def _forward(form: Form, *operands: Array) -> Any:
+    return attention_p.bind(*operands, form=form)
+
+
+def _backward(form: Form, *operands: Array) -> Any:
+    return attention_backward_p.bind(*operands, form=form, out_dtype=operands[0].dtype)
+
+
+def _arranged(change: tuple[Layout, Layout, Any], array: Array) -> Array:
+    """Moves an array from one layout to another, repeats it along the digits that it lacks, and converts it."""
+    old, new, dtype = change
+    ours, wanted = cut(digits_of(old), digits_of(new)), cut(digits_of(new), digits_of(old))
+    array = lax.convert_element_type(array, dtype)
+    if ours != wanted:
+        kept = [at for at, digit in enumerate(wanted) if overlaps(old, digit)]
+        array = lax.reshape(array, [digit.size for digit in ours])
+        array = lax.transpose(array, [ours.index(wanted[at]) for at in kept])
+        if len(kept) < len(wanted):
+            array = lax.broadcast_in_dim(array, [digit.size for digit in wanted], kept)
+    return lax.reshape(array, [math.prod(digit.size for digit in dim) for dim in new])
+
+
+def _sum(weighting: tuple[tuple[float, ...], Any], *arrays: Array) -> Array:
+    factors, dtype = weighting
+    pairs = zip(factors, (array.astype(dtype) for array in arrays), strict=True)
+    return reduce(jnp.add, (array if factor == 1 else array * dtype(factor) for factor, array in pairs))
+
+
+def _all_hold(wanted: tuple[bool, ...], *arrays: Array) -> Array:
+    return reduce(jnp.logical_and, (array if holds else ~array for holds, array in zip(wanted, arrays, strict=True)))
+
+
+def _band(geometry: tuple[Band, int, int, int]) -> tuple[Array, Array, Array]:
+    band, rank, queries, keys = geometry
+    rows = lax.broadcasted_iota(np.int32, (*[1] * (rank - 2), queries, 1), rank - 2)
+    columns = lax.broadcasted_iota(np.int32, (*[1] * (rank - 1), keys), rank - 1)
+    return rows + np.int32(band.lowest), rows + np.int32(band.highest), columns
