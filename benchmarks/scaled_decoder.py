@@ -11,9 +11,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "examples"))
 
 import decoder
 
-SEQUENCES_PER_MACHINE = 8
 
-
-def build(mesh):
-    decoder.SIZES["scaled"] = dataclasses.replace(decoder.SIZES["deep"], batch=SEQUENCES_PER_MACHINE * mesh["data"])
+def build(mesh, size="deep", sequences_per_machine="8"):
+    batch = int(sequences_per_machine) * mesh["data"]
+    decoder.SIZES["scaled"] = dataclasses.replace(decoder.SIZES[size], batch=batch)
     return decoder.build("scaled", mesh)
