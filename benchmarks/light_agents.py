@@ -28,8 +28,8 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.admission import greet
+from meshcut.runtime.services.downloads import fetch_commits
 from meshcut.runtime.services.event_loop import EventLoop, connections
-from meshcut.runtime.services.healing import fetch_commits
 from meshcut.runtime.services.starts import PackedStart, StartReceiver
 from meshcut.runtime.telemetry.events import encode_event
 

@@ -13,7 +13,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.audit import AuditRequest, take_up_audit
 from meshcut.runtime.protocol.coordinator.auditing import MACHINES_PATIENCE_S, Auditing
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
-from meshcut.runtime.services.coordinator import answer
+from meshcut.runtime.services.log_requests import answer
 from tests.checkpoint.support import assert_holds_step, small_schema, start_run, write_step
 
 

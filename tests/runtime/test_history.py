@@ -13,6 +13,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint import ownership
 from meshcut.runtime.telemetry import bookmark, events, summary
 from meshcut.runtime.telemetry.status import run_status
+from meshcut.runtime.telemetry.writer import EventWriter
 from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.runtime.commands import eventually, files_of
 from tests.runtime.test_wrong_directory import point
@@ -24,7 +25,7 @@ def test_a_lock_that_is_never_released_does_not_hold_back_each_event(tmp_path, m
     with open(tmp_path / locked, "w") as holder:
         flock(holder, fcntl.LOCK_SH)
         monkeypatch.setattr(fcntl, "flock", lambda *arguments: attempts.append(1) or flock(*arguments))
-        writer = events.EventWriter(tmp_path)
+        writer = EventWriter(tmp_path)
         for step in range(500):
             writer.record("step", {"step": step})
         writer.close()
@@ -40,7 +41,7 @@ def test_the_history_and_its_name_are_synced_while_the_run_goes_on(tmp_path, mon
 
     monkeypatch.setattr(os, "fsync", note)
     monkeypatch.setattr(os, "fdatasync", note)
-    writer, path = events.EventWriter(tmp_path), events.events_path(tmp_path)
+    writer, path = EventWriter(tmp_path), events.events_path(tmp_path)
     try:
         events.append_lines(tmp_path, events.encode_event("abort", {}))  # As a worker does.
         eventually(lambda: synced.get(str(path)) == path.stat().st_size and str(tmp_path) in synced, 30)
@@ -50,11 +51,37 @@ def test_the_history_and_its_name_are_synced_while_the_run_goes_on(tmp_path, mon
     assert synced[str(path)] == path.stat().st_size
 
 
+def commit_of(step: int, run: str = "ab") -> dict:
+    return {"step": step, "digest": "d1", "entry": step + 3, "run": run}
+
+
+def test_a_commit_is_new_if_its_run_or_its_entry_is(tmp_path):
+    for fields in commit_of(1), commit_of(1) | {"slowest": None}, commit_of(1) | {"entry": 9}, commit_of(1, "cd"):
+        writer = EventWriter(tmp_path)
+        writer.record("commit", fields)
+        writer.close()
+    assert [(each["entry"], each["run"]) for each in events.read_events(tmp_path)] == [(4, "ab"), (9, "ab"), (4, "cd")]
+
+
+def test_a_leader_that_wakes_adds_no_commit_that_its_successor_has_reported(tmp_path):
+    sleeper, successor = EventWriter(tmp_path), EventWriter(tmp_path)
+    sleeper.record("commit", commit_of(1)).result()
+    successor.record("commit", commit_of(2))
+    successor.record("commit", commit_of(3)).result()
+    write_steps(tmp_path, range(1, 30_001))
+    summary.move_bookmark(tmp_path)
+    sleeper.record("commit", commit_of(2))
+    (restarted := EventWriter(tmp_path)).merge([events.encode_event("commit", commit_of(2))])
+    for writer in sleeper, successor, restarted:
+        writer.close()
+    assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == [1, 2, 3]
+
+
 def test_lines_that_the_history_has_are_not_added_again(tmp_path):
-    writer, foreign = events.EventWriter(tmp_path), events.encode_event("abort", {"rank": 1})
-    writer.record("commit", {"step": 1})
+    writer, foreign = EventWriter(tmp_path), events.encode_event("abort", {"rank": 1})
+    writer.record("commit", commit_of(1))
     for step in (1, 2, 2):
-        writer.record_if_missing("commit", {"step": step})
+        writer.record("commit", commit_of(step))
         writer.merge([foreign, foreign])
     writer.close()
     assert [event.get("step") for event in events.read_events(tmp_path)] == [1, None, 2]
@@ -70,7 +97,7 @@ def test_every_line_is_json_again_after_a_power_cut_and_the_damage_does_not_spre
     path.write_bytes(events.encode_event("commit", {"step": 1}) + damage)
     follower = events.EventTail(tmp_path)
     for _ in range(2):
-        writer = events.EventWriter(tmp_path)
+        writer = EventWriter(tmp_path)
         writer.merge([foreign, damage.rstrip(b"\n") + b"\n"])
         writer.close()
     assert [json.loads(line)["step"] for line in path.read_text().splitlines()] == [1, 2]
@@ -155,12 +182,12 @@ def test_neither_status_nor_a_new_leader_reads_the_history_before_the_bookmark(t
         return int(Path("/proc/self/io").read_text().split()[1])
 
     write_steps(tmp_path, range(1, 30_001))
-    events.append_lines(tmp_path, events.encode_event("commit", {"step": 30_000}))
+    events.append_lines(tmp_path, events.encode_event("commit", commit_of(30_000)))
     with summary.keeping_summary(tmp_path, ""):
         eventually((tmp_path / "events.summary").exists, 30)
     write_steps(tmp_path, [30_001])
-    before, writer = bytes_read(), events.EventWriter(tmp_path)
-    writer.record_if_missing("commit", {"step": 30_000})
+    before, writer = bytes_read(), EventWriter(tmp_path)
+    writer.record("commit", commit_of(30_000))
     writer.close()
     assert run_status(tmp_path).step == 30_001
     assert bytes_read() - before < events.events_path(tmp_path).stat().st_size / 10

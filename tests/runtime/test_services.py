@@ -8,6 +8,7 @@ import os
 import subprocess
 import threading
 import time
+from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -34,12 +35,13 @@ from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, Outcome, StandingBy, Status, Timing
+from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, StandingBy, Status, Timing
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.agent import AgentService
-from meshcut.runtime.services.coordinator import CoordinatorService, answer
-from meshcut.runtime.services.event_loop import mirror_events
-from meshcut.runtime.telemetry import events
+from meshcut.runtime.services.coordinator import CoordinatorService
+from meshcut.runtime.services.log_requests import answer
+from meshcut.runtime.services.mirroring import CoordinatorMirrors, mirror_events
+from meshcut.runtime.telemetry import events, summary
 from tests.checkpoint.support import run_of, small_schema, start_run
 
 
@@ -241,7 +243,7 @@ def lead(run_dir, requests, others=()) -> list[tuple]:
         with open_listener(rpc.Address()) as listener:
             service, answers = CoordinatorService(setup, listener), []
             service.feed = lambda event: answers.append((event, checkpoint.Shards(run_dir).log_extent()))
-            service._cleanup_thread.submit(released.wait)
+            service._log._cleanup_thread.submit(released.wait)
             for request in (s.BeginGeneration("", True), *requests):
                 await service._ask_log(request)
             released.set()
@@ -257,6 +259,8 @@ def test_a_standby_that_restarts_gets_the_history_again_however_much_it_had_ackn
         secret, connections = rpc.Secret.generate(), asyncio.Queue()
 
         async def stand_by(channel: rpc.Channel) -> None:
+            await channel.receive()
+            channel.send(welcome)
             for _ in range(1000):
                 channel.send(StandingBy())
             await channel.receive()
@@ -265,10 +269,10 @@ def test_a_standby_that_restarts_gets_the_history_again_however_much_it_had_ackn
         welcome = Welcome(start_run(tmp_path, small_schema()).identity)
         config = CoordinatorConfig("program", (0,), 10, num_coordinators=2)
         setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), welcome)
-        standby = await rpc.listen(rpc.Address(), secret, EventLines, stand_by)
+        standby = await rpc.listen(rpc.Address(), secret, Hello | EventLines, stand_by)
         with open_listener(rpc.Address()) as listener, contextlib.closing(standby):
             service = CoordinatorService(setup, listener)
-            service.spawn(service._mirror_to(standby.address))
+            service.spawn(CoordinatorMirrors(setup).keep(standby.address))
             try:
                 async with asyncio.timeout(30):
                     assert await connections.get() is not await connections.get()
@@ -284,7 +288,7 @@ def test_a_history_with_large_metrics_is_mirrored_in_parts_that_a_slow_link_deli
     events.append_lines(tmp_path, b"".join(lines))
     channel = mock.Mock(closed=False, drain=mock.AsyncMock())
     channel.send.side_effect = lambda part: setattr(channel, "closed", lines[-1] in part.lines)
-    asyncio.run(asyncio.wait_for(mirror_events(events.EventTail(tmp_path), channel, lambda _: True), 60))
+    asyncio.run(asyncio.wait_for(mirror_events(tmp_path, "", None, channel), 60))
     parts = [call.args[0].lines for call in channel.send.call_args_list]
     assert [line for part in parts for line in part] == lines
     assert max(len(b"".join(part)) for part in parts) < 1 << 18
@@ -312,37 +316,15 @@ def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
     assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
 
 
-def test_a_commit_is_reported_with_the_time_at_which_its_leader_was_known_to_lead(tmp_path):
-    """A pause may come after the last look at the log, and a successor may report later commits during it."""
-    slept_at = []
-
-    async def scenario() -> None:
-        log = start_run(tmp_path, small_schema())
-        log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
-        config, secret = CoordinatorConfig("program", (0,), 10, num_coordinators=2, copies=2), rpc.Secret.generate()
-        others, welcome = (rpc.Address(),), Welcome(log.identity)
-        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, others, welcome)
-
-        def sleep_and_report(answer) -> None:
-            if isinstance(answer, s.Committed):
-                slept_at.append(time.time())
-                time.sleep(0.01)
-                service.perform(s.Record("commit", {"step": answer.log.step}))
-
-        with open_listener(rpc.Address()) as listener:
-            service = CoordinatorService(setup, listener)
-            service.feed = sleep_and_report
-            await service._ask_log(s.BeginGeneration("", True))
-            await service._ask_log(s.WriteCommit(2, EMPTY_COMMIT.checksums, "digest"))
-            service.perform(s.Record("commit", {"step": 3}))
-            await service.close()
-
-    asyncio.run(scenario())
-    times = {event["step"]: event["time"] for event in events.read_events(tmp_path) if event["event"] == "commit"}
-    assert times[1] <= times[2] <= slept_at[0] < times[3]
+@pytest.mark.parametrize("request_to_log", [EMPTY_COMMIT, s.BeginGeneration("", False)])
+def test_an_answer_is_dated_before_the_last_look_at_the_log(tmp_path, monkeypatch, request_to_log):
+    """A pause may come after that look, and a successor may report later commits during it."""
+    looked_at = []
+    monkeypatch.setattr(checkpoint.CommitLog, "confirm_lead", lambda _: looked_at.append(time.time()))
+    answered, _ = lead(tmp_path, [request_to_log], others=(rpc.Address(),))[-1]
+    assert looked_at[0] <= answered.log.led_at <= looked_at[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is dated when it is written, with no look at the log")
 def test_an_inherited_commit_is_not_dated_after_a_successors_later_one(tmp_path):
     """With local disks the leader reports it as the run ends. It sleeps just before that, and is replaced."""
     here, there = tmp_path / "here", tmp_path / "there"
@@ -350,80 +332,73 @@ def test_an_inherited_commit_is_not_dated_after_a_successors_later_one(tmp_path)
     async def scenario() -> None:
         log = start_run(here, small_schema())
         log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
-        config, secret = CoordinatorConfig("program", (0,), 10, num_coordinators=2, copies=2), rpc.Secret.generate()
+        config, secret = CoordinatorConfig("program", (0,), 1, copies=2), rpc.Secret.generate()
         others, welcome = (rpc.Address(),), Welcome(log.identity)
         setup = CoordinatorSetup(config, b"", secret, "here", str(here), Policy(), None, others, welcome)
+
+        def sleep_before_reporting(effect) -> None:
+            if isinstance(effect, s.Record) and effect.event == "commit":
+                log.refresh()
+                log.begin_generation("successor")
+                log.commit(2, EMPTY_COMMIT.checksums)
+                events.append_lines(there, events.encode_event("commit", {"step": 2}))
+                time.sleep(0.01)
+            CoordinatorService.perform(service, effect)
+
         with open_listener(rpc.Address()) as listener:
             service = CoordinatorService(setup, listener)
-            service.feed = service.finish = lambda _: None
-            await service._ask_log(s.BeginGeneration("", True))
-            log.refresh()
-            log.begin_generation("successor")
-            log.commit(2, EMPTY_COMMIT.checksums)
-            events.append_lines(there, events.encode_event("commit", {"step": 2}))
-            time.sleep(0.01)
-            service.perform(s.Conclude(Outcome(1)))
+            service.perform = sleep_before_reporting
+            await asyncio.wait_for(service.run(asyncio.Event()), 60)
             await service.close()
 
     here.mkdir()
     there.mkdir()
     asyncio.run(scenario())
     history = sorted([*events.read_events(here), *events.read_events(there)], key=lambda event: event["time"])
-    assert [event["step"] for event in history if event["event"] == "commit"] in ([1, 2], [2])
+    assert [event["step"] for event in history if event["event"] == "commit"] == [1, 2]
 
 
-@pytest.mark.parametrize(
-    ("copies", "effects", "reported"),
-    [
-        (None, [], [1]),
-        (2, [], []),
-        (2, [s.Record("commit", {"step": 2}), s.Record("commit", {"step": 3})], [1, 2, 3]),
-        (2, [s.Conclude(Outcome(1))], [1]),
-        (2, [s.Conclude(Outcome(1, unverified="too few machines have come"))], []),
-    ],
-)
-def test_a_new_leader_reports_the_commit_that_it_finds_only_once_that_has_its_copies(
-    tmp_path, copies, effects, reported
-):
-    """The lead may have changed because a disk was lost, and a reported commit must outlast the loss of another."""
+def test_coordinators_that_resume_mirror_only_what_is_new_and_refill_an_empty_disk(tmp_path):
+    secret, folders = rpc.Secret.generate(), [tmp_path / "a", tmp_path / "b"]
 
-    async def scenario() -> None:
-        log = start_run(tmp_path, small_schema())
-        log.commit(EMPTY_COMMIT.step, EMPTY_COMMIT.checksums)
-        config, secret = CoordinatorConfig("program", (0,), 1, copies=copies), rpc.Secret.generate()
-        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), Welcome(log.identity))
-        with open_listener(rpc.Address()) as listener:
-            service = CoordinatorService(setup, listener)
-            service.feed = service.finish = lambda _: None
-            await service._ask_log(s.BeginGeneration("", True))
-            for effect in effects:
-                service.perform(effect)
+    def steps_in(folder) -> list[int]:
+        return [event["step"] for event in events.read_events(folder) if event["event"] == "step"]
+
+    def bytes_read() -> int:
+        return int(Path("/proc/self/io").read_text().split()[1])
+
+    async def mirror(steps: range) -> None:
+        """Adds steps to the first history, and runs both coordinators until the second's echo has come back."""
+        lines = [events.encode_event("step", {"step": step, "metrics": {"x": [0.5] * 200}}) for step in steps]
+        tails = [events.EventTail(folder, from_end=True) for folder in folders]
+        events.append_lines(folders[0], b"".join(lines))
+        listeners, services = [open_listener(rpc.Address()) for _ in folders], []
+        for folder, listener, other in zip(folders, listeners, listeners[::-1], strict=True):
+            config, etcd = CoordinatorConfig("program", (0,), 10, num_coordinators=2), checkpoint.Etcd((), "run")
+            rest = Policy(), etcd, (rpc.Address(*other.getsockname()),), Welcome(checkpoint.Identity("", 0, "", "run"))
+            setup = CoordinatorSetup(config, b"", secret, folder.name, str(folder), *rest)
+            services.append(CoordinatorService(setup, listener))
+        answer = events.encode_event("waiting", {})
+        async with asyncio.timeout(60):
+            while lines[-1] not in tails[1].read():
+                await asyncio.sleep(0.05)
+            events.append_lines(folders[1], answer)
+            while answer not in tails[0].read():
+                await asyncio.sleep(0.05)
+        for service, folder in zip(services, folders, strict=True):
             await service.close()
+            summary.move_bookmark(folder)
 
-    asyncio.run(scenario())
-    assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == reported
-
-
-@pytest.mark.xfail(strict=True, reason="a new leader looks only for the event of the latest commit")
-def test_every_commit_is_reported_although_two_leaders_in_a_row_die_just_after_one(tmp_path):
-    async def scenario() -> None:
-        log = start_run(tmp_path, small_schema())
-        config, secret = CoordinatorConfig("program", (0,), 2, copies=2), rpc.Secret.generate()
-        setup = CoordinatorSetup(config, b"", secret, "here", str(tmp_path), Policy(), None, (), Welcome(log.identity))
-        for step in (1, 2):
-            log.refresh()
-            log.begin_generation("one that dies")
-            log.commit(step, EMPTY_COMMIT.checksums)
-            with open_listener(rpc.Address()) as listener:
-                service = CoordinatorService(setup, listener)
-                service.feed = service.finish = lambda _: None
-                await service._ask_log(s.BeginGeneration("", True))
-                if step == 2:
-                    service.perform(s.Conclude(Outcome(step)))
-                await service.close()
-
-    asyncio.run(scenario())
-    assert [event["step"] for event in events.read_events(tmp_path) if event["event"] == "commit"] == [1, 2]
+    for folder in folders:
+        folder.mkdir()
+    asyncio.run(mirror(range(8000)))
+    before = bytes_read()
+    asyncio.run(mirror(range(8000, 8010)))
+    assert bytes_read() - before < events.events_path(folders[0]).stat().st_size / 10
+    assert steps_in(folders[0]) == steps_in(folders[1]) == list(range(8010))
+    events.events_path(folders[1]).unlink()
+    asyncio.run(mirror(range(8010, 8020)))
+    assert steps_in(folders[0]) == steps_in(folders[1]) == list(range(8020))
 
 
 @pytest.mark.parametrize("is_disk_stuck", [False, True])

@@ -11,7 +11,7 @@ from meshcut.checkpoint import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
 from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.services.healing import fetch_commits, pack_commits
+from meshcut.runtime.services.downloads import fetch_commits, pack_commits
 from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
 
 

@@ -7,7 +7,8 @@ from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.machine import Phase
-from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S, answer, check_copies
+from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S
+from meshcut.runtime.services.log_requests import answer, check_copies
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, sleep
 from tests.simulation.work import Meter

@@ -71,6 +71,8 @@ class Oracle:
             if isinstance(body, Commit) and body.shards != arithmetic.shards(ranks, body.step):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
             if isinstance(body, Commit):
+                if self._kept and self.reported_step < self._kept[-1].step < body.step:
+                    raise Violation("reports", f"entry {index} follows a commit that has had no event")
                 self._check_policy(entry.head, body.save)
 
     def _check_policy(self, head: entries.Head, save: Save) -> None:

@@ -89,7 +89,7 @@ def plant(bug: Bug, source: Path) -> None:
     )
     edit(source / "meshcut" / bug.file, bug.replacements)
     if bug.commits_blindly:
-        edit(source / "meshcut" / "runtime/services/coordinator.py", BLIND_COMMITS)
+        edit(source / "meshcut" / "runtime/services/log_keeper.py", BLIND_COMMITS)
     if bug.trusts_replicas:
         edit(source / "meshcut" / "checkpoint/shards/replicas.py", TRUSTED_REPLICAS)
 

@@ -9,9 +9,11 @@ from meshcut.checkpoint import Damaged, SaveFailed, Shards
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, OverBound
+from tests.checkpoint.support import Node
 from tests.simulation import faults
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess
+from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.kernel import current_process, sleep
 from tests.simulation.network import Condition
 from tests.simulation.world import Setup, World
@@ -284,7 +286,49 @@ def test_standbys_learn_the_outcome():
     assert world.outcome(1) == world.outcome(0) is not None
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("copies", [None, 2])
+def test_every_commit_is_reported_although_two_leaders_in_a_row_die_just_after_one(copies, monkeypatch):
+    world, committed, feed = running(copies=copies, last_step=10**6), [], CoordinatorProcess.feed
+
+    def die_before_hearing_of_two_commits(leader, event) -> None:
+        if isinstance(event, s.Committed):
+            committed.append(event.log.step)
+            if len(committed) <= 2:
+                leader.kill()
+                leader.machine.start_soon(0.1)
+                return
+        feed(leader, event)
+
+    with world:
+        before = list(world.commits)
+        monkeypatch.setattr(CoordinatorProcess, "feed", die_before_hearing_of_two_commits)
+        world.run(15)
+        assert len(committed) > 2 and world.commits == before + committed
+
+
+def test_a_new_leader_reports_the_commit_that_it_finds_only_once_that_has_its_copies():
+    """The lead may have changed because a disk was lost, and a reported commit must outlast the loss of another."""
+    with running(copies=2, last_step=10**6) as world:
+        leader, lost, found = world.coordinator_hosts[0].coordinator, world.machines["host1"], []
+        feed = leader.feed
+
+        def die_with_a_disk(event) -> None:
+            if not isinstance(event, s.Committed):
+                return feed(event)
+            found.append(event.log.step)
+            lost.power_off()
+            lost.disk.root = Node({})
+            leader.kill()
+            leader.machine.start_soon(0.1)
+
+        leader.feed = die_with_a_disk
+        world.run(20)
+        assert found[0] not in world.commits
+        lost.power_on()
+        world.run(10)
+        assert found[0] in world.commits  # The oracle has counted two copies at that moment.
+
+
 @pytest.mark.parametrize("copies", [None, 2])
 def test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a_later_one(copies):
     with running(num_coordinators=2, copies=copies, last_step=10**6) as world:

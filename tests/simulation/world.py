@@ -17,6 +17,8 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.telemetry.events import encode_event
+from meshcut.runtime.telemetry.known_lines import key_of
 from tests.checkpoint.support import Node, run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
@@ -170,6 +172,7 @@ class World:
         self.schema = arithmetic.schema(setup.ranks)
         self.oracle = Oracle(self)
         self.history: list[dict] = []
+        self._commit_keys: set[int] = set()
         self.outcomes: list[m.Outcome] = []
         self.excuses: set[str] = set()
         """Phrases of the errors with which the documents allow a command to end, given the faults so far."""
@@ -272,10 +275,13 @@ class World:
     # What the processes report.
 
     def record(self, event: str, fields: dict) -> None:
-        self.history.append({"time": self.kernel.now, "event": event, **fields})
         if event == "commit":
             self.oracle.committed(fields["step"], fields["digest"])
-        elif event == "abort":
+            if (key := key_of(encode_event(event, fields))) in self._commit_keys:
+                return  # As an EventWriter does.
+            self._commit_keys.add(key)
+        self.history.append({"time": self.kernel.now, "event": event, **fields})
+        if event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])
         elif event == "left" and not fields["keep_disk"]:
             self.oracle.left(self.machines[fields["host"]])

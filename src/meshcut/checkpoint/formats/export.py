@@ -18,7 +18,17 @@ from meshcut.sharding import boxes
 
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""
-_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "events.summary", "etcd.json", FOLDER_FILE}
+_RUN_FILES = {
+    "log",
+    "shards",
+    "lock",
+    "events.jsonl",
+    "events.lock",
+    "events.summary",
+    "events.mirrored",
+    "etcd.json",
+    FOLDER_FILE,
+}
 
 
 def export_destination(out: Path) -> Path:

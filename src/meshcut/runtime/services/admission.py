@@ -21,9 +21,9 @@ DIRECTORY_ADVICE = (
 )
 
 
-async def greet(channel: rpc.Channel, timeout_s: float) -> Welcome:
+async def greet(channel: rpc.Channel, timeout_s: float, source: str = "") -> Welcome:
     """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer."""
-    channel.send(Hello())
+    channel.send(Hello(source))
     async with asyncio.timeout(timeout_s):
         return await channel.receive()
 

@@ -5,7 +5,6 @@ The state machines do no I/O. A service turns what happens into events, and carr
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import sys
 import time
@@ -15,10 +14,8 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.rpc import tcp
-from meshcut.runtime.config import EventLines
 from meshcut.runtime.os.supervisor import Done
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
-from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail
 
 logger = logging.getLogger(__name__)
 
@@ -26,9 +23,6 @@ TICK_S = 0.1
 ADJUST_WINDOWS_EVERY_S = 0.5
 ADJUST_WINDOWS_SHARE = 0.02
 """With hundreds of connections it is done less often, so that it takes at most this share of a core."""
-MIRROR_EVERY_S = 0.1
-MIRROR_PART_BYTES = 1 << 17
-"""A standby answers only whole messages, so even a slow link must deliver each in a few seconds."""
 FIRST_REDIAL_S = 0.02
 LAST_REDIAL_S = 0.5
 
@@ -123,16 +117,3 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
                 print(f"meshcut: {failure}. Copy the job's secret file to this machine.", file=sys.stderr)
         await asyncio.sleep(delay_s)
         delay_s = min(2 * delay_s, LAST_REDIAL_S)
-
-
-async def mirror_events(tail: EventTail, channel: rpc.Channel, wanted: Callable[[bytes], bool]) -> None:
-    """Sends the wanted lines of this machine's events.jsonl, old and new, to a coordinator that cannot see its disk."""
-    with contextlib.suppress(rpc.ChannelClosed):
-        while not channel.closed:
-            offset, lines = tail.offset, await asyncio.to_thread(lambda: list(filter(wanted, tail.read_block())))
-            placed = zip(itertools.accumulate(map(len, lines)), lines, strict=True)
-            for _, part in itertools.groupby(placed, key=lambda each: each[0] // MIRROR_PART_BYTES):
-                channel.send(EventLines([line for _, line in part]))
-                await channel.drain()
-            if tail.offset - offset < BLOCK_BYTES // 2:  # It has caught up.
-                await asyncio.sleep(MIRROR_EVERY_S)

@@ -1,10 +1,11 @@
-"""The history's bookmark, `events.summary`: a place in `events.jsonl`, with a summary of all that comes before it.
+"""Bookmarks: places in `events.jsonl`, each with a note on all that comes before it, so that nobody has to read that.
 
-The lines before it are synced and undamaged. It is only a cache, and may be deleted. It is ignored unless the history
-still has the same bytes at its beginning and just before that place. So a replaced or shortened one is read anew.
+The lines before a bookmark are synced. It is only a cache, and may be deleted. It is ignored unless the history still
+has the same bytes at its beginning and just before that place. So a replaced or shortened one is read anew.
 """
 
 import contextlib
+import math
 import os
 from pathlib import Path
 
@@ -14,37 +15,46 @@ import xxhash
 from meshcut.checkpoint.disk import Disk, publish
 
 COMPARED_BYTES = 4096
+SUMMARY = ".summary"
+"""The suffix of the bookmark that holds a `Summary`. No line before it is damaged."""
+MIRRORED = ".mirrored"
+"""The suffix of the one that says how much of each other machine's history this one has."""
 
 
-class Bookmark(msgspec.Struct, frozen=True):
-    """An offset at which a line begins, a hash of the compared bytes, and an encoded `Summary`."""
+class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An offset at which a line begins, a hash of the compared bytes, and an encoded note."""
 
     offset: int
     fingerprint: int
-    summary: bytes
+    note: bytes = b""
+    last_time: float = math.inf
+    """No event before this place has a later time."""
+
+    def fits(self, history: Path) -> bool:
+        """Returns whether this is a place in the history at that path."""
+        with contextlib.suppress(OSError, OverflowError):
+            return self.fingerprint == bookmark_at(history, self.offset).fingerprint
+        return False
 
 
-def read_bookmark(history: Path) -> Bookmark | None:
-    """Returns the bookmark of the history at this path, if it has one that fits."""
-    with contextlib.suppress(OSError, msgspec.DecodeError, OverflowError):
-        bookmark = msgspec.msgpack.decode(_path_beside(history).read_bytes(), type=Bookmark)
-        with open(history, "rb") as file:
-            return bookmark if bookmark.fingerprint == _fingerprint(file.fileno(), bookmark.offset) else None
+def bookmark_at(history: Path, offset: int, note: bytes = b"", last_time: float = math.inf) -> Bookmark:
+    """Returns a bookmark for a place in the history, or raises OSError."""
+    length = min(offset, COMPARED_BYTES)
+    with open(history, "rb") as file:
+        compared = os.pread(file.fileno(), length, 0) + os.pread(file.fileno(), length, offset - length)
+    return Bookmark(offset, xxhash.xxh3_64_intdigest(compared, seed=offset), note, last_time)
+
+
+def read_bookmark(history: Path, suffix: str = SUMMARY) -> Bookmark | None:
+    """Returns a bookmark of the history at this path, if it has one that fits."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        bookmark = msgspec.msgpack.decode(history.with_suffix(suffix).read_bytes(), type=Bookmark)
+        return bookmark if bookmark.fits(history) else None
     return None
 
 
-def write_bookmark(history: Path, offset: int, summary: bytes) -> None:
-    """Syncs the history and replaces its bookmark, or raises OSError."""
+def write_bookmark(history: Path, bookmark: Bookmark, suffix: str = SUMMARY) -> None:
+    """Syncs the history and replaces one of its bookmarks, or raises OSError."""
     with open(history, "rb") as file:
         os.fdatasync(file.fileno())
-        bookmark = Bookmark(offset, _fingerprint(file.fileno(), offset), summary)
-    publish(Disk(), _path_beside(history), [msgspec.msgpack.encode(bookmark)], replace=True)
-
-
-def _path_beside(history: Path) -> Path:
-    return history.with_suffix(".summary")
-
-
-def _fingerprint(file: int, offset: int) -> int:
-    length = min(offset, COMPARED_BYTES)
-    return xxhash.xxh3_64_intdigest(os.pread(file, length, 0) + os.pread(file, length, offset - length), seed=offset)
+    publish(Disk(), history.with_suffix(suffix), [msgspec.msgpack.encode(bookmark)], replace=True)

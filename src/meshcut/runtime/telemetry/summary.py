@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from meshcut.checkpoint import Nan
-from meshcut.runtime.telemetry.bookmark import read_bookmark, write_bookmark
+from meshcut.runtime.telemetry.bookmark import bookmark_at, read_bookmark, write_bookmark
 from meshcut.runtime.telemetry.events import EventTail, erase_old_damage, events_path, own_directory
 
 RECENT_STEPS = 200
@@ -198,7 +198,7 @@ def summarize(run_dir: str | Path) -> tuple[Summary, int]:
     summary, offset = Summary(), 0
     if bookmark := read_bookmark(events_path(run_dir)):
         with contextlib.suppress(msgspec.DecodeError):
-            summary, offset = msgspec.msgpack.decode(bookmark.summary, type=Summary), bookmark.offset
+            summary, offset = msgspec.msgpack.decode(bookmark.note, type=Summary), bookmark.offset
     tail = EventTail(run_dir, offset=offset)
     for lines in tail.blocks():
         summary.add(lines)
@@ -229,7 +229,7 @@ def move_bookmark(run_dir: Path) -> None:
     if path.stat().st_size - (bookmark.offset if bookmark else 0) >= BOOKMARK_EVERY_BYTES:
         erase_old_damage(run_dir)  # Nobody looks for any before the bookmark.
         summary, offset = summarize(run_dir)
-        write_bookmark(path, offset, msgspec.msgpack.encode(summary))
+        write_bookmark(path, bookmark_at(path, offset, msgspec.msgpack.encode(summary), summary.last_time))
 
 
 def _parse(text: bytes, shape: type[T]) -> T | None:

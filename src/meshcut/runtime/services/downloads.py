@@ -1,0 +1,131 @@
+"""Both ends of what agents download from a coordinator: the program, and the commits that the run keeps.
+
+Each is prepared once for all agents, and travels on a connection of its own, so that no heartbeat waits behind it.
+"""
+
+import asyncio
+import contextlib
+import zlib
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from meshcut import rpc
+from meshcut.checkpoint import (
+    Commit,
+    Identity,
+    Placement,
+)
+from meshcut.checkpoint.run_dir import read_kept_commits
+from meshcut.runtime.config import (
+    CoordinatorSetup,
+    FetchCommits,
+    FetchProgram,
+    KeptCommit,
+    PackedProgram,
+    Program,
+)
+from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.protocol.policy import Policy
+
+PROGRAM_PART_BYTES = 1 << 16
+FETCH_TIMEOUT_S = 20.0
+"""A download starts again on another connection if no part of it comes for this long."""
+
+
+async def fetch_program(address: rpc.Address, secret: rpc.Secret) -> bytes:
+    """Asks a coordinator for the encoded Program. It raises ChannelClosed or TimeoutError on failure."""
+    with contextlib.closing(await rpc.connect(address, secret, PackedProgram)) as channel:
+        channel.send(FetchProgram())
+        parts: list[PackedProgram] = []
+        while not (parts and parts[-1].is_last):
+            parts.append(await asyncio.wait_for(channel.receive(), FETCH_TIMEOUT_S))
+
+    def unpack() -> bytes:
+        data = b"".join(part.data for part in parts)
+        return zlib.decompress(data) if parts[0].compressed else data
+
+    return await asyncio.to_thread(unpack)
+
+
+def pack_commits(kept: list[tuple[Commit, Placement | None]]) -> list[msgspec.Raw]:
+    """Returns the coordinator's answer to `fetch_commits`, encoded once for all agents."""
+    parts = [
+        KeptCommit(commit, is_placed_alike=True) if at and written == kept[at - 1][1] else KeptCommit(commit, written)
+        for at, (commit, written) in enumerate(kept)
+    ]
+    return [msgspec.Raw(msgspec.msgpack.encode(part)) for part in (*parts, KeptCommit(None, is_last=True))]
+
+
+async def fetch_commits(address: rpc.Address, secret: rpc.Secret, timing: Timing) -> list[KeptCommit]:
+    """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure."""
+    with contextlib.closing(await rpc.connect(address, secret, KeptCommit)) as channel:
+        channel.send(FetchCommits())
+        parts: list[KeptCommit] = []
+        while not (parts and parts[-1].is_last):
+            part = await asyncio.wait_for(channel.receive(), timing.silence_s)
+            parts.append(KeptCommit(part.commit, parts[-1].written) if part.is_placed_alike else part)
+        return parts
+
+
+class Downloads:
+    """The coordinator's end."""
+
+    def __init__(self, setup: CoordinatorSetup) -> None:
+        self._setup = setup
+        self._program = setup.program
+        self._packed: tuple[bytes, asyncio.Future[bytes]] | None = None
+        """A program, and its compressed form."""
+        self._kept: dict[Identity | None, asyncio.Future[list[msgspec.Raw]]] = {}
+
+    async def follow(self, policy: Policy | None) -> str | None:
+        """Makes the program follow the log's policy, of which it holds two choices. Returns its id if that changes."""
+        own = self._setup.policy
+        if policy is None or (policy.eval_every, policy.step_deadline_s) == (own.eval_every, own.step_deadline_s):
+            self._program = self._setup.program
+            return None
+
+        def change() -> tuple[bytes, str]:
+            program = msgspec.msgpack.decode(self._setup.program, type=Program).under(policy)
+            return msgspec.msgpack.encode(program), program.id
+
+        self._program, changed_id = await asyncio.to_thread(change)
+        return changed_id
+
+    async def send_program(self, channel: rpc.Channel) -> None:
+        """Sends the program, compressed unless the agent is on this machine."""
+        data, compressed = self._program, channel.peer_host != channel.local_host
+        if compressed:
+            if not self._packed or self._packed[0] is not data:
+                self._packed = data, asyncio.ensure_future(asyncio.to_thread(zlib.compress, data, 3))
+            await self._show_life_until(packing := self._packed[1], channel, PackedProgram(b"", True, is_last=False))
+            data = packing.result()
+        spans = ((start, start + PROGRAM_PART_BYTES) for start in range(0, len(data), PROGRAM_PART_BYTES))
+        await _send_all(channel, (PackedProgram(data[at:stop], compressed, stop >= len(data)) for at, stop in spans))
+
+    async def send_commits(self, channel: rpc.Channel, as_of: Identity | None) -> None:
+        """Sends the kept commits. They are read once for all agents, and not on the thread that writes the log."""
+        if as_of not in self._kept:
+            etcd, run = self._setup.etcd, self._setup.welcome.identity.run
+            assert etcd
+            reading = asyncio.to_thread(lambda: pack_commits(read_kept_commits(etcd, run)))
+            self._kept = {as_of: asyncio.ensure_future(reading)}
+        await self._show_life_until(kept := self._kept[as_of], channel, KeptCommit(None))
+        if kept.exception():
+            self._kept.pop(as_of, None)
+            channel.close()  # The agent asks again.
+        else:
+            await _send_all(channel, kept.result())
+
+    async def _show_life_until(self, work: asyncio.Future[Any], channel: rpc.Channel, filler: object) -> None:
+        while not work.done() and not (await asyncio.wait([work], timeout=self._setup.config.timing.heartbeat_s))[0]:
+            channel.send(filler)
+
+
+async def _send_all(channel: rpc.Channel, parts: Iterable[object]) -> None:
+    with contextlib.suppress(rpc.ChannelClosed):
+        for part in parts:
+            channel.send(part)
+            await channel.drain()
+            await asyncio.sleep(0)  # Draining need not yield, and leases must not wait for the whole download.

@@ -1,0 +1,170 @@
+"""The agent's part for a run on local disks: it serves, copies, heals, deletes and hands over this machine's shards."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from meshcut import rpc
+from meshcut.backends.executable import Bundle
+from meshcut.checkpoint import (
+    CopyService,
+    Etcd,
+    Machine,
+    Save,
+    SaveFailed,
+    Schema,
+    Shards,
+    remember_etcd,
+)
+from meshcut.checkpoint.failures import CopyRefused
+from meshcut.checkpoint.locks import allow_pins
+from meshcut.checkpoint.replication.copies import remember_address, remembered_address
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import (
+    AgentSetup,
+    KeptCommit,
+    Network,
+)
+from meshcut.runtime.os.addresses import listen_somewhere
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.services.downloads import fetch_commits
+from meshcut.runtime.services.event_loop import EventLoop
+from meshcut.runtime.services.hand_over import hand_over_all
+from meshcut.runtime.services.healing import Healer
+
+
+class LocalDisk:
+    """Carries out an `Agent`'s effects on its disk, and feeds the results to `service`."""
+
+    def __init__(self, setup: AgentSetup, network: Network, shards: Shards, service: EventLoop) -> None:
+        self.is_serving = asyncio.Event()
+        self._setup, self._network, self._shards, self._service = setup, network, shards, service
+        self._cleanup_thread = ThreadPoolExecutor(1)
+        self._copies: CopyService | None = None
+        self._healer: Healer | None = None
+        self._serving: asyncio.Task[None] | None = None
+        self._healing: asyncio.Task[None] | None = None
+        self._handing_over: asyncio.Task[None] | None = None
+        self._schema: Schema | None = None
+        self._shard_transfer_s = 0.0
+        """How long the described links take to carry one shard from each worker."""
+
+    @property
+    def holds_copies(self) -> bool:
+        """Whether this process has stored or verified any shard that is still kept."""
+        return bool(self._copies and self._copies.stored)
+
+    @property
+    def _address(self) -> rpc.Address:
+        assert self._copies
+        return rpc.Address(self._network.advertise, self._copies.address.port)
+
+    async def serve(self, etcd: Etcd, bundle: Bundle) -> rpc.Address:
+        """Offers the shards to other machines, unless it does so already, and returns the address."""
+        self._serving = self._serving or self._service.spawn(self._serve_copies(etcd))
+        await asyncio.shield(self._serving)  # It goes on to the end, whatever becomes of this call.
+        self._schema = Schema.of(bundle.mesh, bundle.state)
+        state_bytes = sum(math.prod(leaf.shape) * leaf.itemsize for leaf in self._schema.leaves)
+        self._shard_transfer_s = state_bytes / bundle.mesh.size / bundle.target.between.bytes_per_s
+        return self._address
+
+    def perform(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard | s.HandOver) -> None:
+        """Starts carrying out an effect. Until `serve` the disk may be a shared one, and so is left alone."""
+        if isinstance(effect, s.HandOver):
+            if self._handing_over:
+                self._handing_over.cancel()
+            self._handing_over = self._service.spawn(self._hand_over(effect))
+        elif self._healer:
+            self._update_disk(self._healer, effect)
+
+    async def close(self) -> None:
+        """Waits for the deletions that have been started."""
+        await asyncio.to_thread(self._cleanup_thread.shutdown)
+
+    async def _serve_copies(self, etcd: Etcd) -> None:
+        setup = self._setup
+        with contextlib.suppress(OSError, MeshcutError):  # The disk may be full, and each write claims it anyway.
+            await asyncio.to_thread(self._shards.claim)
+            await asyncio.to_thread(remember_etcd, setup.run_dir, etcd)
+            await asyncio.to_thread(allow_pins, self._shards.run_dir)
+        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
+        noted = None
+        with contextlib.suppress(BadInput):  # The log may go on naming the last port, and `meshcut serve` needs that.
+            noted = await asyncio.to_thread(remembered_address, setup.run_dir)
+            if not setup.ports or setup.ports[0] <= noted.port <= setup.ports[1]:
+                self._copies = await start(rpc.Address(self._network.bind, noted.port))
+        self._copies = self._copies or await listen_somewhere(self._network, start)
+        self._copies.is_leaving = self._handing_over is not None
+        self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
+        self._service.spawn(self._healer.keep_trying())
+        self._service.spawn(self._healer.keep_scrubbing())
+        self.is_serving.set()
+        if noted is None:
+            self._cleanup_thread.submit(self._note_address)
+
+    def _note_address(self) -> None:
+        """Notes the address for `meshcut serve`, once the log names it. An error is dropped with the future."""
+        assert self._copies
+        self._shards.claim()
+        remember_address(self._setup.run_dir, self._copies.address)
+
+    async def _fetch_commits(self, index: int) -> list[KeptCommit]:
+        return await fetch_commits(self._setup.coordinators[index], self._setup.secret, self._setup.timing)
+
+    def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+        if isinstance(effect, s.Replicate | s.Heal):  # Each time, since the disk may have been emptied.
+            self._cleanup_thread.submit(self._note_address)
+        match effect:
+            case s.Replicate():
+                self._service.spawn(self._replicate(healer, effect))
+            case s.Heal():
+                if self._healing:
+                    self._healing.cancel()
+                self._healing = self._service.spawn(self._heal(healer, effect))
+            case s.Collect(retained):
+                healer.retained = retained
+                self._cleanup_thread.submit(self._shards.collect, retained)
+            case s.Discard(save):
+                self._cleanup_thread.submit(self._shards.discard, save)
+
+    async def _replicate(self, healer: Healer, order: s.Replicate) -> None:
+        """Has a save copied. Most of the time that this takes is waiting, which costs training nothing."""
+        assert self._copies and self._schema
+        error, is_own_fault, began_at, cpu_began_s = None, False, time.monotonic(), time.process_time()
+        try:
+            await self._copies.replicate(order.placement, order.save, order.checksums)
+            await healer.restore_vanished(
+                order, self._schema, lambda: self._service.feed(s.Refilling(order.save.generation))
+            )
+        except SaveFailed as failure:
+            error, is_own_fault = str(failure), isinstance(failure, CopyRefused)
+        cpu_s = (time.process_time() - cpu_began_s) / self._setup.slots
+        link_s = self._shard_transfer_s * (order.placement.copies - 1)
+        cost_s = min(cpu_s + link_s, time.monotonic() - began_at)
+        self._service.feed(s.Replicated(order.save, error, cost_s, is_own_fault, await self._room(healer, order.save)))
+
+    async def _heal(self, healer: Healer, order: s.Heal) -> None:
+        healed = await healer.heal(order)
+        room = await self._room(healer, order.checkpoint.commit.save) if healed.error else None
+        self._service.feed(msgspec.structs.replace(healed, room=room))
+
+    async def _room(self, healer: Healer, save: Save) -> int | None:
+        """Returns how many more saves this disk can take. Unlike this one, the latest commit has all its copies."""
+        latest = healer.retained.latest if healer.retained else None
+        return await asyncio.to_thread(self._shards.room, filter(None, (save, latest)))
+
+    async def _hand_over(self, order: s.HandOver) -> None:
+        problem = "it has not joined the run"
+        if self._copies and self._healer:
+            here = Machine(self._setup.machine, self._address, ())
+            fetch = functools.partial(self._fetch_commits, order.coordinator)
+            problem = await hand_over_all(self._copies, self._shards, here, order.heirs, fetch, self._healer.is_garbage)
+        else:
+            with contextlib.suppress(OSError):
+                problem = problem if await asyncio.to_thread(self._shards.saves) else ""
+        self._service.feed(s.HandedOver(order.attempt, problem))

@@ -1,0 +1,154 @@
+"""A coordinator's hold on the commit log and on the shards beside it. It uses threads, so no disk delays a lease."""
+
+import asyncio
+import functools
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from meshcut.checkpoint import (
+    CommitLog,
+    Damaged,
+    Fenced,
+    Identity,
+    LogExtent,
+    LogUnavailable,
+    Save,
+    SaveFailed,
+    Shards,
+    WrongDirectory,
+    open_log,
+    ownership,
+)
+from meshcut.checkpoint.log.retention import least_room
+from meshcut.checkpoint.replication.recount import Census
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.config import (
+    CoordinatorSetup,
+)
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.services.log_requests import answer, check_copies
+from meshcut.threads import in_background
+
+NOTE_PATIENCE_S = 1.0
+
+
+class LogKeeper:
+    """Answers the state machine's requests to the log. `is_running` tells whether its generation still runs."""
+
+    def __init__(self, setup: CoordinatorSetup, is_running: Callable[[], bool]) -> None:
+        self._setup, self._is_running = setup, is_running
+        self._shards = Shards(setup.run_dir)
+        self._shards.owner = setup.welcome.identity
+        self._census = Census(setup.secret)
+        self._log: CommitLog | None = None
+        self._log_thread = ThreadPoolExecutor(1)
+        self._cleanup_thread = ThreadPoolExecutor(1)
+        self._noting: asyncio.Future[None] | None = None
+
+    @property
+    def identity(self) -> Identity | None:
+        """The log as of the newest entry that is known."""
+        return self._shards.owner
+
+    async def ask(self, request: s.LogRequest) -> s.Event:
+        """Returns the event that answers a request, and starts deleting the saves that it has made garbage."""
+        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        if isinstance(result, s.Committed):
+            await self._note(result.log.retained.extent)
+        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.AuditRecorded | s.RoomMade):
+            self._cleanup_thread.submit(self._shards.collect, result.log.retained)
+        return result
+
+    def discard(self, save: Save) -> None:
+        """Starts deleting a save that has failed."""
+        self._cleanup_thread.submit(self._shards.discard, save)
+
+    async def close(self) -> None:
+        """Waits for the deletions that have been started."""
+        await asyncio.to_thread(self._cleanup_thread.shutdown)
+
+    def open(self) -> CommitLog:
+        """Opens the log, provided that it is still the one in which the command recorded the run."""
+        setup = self._setup
+        if not setup.etcd:
+            self._shards.claim()
+        elif ownership.is_another_runs(setup.run_dir, setup.welcome.identity.run):
+            raise WrongDirectory(f"{setup.run_dir} belongs to another run")
+        try:
+            log = open_log(setup.run_dir, setup.etcd)
+        except BadInput as error:  # The command has opened it with the same settings, so the directory was swapped.
+            raise WrongDirectory(str(error)) from None
+        if log.run_id != setup.welcome.identity.run:
+            raise WrongDirectory("the commit log is no longer the one in which this command recorded its run")
+        return log
+
+    def _check_shards(self, log: CommitLog, request: s.WriteCommit) -> s.Event | None:
+        """Returns the event that refuses a commit, if a shard is not where the commit needs it."""
+        if self._setup.etcd:
+            ask = functools.partial(self._census.ask_all, is_wanted=self._is_running)
+            return check_copies(log, request, ask, self._is_running)
+        save = Save(log.generation, request.step)
+        if missing := self._shards.find_missing(save, request.checksums):
+            rank, reason = missing
+            return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}")
+        return None
+
+    def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
+        setup = self._setup
+        try:
+            return answer(log, request, f"{setup.machine}:{os.getpid()}", setup.run_key, setup.proposal_at)
+        except Damaged:
+            if not setup.etcd:
+                self._shards.claim()  # A directory that has just been swapped may come back.
+            if isinstance(request, s.BeginGeneration | s.CheckLog):
+                self._shards.note_log_extent(request.seen)  # So the next command here knows what the agents know.
+            raise
+
+    def _use_log(self, request: s.LogRequest) -> s.Event:
+        setup = self._setup
+        try:
+            log = self._log = self._log or self.open()
+            if not setup.etcd:
+                self._shards.claim()  # The directory may have been swapped or unmounted since the last request.
+            if isinstance(request, s.WriteCommit) and (refusal := self._check_shards(log, request)):
+                return refusal
+            if isinstance(request, s.WriteCommit) and not setup.etcd:
+                room = least_room(request.room, self._shards.room([Save(log.generation, request.step)]))
+                request = msgspec.structs.replace(request, room=room)
+            asked_at, result = time.time(), self._answer(log, request)
+            self._shards.owner = log.identity
+            if isinstance(result, s.GenerationBegun | s.Committed):
+                return msgspec.structs.replace(result, log=self._dated(log, result.log, asked_at))
+            return result
+        except Fenced:
+            return s.Fenced()
+        except (LogUnavailable, SaveFailed, WrongDirectory, OSError) as error:
+            return s.LogFailed(str(error), is_wrong_directory=isinstance(error, WrongDirectory))
+        except MeshcutError as error:
+            return s.LogFailed(str(error), permanent=True)
+
+    def _dated(self, log: CommitLog, state: s.LogState, asked_at: float) -> s.LogState:
+        """Adds the time by which commits are reported, or raises Fenced.
+
+        A pause can follow any look at the log. So the clock is read first, and no report is dated after a successor's.
+        """
+        led_at = time.time()
+        if self._setup.others:
+            try:
+                log.confirm_lead()
+            except (LogUnavailable, OSError):
+                led_at = asked_at
+        return msgspec.structs.replace(state, led_at=led_at)
+
+    async def _note(self, extent: LogExtent) -> None:
+        """Notes a commit beside the shards before it is reported, so that a log which loses its entry is found out.
+
+        A run whose log is in etcd does not need this disk, and so does not wait for one that is stuck.
+        """
+        if self._noting is None or self._noting.done():
+            self._noting = asyncio.wrap_future(in_background(lambda: self._shards.note_log_extent(extent), "note"))
+            await asyncio.wait([self._noting], timeout=NOTE_PATIENCE_S if self._setup.etcd else None)
