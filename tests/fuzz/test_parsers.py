@@ -17,8 +17,9 @@ from hypothesis import strategies as st
 
 from meshcut import checkpoint as store
 from meshcut import rpc
+from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.formats import orbax, safetensors_header
+from meshcut.checkpoint.formats import orbax
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.shards import shard_file
 from meshcut.compiler import Options, cache, compile_function
@@ -27,7 +28,7 @@ from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
-from meshcut.frontend.trace import trace_function
+from meshcut.frontend.jax.trace import trace_function
 from meshcut.hardware import read_target
 from meshcut.rpc import frames
 from meshcut.runtime.protocol import messages as m
