@@ -8,9 +8,12 @@ import pytest
 
 from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
 from meshcut.checkpoint.log.files import FileLog
-from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
+from meshcut.runtime.protocol import Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
+from meshcut.runtime.protocol.agent.saves import MachineSaves
+from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.training import Training
 from tests.simulation import coordinator, faults
 from tests.simulation.copies import Copies, SimulatedPeers
 from tests.simulation.oracle import Violation
@@ -25,7 +28,7 @@ BUGS = {
         "durability",
     ),
     "a save is reported before it is copied": (
-        (Agent, "_saved", "progress.start.placement is None", "True"),
+        (MachineSaves, "written", "progress.start.placement is None", "True"),
         "durability",
     ),
     "the latest commit is collected when its generation ends": (
@@ -37,11 +40,11 @@ BUGS = {
         "fencing",
     ),
     "a commit names the wrong shards": (
-        (Coordinator, "_settle_save", "tuple(report.checksums[rank] for", "tuple(report.checksums[0] for"),
+        (Commits, "write", "tuple(report.checksums[rank] for", "tuple(report.checksums[0] for"),
         "same bits",
     ),
     "a generation starts from its commit's state, but not at its step": (
-        (Coordinator, "_start", "m.Start(self._committed or 0,", "m.Start(max((self._committed or 0) - 1, 0),"),
+        (Training, "begin", "m.Start(commits.step or 0,", "m.Start(max((commits.step or 0) - 1, 0),"),
         "same bits",
     ),
     "a worker ignores the end of its lease": (
@@ -49,7 +52,7 @@ BUGS = {
         "abort",
     ),
     "timeouts add up": (
-        (Coordinator, "_send_assignments", "if self._state and self.phase is Phase.RUNNING:", "if False:"),
+        (Coordinator, "_send_assignments", "self._config, self._running,", "self._config, None,"),
         "abort",
     ),
     "a worker that has finished the step hides a deadlock": (

@@ -280,6 +280,7 @@ class World:
             if (key := key_of(encode_event(event, fields))) in self._commit_keys:
                 return  # As an EventWriter does.
             self._commit_keys.add(key)
+            fields = fields | {"run": ""}  # The seed does not decide it.
         self.history.append({"time": self.kernel.now, "event": event, **fields})
         if event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])

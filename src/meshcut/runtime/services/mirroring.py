@@ -10,7 +10,7 @@ import itertools
 from collections.abc import Callable
 
 from meshcut import rpc
-from meshcut.runtime.config import CoordinatorSetup, EventLines, Welcome
+from meshcut.runtime.config import CoordinatorSetup, EventLines, HistoryPlace, Welcome
 from meshcut.runtime.protocol.messages import StandingBy
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import connections
@@ -25,13 +25,13 @@ MIRROR_PART_BYTES = 1 << 17
 async def mirror_events(
     run_dir: str,
     run_id: str,
-    known: Bookmark | None,
+    known: HistoryPlace | None,
     channel: rpc.Channel,
     wanted: Callable[[bytes], bool] | None = None,
 ) -> None:
     """Sends the wanted lines of this machine's history that come after the `known` place, until the channel closes."""
     path = events_path(run_dir)
-    sent_offset = await asyncio.to_thread(lambda: known.offset if known and known.fits(path) else 0)
+    sent_offset = await asyncio.to_thread(lambda: known[0] if known and Bookmark(*known).fits(path) else 0)
     tail = EventTail(run_dir, run_id=run_id, offset=sent_offset)
 
     def next_parts() -> list[EventLines]:
@@ -43,7 +43,7 @@ async def mirror_events(
         *earlier, last = [[line for _, line in part] for _, part in groups] or [[]]
         up_to = None
         with contextlib.suppress(OSError):
-            up_to = bookmark_at(path, tail.offset)
+            up_to = tail.offset, bookmark_at(path, tail.offset).fingerprint
         return [*map(EventLines, earlier), EventLines(last, up_to)]
 
     with contextlib.suppress(rpc.ChannelClosed):

@@ -12,8 +12,9 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut.checkpoint.disk import Disk, sync_ancestors
+from meshcut.runtime.config import HistoryPlace
 from meshcut.runtime.telemetry import events
-from meshcut.runtime.telemetry.bookmark import MIRRORED, Bookmark, bookmark_at, read_bookmark, write_bookmark
+from meshcut.runtime.telemetry.bookmark import MIRRORED, bookmark_at, read_bookmark, write_bookmark
 from meshcut.runtime.telemetry.events import decode_events, encode_event, erase_old_damage, events_path, own_directory
 from meshcut.runtime.telemetry.known_lines import KnownLines, key_of
 
@@ -50,12 +51,12 @@ class EventWriter:
         self._run_id = run_id
         self._run_dir = run_dir
         self._known: KnownLines | None = None
-        self._mirrored: dict[str, Bookmark] = {}
+        self._mirrored: dict[str, HistoryPlace] = {}
         """For each source, the place in its history up to which this one has its lines."""
-        self._queued_places: dict[str, Bookmark | None] = {}
+        self._queued_places: dict[str, HistoryPlace | None] = {}
         self._with_gaps: set[str] = set()
         """The sources of which the disk has refused lines since they last asked where to go on."""
-        self._noted: dict[str, Bookmark] = {}
+        self._noted: dict[str, HistoryPlace] = {}
         self._queue: list[_Queued] = []
         self._queued_bytes = 0
         self._queue_written = _uncancellable_future()
@@ -75,7 +76,7 @@ class EventWriter:
         is_dropped = event == "step" and self._queued_bytes > MAX_QUEUED_BYTES
         return self._enqueue([] if is_dropped else [_Queued(encode_event(event, fields), event == "commit")])
 
-    def merge(self, lines: list[bytes], source: str = "", up_to: Bookmark | None = None) -> None:
+    def merge(self, lines: list[bytes], source: str = "", up_to: HistoryPlace | None = None) -> None:
         """Queues another machine's lines, except those that are here already or are damaged.
 
         `up_to` says that they are the last of the source's before that place in its own history.
@@ -84,7 +85,7 @@ class EventWriter:
             self._queued_places[source] = up_to or self._queued_places.get(source)
             self._enqueue([_Queued(line, may_be_known=True, is_own=False) for line in lines])
 
-    def resume_mirror(self, source: str) -> Bookmark | None:
+    def resume_mirror(self, source: str) -> HistoryPlace | None:
         """Returns the place in a source's history from which it is to send its lines, or None for the beginning."""
         self._with_gaps.discard(source)
         return self._mirrored.get(source)
@@ -109,7 +110,7 @@ class EventWriter:
         with contextlib.suppress(OSError), own_directory(self._run_dir, self._run_id) as directory:
             if bookmark := read_bookmark(events_path(directory), MIRRORED):
                 with contextlib.suppress(msgspec.DecodeError):
-                    self._mirrored = msgspec.msgpack.decode(bookmark.note, type=dict[str, Bookmark])
+                    self._mirrored = msgspec.msgpack.decode(bookmark.note, type=dict[str, HistoryPlace])
             erase_old_damage(directory)
         while True:
             with self._changed:

@@ -1,0 +1,85 @@
+"""Takes a save from the workers' reports to the machine's. With local disks that is: written -> healed -> copied.
+
+Saves wait for healing, because after each commit another disk may be lost, and every kept commit must survive that.
+"""
+
+import msgspec
+
+from meshcut.checkpoint import Save
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.progress import MachineProgress
+from meshcut.runtime.protocol.messages import Cause, Fault
+
+
+class MachineSaves:
+    """The agent's policy for its saves."""
+
+    def __init__(self, effects: list[s.Effect]) -> None:
+        self.failed: tuple[float, float] | None = None
+        """When the first and the last of the saves failed that have failed in a row on this machine's disk."""
+        self._effects = effects
+        self._leader = 0
+
+    def begin(self, progress: MachineProgress, leader: int) -> None:
+        """Starts healing for a generation that the machine has just joined, under this coordinator."""
+        self._leader = leader
+        self._heal(progress)
+
+    def written(self, now: float, progress: MachineProgress, own: m.SaveReport) -> bool:
+        """Takes a worker's report, and returns whether that finishes the save on this machine."""
+        if (report := progress.written(own)) is None:
+            return False
+        is_disk_shared = progress.start.placement is None
+        if report.error or is_disk_shared:
+            # A shared disk that is full is no fault of this machine's, even if it is the only one that writes.
+            self._finish(now, progress, report, bool(report.error) and not (report.is_disk_full and is_disk_shared))
+            return True
+        progress.copying[report.step] = report
+        if len(progress.copying) == 1:
+            self._copy_oldest(progress)
+        return False
+
+    def copied(self, now: float, progress: MachineProgress, result: s.Replicated) -> None:
+        """Finishes the save that other machines have copied, or have failed to."""
+        report = progress.copying.pop(result.save.step)
+        cost_s, progress.is_refilling = report.cost_s + result.cost_s, False
+        report = msgspec.structs.replace(report, error=result.error, cost_s=cost_s, room=result.room)
+        self._finish(now, progress, report, result.is_own_fault)
+        self._copy_oldest(progress)
+
+    def healed(self, now: float, progress: MachineProgress, result: s.Healed, has_steps: bool) -> Fault | None:
+        """Lets the waiting saves go on. After an error the oldest of them fails, and the next one tries again.
+
+        A generation without steps has only this to do, so then it returns the fault that ends it.
+        """
+        progress.is_healing = False
+        if not has_steps and (result.lost or result.error):
+            return result.lost or Fault(Cause.STORAGE, str(result.error), min(progress.ranks))
+        progress.is_healed = not result.error
+        if result.error and progress.copying:
+            report = progress.copying.pop(next(iter(progress.copying)))
+            report = msgspec.structs.replace(report, error=result.error, room=result.room)
+            self._finish(now, progress, report, result.is_own_fault)
+        self._copy_oldest(progress)
+        return None
+
+    def _finish(self, now: float, progress: MachineProgress, report: m.SaveReport, is_own_fault: bool) -> None:
+        """Notes that a save has ended here, and whether this machine's disk made it fail, at whichever stage."""
+        self.failed = (self.failed[0] if self.failed else now, now) if is_own_fault else None
+        progress.saves[report.step] = report
+
+    def _copy_oldest(self, progress: MachineProgress) -> None:
+        """Starts copying the oldest save. Copying several at once would make the first commit as late as the last."""
+        if progress.copying and not progress.is_healed:
+            self._heal(progress)
+        elif progress.copying and progress.start.placement and not progress.fault:
+            report = next(iter(progress.copying.values()))
+            save = Save(progress.generation, report.step)
+            self._effects.append(s.Replicate(progress.start.placement, save, report.checksums, self._leader))
+
+    def _heal(self, progress: MachineProgress) -> None:
+        """Starts restoring this machine's copies of the kept commits, unless that is done or under way."""
+        if (checkpoint := progress.start.checkpoint) and not (progress.is_healed or progress.is_healing):
+            progress.is_healing = True
+            self._effects.append(s.Heal(checkpoint, progress.generation, self._leader))

@@ -1,0 +1,211 @@
+"""Decides what a running generation does next: grant steps, commit or skip a save, move ranks, or end."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from meshcut.checkpoint import Checkpoint, Placement
+from meshcut.checkpoint.shards import replicas
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.commits import Commits
+from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
+from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.slow_machines import Move, SlowMachines
+from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.metrics import to_json
+
+
+class Training:
+    """The leader's policy in the RUNNING phase. It lasts from one generation to the next, as its measurements do."""
+
+    def __init__(
+        self,
+        now: float,
+        config: CoordinatorConfig,
+        membership: Membership,
+        commits: Commits,
+        log_queue: LogWriteQueue,
+        effects: list[s.Effect],
+    ) -> None:
+        self.interval = CheckpointInterval(now)
+        self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
+        self._slow_machines = SlowMachines(membership, config, effects)
+        self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
+
+    def adopt(self, config: CoordinatorConfig) -> None:
+        """Takes the settings of a new generation."""
+        self.stragglers.stall_limit_s, self._slow_machines.program = config.stall_limit_s, config.program
+
+    def begin(
+        self,
+        config: CoordinatorConfig,
+        generation: int,
+        checkpoint: Checkpoint | None,
+        placement: Placement | None,
+        endpoints: tuple[m.Endpoint, ...],
+        early_save: int | None,
+    ) -> GenerationState:
+        """Returns a generation that goes on from the latest commit, on the working machines."""
+        commits, working = self._commits, self._membership.working
+        # A save of step 0 would take the place of all the commits, although no step has run.
+        settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
+        window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
+        if early_save is not None:
+            window.save_at(early_save)
+        checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
+        identity = commits.log.retained.identity if commits.log else None
+        start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
+        # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
+        nans = checkpoint.commit.nans if checkpoint and not config.stops_on_nan else ()
+        if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
+            commits.batches.begin_at(checkpoint.commit.data)
+        state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
+        state.pair_machines([member.ranks for member in working])
+        self._slow_machines.begin_generation()
+        return state
+
+    def follow(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, member: Member
+    ) -> Iterator[Decision]:
+        """Records the steps that a working machine's status completes."""
+        for done in state.hear(now, member.status):
+            self._membership.stepped_in = state.generation
+            if config.stops_on_nan and state.unlogged_nans:
+                break  # Workers run a few steps ahead. Those after the NaN are thrown away.
+            self._record("step", step=done.step, metrics=to_json(done.metrics))
+            if done.evaluation is not None:
+                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
+            if nan := state.find_nan(done.step):
+                self._record("nan", step=nan.step, leaf=nan.leaf)
+        if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
+            yield Tell.WORKING
+
+    def review(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, is_stopping: bool, may_end: bool
+    ) -> Iterator[Decision]:
+        """Commits the oldest complete save, and grants more steps."""
+        window, commits = state.window, self._commits
+        if is_healed := self._is_healed(state):
+            commits.healed()
+        if commits.is_going_back and self._log_queue.idle and _has_restored(config, state, is_healed):
+            self._log_queue.ask(s.RollBack())
+        if window.settled >= window.last_step:
+            is_in_doubt = config.verifies_last_commit or commits.awaits_healing
+            is_verified = not is_in_doubt or _has_restored(config, state, is_healed)
+            if may_end and ((is_stopping and self._log_queue.idle) or (is_verified and not commits.is_going_back)):
+                yield End(None)
+            return
+        yield from self._compare_batches(state)
+        if window.grant_retry(now):
+            yield Tell.WORKING
+        if self._log_queue.idle and (nan := state.nan_to_log()):
+            self._log_queue.ask(s.RecordNan(nan))
+        elif self._log_queue.idle and (report := state.complete_save()):
+            yield from self._settle_save(now, config, state, report, is_stopping)
+        yield from self._move_ranks(now, state)
+        # Once a machine is leaving, no step beyond its save could be kept.
+        last_saves = {member.leaves_after for member in self._membership.working} | {state.move and state.move.step}
+        if any(map(window.ends_with, last_saves)) or (config.stops_on_nan and state.unlogged_nans):
+            return
+        window.note_healing(now, bool(config.copies) and not is_healed)
+        had_skipped_save = window.has_skipped_save
+        if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
+            commits.discard_failed_save(state)
+            yield Tell.WORKING
+        if window.has_skipped_save and not had_skipped_save:
+            self._record("waiting", reason="the kept commits are being copied again; until then steps go on unsaved")
+
+    def watch_stragglers(self, now: float, is_running: bool) -> Iterator[Decision]:
+        """Reports machines that are stuck, and replaces one that has reached the stall limit."""
+        self.stragglers.watch(now, self._commits.step or 0)
+        if is_running and (member := self.stragglers.machine_to_replace(self._commits.step or 0)):
+            yield self._hand_over(member, str(member.status.slowdown))
+
+    def _compare_batches(self, state: GenerationState) -> Iterator[Decision]:
+        """If a batch is disputed, this saves the step before, and then ends the generation."""
+        members, window = self._membership.members, state.window
+        state.compare_batches(self._commits.batches, lambda agent: members[agent].status.machine)
+        if (dispute := state.dispute) is None or dispute.step > window.last_step:
+            return
+        if window.save_before_failure(dispute.step - 1):
+            yield Tell.WORKING
+        if max(window.settled, state.start.step) >= dispute.step - 1:
+            suspect = min(members[dispute.agent].ranks) if dispute.agent else None
+            yield Abort(Fault(Cause.ERROR, dispute.reason, suspect, dispute.step))
+
+    def _is_healed(self, state: GenerationState) -> bool:
+        """Returns whether every working machine has all its copies of the kept commits."""
+        statuses = (member.status for member in self._membership.working)
+        return all(status.joined == state.generation and status.is_healed for status in statuses)
+
+    def _move_ranks(self, now: float, state: GenerationState) -> Iterator[Decision]:
+        """Asks for a save when slow machines are to give way, and ends the generation once that is committed."""
+        window, committed = state.window, self._commits.step or 0
+        if state.move is None and (members := self._slow_machines.to_move(now, window, committed)):
+            state.move = Move(members, window.save_soon())
+            yield Tell.WORKING
+        if state.move and window.settled >= state.move.step:
+            move, state.move = state.move, None
+            # If the save has failed or the spare has gone, training goes on where it is.
+            if committed == move.step and self._slow_machines.carry_out(now, move):
+                yield Abort(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
+
+    def _settle_save(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, report: m.SaveReport, is_stopping: bool
+    ) -> Iterator[Decision]:
+        """Commits a save that succeeded. One that failed is skipped, unless nothing later can be saved instead."""
+        if differing := replicas.find_disagreement(report.replicas, report.step):
+            yield Abort(Fault(Cause.DIVERGENCE, differing.reason, differing.suspect, report.step))
+            return
+        if not report.error:
+            self.interval.cost_s = report.cost_s
+            self._commits.write(state, report, len(config.rank_order))
+            return
+        self._record("save_failed", step=report.step, reason=report.error)
+        if report.is_disk_full or report.room == 0:
+            self._commits.make_room()
+        failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
+        state.settle(now, report.step, is_committed=False)
+        is_awaited = is_stopping or any(member.leaves_after == report.step for member in self._membership.working)
+        may_move = config.copies and not is_awaited
+        if is_awaited and state.window.may_try_again:
+            state.window.save_soon()
+        elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):
+            yield self._hand_over(member, f"every save has failed, last with: {report.error}")
+        elif report.step < state.window.last_step:
+            if report.step < state.window.run_until:
+                self._commits.discard_failed_save(state)
+            yield Tell.ALL
+        elif is_stopping:
+            self._commits.discard_failed_save(state)
+            yield End(f"Could not save step {report.step} before stopping: {report.error}")
+        else:
+            unsaved = (rank for rank in config.rank_order if rank not in report.checksums)
+            yield Abort(Fault(Cause.STORAGE, report.error, next(unsaved, min(failed[0].ranks) if may_move else None)))
+
+    def _hand_over(self, member: Member, reason: str) -> Abort:
+        """Moves a machine's ranks to spares. Work goes on from the latest commit."""
+        fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
+        committed = self._commits.step or 0
+        self._membership.hand_over([member], self._membership.spares_for([member], committed), committed)
+        return Abort(fault)
+
+    def _record(self, event: str, **fields: object) -> None:
+        self._effects.append(s.Record(event, fields))
+
+
+def _has_restored(config: CoordinatorConfig, state: GenerationState, is_healed: bool) -> bool:
+    """Returns whether the state that the generation starts from has proved to be whole.
+
+    A step shows that, or the save of a run that has no steps. With neither to do, each machine must have verified its
+    copies.
+    """
+    if state.window.finished > state.start.step or ((report := state.complete_save()) and not report.error):
+        return True
+    return config.verifies_last_commit and is_healed
