@@ -48,7 +48,7 @@ def test_a_faulty_file_is_bad_input(tmp_path, description, complaint):
 
 
 def test_an_unknown_name_lists_the_known_ones():
-    with pytest.raises(BadInput, match="cpu, v100, a100, h100, tpu-v4, tpu-v6e"):
+    with pytest.raises(BadInput, match="cpu, v100, a100, h100, h200, b200, tpu-v4, tpu-v6e"):
         find_target("h1000")
 
 

@@ -65,6 +65,19 @@ TARGETS = {
         350e9,
         45e9,
     ),
+    # The SXM card, in a DGX H200: an H100 with more and faster memory.
+    "h200": _gpu_cluster(
+        "h200", Gpu("NVIDIA H200", (9, 0), 132, 128, 1.98, 228 * KIB, 50 * MIB, 4800e9, 18), 139, 600e12, 350e9, 45e9
+    ),
+    # The SXM6 card, in a DGX B200: 2,250 TFLOP/s, 900 GB/s of NVLink each way, and 400 Gbit/s a GPU.
+    "b200": _gpu_cluster(
+        "b200",
+        Gpu("NVIDIA B200", (10, 0), 148, 128, 1.965, 228 * KIB, 126 * MIB, 7700e9, 18),
+        178,
+        1350e12,
+        700e9,
+        45e9,
+    ),
     # 275 TFLOP/s and 1,200 GB/s of memory. A slice is a three-dimensional torus, of up to 4,096 chips.
     # By default its compiler overlaps no gathers or sums with arithmetic.
     "tpu-v4": Target(
@@ -103,7 +116,8 @@ def find_target(given: str | os.PathLike[str] | Target) -> Target:
 
 def target_for_device_kind(device_kind: str) -> Target | None:
     """Returns the named target for a `jax.Device.device_kind`, such as "NVIDIA H100 PCIe", if there is one."""
-    names = {"V100": "v100", "A100": "a100", "H100": "h100", "TPU v4": "tpu-v4", "TPU v6": "tpu-v6e"}
+    names = {name.upper(): name for name, target in TARGETS.items() if target.platform == "cuda"}
+    names |= {"TPU v4": "tpu-v4", "TPU v6": "tpu-v6e"}
     return next((TARGETS[name] for word, name in names.items() if word in device_kind), None)
 
 

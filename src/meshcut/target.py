@@ -17,6 +17,8 @@ class WorkKind(enum.Enum):
 
     FLOP = "flop"
     """One multiplication or addition in a matmul, a convolution or a similar dense kernel."""
+    FLOAT8_FLOP = "float8_flop"
+    """A flop of a matmul whose operands are both 8-bit floats."""
     FACTORIZATION = "factorization"
     """One flop of a Cholesky, QR or similar factorization, or of a triangular solve."""
     BUTTERFLY = "butterfly"
@@ -46,6 +48,8 @@ class WorkCosts:
     comparison: float = 500
     candidate: float = 100
     hash: float = 120
+    float8_flop: float = 0.5
+    """It counts only on a GPU that has float8 units. Other devices widen the operands, and pay for a whole flop."""
 
     def __post_init__(self) -> None:
         if not all(cost > 0 for cost in astuple(self)):
@@ -89,6 +93,11 @@ class Gpu:
             raise ValueError("a GPU's figures must be above 0, and its compute capability at least 7.0")
         if not re.fullmatch(r"[\w .-]+", self.model):
             raise ValueError("a GPU's model may have only letters, digits, spaces, dots and dashes")
+
+    @property
+    def has_float8(self) -> bool:
+        """Whether its matrix units multiply 8-bit floats."""
+        return self.compute_capability >= (8, 9)
 
 
 @dataclass(frozen=True)
@@ -201,7 +210,10 @@ class Target:
 
     def seconds(self, work: Work) -> float:
         """Returns the time that one device would take to do all of `work`."""
-        return work.amount * getattr(self.work_costs, work.kind.value) / self.flops_per_s
+        kind, gpu = work.kind, self.accelerator and self.accelerator.gpu
+        if kind is WorkKind.FLOAT8_FLOP and not (gpu and gpu.has_float8):
+            kind = WorkKind.FLOP
+        return work.amount * getattr(self.work_costs, kind.value) / self.flops_per_s
 
     def has_slow_links(self, mesh: Mesh) -> bool:
         """Returns whether the mesh spans machines whose links differ from those inside a machine."""

@@ -55,17 +55,20 @@ class TokenFile(NamedTuple):
             )
         return self.shape[0]
 
-    def map(self) -> np.ndarray:
-        """Maps the array into memory."""
+    def read_sequences(self, numbers: list[int], length: int) -> np.ndarray:
+        """Returns the `length + 1` tokens of each of these sequences. The file does not stay open."""
         try:
-            return np.memmap(self.path, self.dtype, "r", self.offset, self.shape, self.order)
+            if self.order == "F":  # The tokens of a sequence lie apart.
+                return np.array(np.memmap(self.path, self.dtype, "r", self.offset, self.shape, self.order)[numbers])
+            tokens = np.empty((len(numbers), length + 1), self.dtype)
+            stride = (length + len(self.shape) - 1) * self.dtype.itemsize  # In a stream, neighbours share a token.
+            with open(self.path, "rb", buffering=0) as file:
+                for row, number in zip(tokens, numbers, strict=True):
+                    if os.preadv(file.fileno(), [row], self.offset + number * stride) < row.nbytes:
+                        raise ValueError("it ends early")
+            return tokens
         except (OSError, ValueError) as error:
             raise BadInput(f"Cannot read tokens from {self.path}: {error}. Put the file back as it was.") from None
-
-
-def cut_sequence(tokens: np.ndarray, number: int, length: int) -> np.ndarray:
-    """Returns a copy of the `length + 1` tokens of one sequence. A view would keep the file open."""
-    return np.array(tokens[number] if tokens.ndim == 2 else tokens[number * length : (number + 1) * length + 1])
 
 
 def index_of(path: str) -> str | None:

@@ -8,7 +8,16 @@ from meshcut.ir import Op
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp
-from meshcut.target import Work
+from meshcut.target import Work, WorkKind
+
+_FLOAT8_PAIRS = ({"float8_e4m3fn"}, {"float8_e4m3fn", "float8_e5m2"})
+"""The operand types that matrix units multiply in 8 bits. Any others are widened first."""
+
+
+def matmul_work(op: Op, flops: float) -> Work:
+    """Returns the work of an operation that multiplies its first two operands."""
+    is_float8 = {operand.dtype.name for operand in op.operands[:2]} in _FLOAT8_PAIRS
+    return Work(flops, WorkKind.FLOAT8_FLOP if is_float8 else WorkKind.FLOP)
 
 
 @rule("dot_general")
@@ -28,4 +37,4 @@ def dot(op: Op) -> Rule:
     ]
     flops = 2 * op.results[0].type.size * math.prod(op.operands[0].shape[dim] for dim in left_summed)
     reduce_op = ReduceOp.OR if op.results[0].dtype == np.bool_ else ReduceOp.SUM
-    return Rule([left, right], [result], reduce_op, work=Work(flops), keeps_operands_narrow=True)
+    return Rule([left, right], [result], reduce_op, work=matmul_work(op, flops), keeps_operands_narrow=True)
