@@ -16,6 +16,21 @@ No file that those tools wrote was at hand, so the tests write their own.
   refusal costs one argument and a wrong choice costs the run.
 - **Rows of another length** are refused, although a stream that was saved as `[N, length]` used to be read rightly. Nothing tells it from packed rows, whose last target would come from the next row.
 
+## Many files
+
+With more than 64 files nearly every row mapped its file afresh, and every row checked its file's stamp. Now the rows that a machine needs are grouped by file. Each file is opened once, read with
+`preadv`, checked after the read, and closed. The batches have the same bytes.
+
+| Median ms a batch, on two cores of a loaded machine | mapped, one run | grouped, three runs | NumPy, all files mapped, no shuffle or check |
+|---|--:|--:|--:|
+| 8 files, 32 x 128 | 1.1 | 0.4 to 0.5 | 0.1 |
+| 8 files, 1024 x 4096 | 44 | 13 to 16 | 8 to 12 |
+| 1,024 files, 32 x 128 | 2.8 | 1.1 | 0.3 to 0.4 |
+| 1,024 files, 1024 x 4096 | 98 | 24 to 30 | 11 to 14 |
+
+What remains is about 20 microseconds for each file that is touched, and 5 for each row, most of which is the shuffle that stored runs depend on. Keeping every file mapped was not built: each map holds a file
+descriptor, and the usual limit is 1,024. Nothing was timed on a network file system, where an `open` is a round trip.
+
 ## `meshcut tokenize`
 
 It writes `.npy`, which says its dtype and length in one file. Forked processes each take 256 K characters at a time, and the results are written in order. The folder is renamed into place at the end.

@@ -2,6 +2,7 @@
 
 import json
 
+import jax
 import msgspec
 import pytest
 
@@ -9,7 +10,9 @@ import meshcut
 from meshcut.api.plan_options import compiler_options
 from meshcut.backends.accelerator import compiler
 from meshcut.errors import BadInput
+from meshcut.frontend.trace import trace_function
 from meshcut.hardware import TARGETS, find_target
+from meshcut.rules import rule_for
 from meshcut.sharding import Mesh
 from meshcut.target import Link, Target
 
@@ -94,3 +97,22 @@ def test_without_its_compiler_a_target_names_the_extra_and_gives_no_figure(monke
     monkeypatch.setitem(compiler.PACKAGES, extra, ("a-package-that-is-not-installed",))
     with pytest.raises(BadInput, match=rf"pip install 'meshcut\[{extra}\]'"):
         meshcut.plan("examples/quickstart.py", {"data": 2, "model": 2}, target=name)
+
+
+@pytest.mark.parametrize(
+    ("name", "left", "right", "share"),
+    [
+        ("h100", "float8_e4m3fn", "float8_e4m3fn", 0.5),
+        ("b200", "float8_e5m2", "float8_e4m3fn", 0.5),
+        ("h200", "float8_e5m2", "float8_e5m2", 1),
+        ("h200", "bfloat16", "bfloat16", 1),
+        ("a100", "float8_e4m3fn", "float8_e4m3fn", 1),
+        ("cpu", "float8_e4m3fn", "float8_e4m3fn", 1),
+    ],
+)
+def test_a_float8_matmul_is_cheaper_only_where_the_device_multiplies_those_types(name, left, right, share):
+    operands = [jax.ShapeDtypeStruct((256, 256), dtype) for dtype in (left, right)]
+    traced = trace_function(lambda a, b: jax.lax.dot(a, b, preferred_element_type="float32"), operands, {"x": 1})
+    (dot,) = (op for op in traced.graph.walk() if op.name == "dot_general")
+    target = TARGETS[name]
+    assert target.seconds(rule_for(dot).work) * target.flops_per_s == pytest.approx(share * 2 * 256**3)

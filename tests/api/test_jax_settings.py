@@ -16,7 +16,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut import jax_compat
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.ir import settings
 from meshcut.ir.keys import to_stored
 from tests.support import partitioned

@@ -292,7 +292,12 @@ def test_an_index_out_of_range_is_clamped_in_a_slice_of_a_slice(target):
 
 @pytest.mark.parametrize(
     ("platform", "kind", "name"),
-    [("gpu", "NVIDIA A100-PCIE-40GB", "a100"), ("gpu", "NVIDIA H200", "h200"), ("gpu", "NVIDIA L40S", "h100"), ("tpu", "TPU v4", "tpu-v4")],
+    [
+        ("gpu", "NVIDIA A100-PCIE-40GB", "a100"),
+        ("gpu", "NVIDIA H200", "h200"),
+        ("gpu", "NVIDIA L40S", "h100"),
+        ("tpu", "TPU v4", "tpu-v4"),
+    ],
 )
 def test_an_accelerator_gets_its_own_plan_and_lowering_under_the_cap_of_its_pool(platform, kind, name):
     stats = {"bytes_limit": (30 << 30) + 12345}

@@ -22,7 +22,7 @@ from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.request import Request
 from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_job
+from meshcut.frontend.trace import trace_job
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job import JobSpec, load_job
 from meshcut.planner.solver import Solver

@@ -22,7 +22,7 @@ from meshcut.compiler.request import Request
 from meshcut.compiler.search import _Search, search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.jax.trace import trace_function, trace_job
+from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.passes import Microbatch, PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh

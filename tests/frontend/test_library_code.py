@@ -15,7 +15,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.api.plan_options import compiler_options
 from meshcut.compiler import compile_job
-from meshcut.frontend.jax.trace import trace_job
+from meshcut.frontend.trace import trace_job
 from meshcut.ir import Constrain
 from tests.support.jax_versions import why_no_nnx
 

@@ -12,7 +12,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.frontend.jax.retracing import with_checked_batches
-from meshcut.frontend.jax.trace import trace_job
+from meshcut.frontend.trace import trace_job
 from tests.runtime.commands import Command
 
 PIXELS = np.full(4, 200, np.uint8)

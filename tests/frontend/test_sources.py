@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 
 LIBRARY = """import flax.linen as nn
 import jax

@@ -28,7 +28,7 @@ from meshcut.compiler.plan_file import PlanFile
 from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.hardware import read_target
 from meshcut.rpc import frames
 from meshcut.runtime.protocol import messages as m

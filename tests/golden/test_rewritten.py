@@ -11,7 +11,7 @@ from meshcut.compiler.frontier import Frontier
 from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_job
+from meshcut.frontend.trace import trace_job
 from meshcut.ir.settings import own_settings
 from meshcut.job import JobSpec, load_job
 from meshcut.sharding import Mesh

@@ -21,7 +21,7 @@ from jax.interpreters import mlir
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.ir import ArrayType, Op, Phase, Value
 from meshcut.ir.fingerprint import describe, fingerprint, operation_key, signature
 from meshcut.rules import registry

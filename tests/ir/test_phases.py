@@ -7,7 +7,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 
 WEIGHTS, X = [np.ones((8, 8), np.float32)] * 8, np.ones((32, 8), np.float32)
 

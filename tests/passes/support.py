@@ -8,7 +8,7 @@ import numpy as np
 
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
 from meshcut.target import Target

@@ -13,7 +13,7 @@ from meshcut.compiler import Options, compile_function
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals import rerolling, starting_point
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.ir import Scan
 from meshcut.passes import MergeRowSlices, PassDoesNotApply, RematerializeScans, Reroll
 from meshcut.passes.remat.keep_activations import find_recomputations

@@ -16,7 +16,7 @@ from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.ir import Scan, constrain
 from meshcut.passes import AddReshardPoints, PassDoesNotApply, PipelineStages, run_passes
 from meshcut.passes.stages.schedule import Schedule

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.hardware import TARGETS
 from meshcut.ir import ArrayType
 from meshcut.planner.cost import transfer_seconds

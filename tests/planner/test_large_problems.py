@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from meshcut.compiler.variant import Variant
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.planner import repeats
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.mixture import Mixture

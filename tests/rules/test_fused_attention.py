@@ -12,7 +12,7 @@ from meshcut.backends.xla.build import lower
 from meshcut.backends.xla.traffic import sent_bytes
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Mesh
 

@@ -19,7 +19,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.api.checking.variants import for_one_cpu
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from tests.support import partitioned
 
 MESH = {"a": 3, "b": 2}

@@ -14,7 +14,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import BadInput
-from meshcut.frontend.jax.trace import trace_function
+from meshcut.frontend.trace import trace_function
 from meshcut.ir.settings import own_settings
 from meshcut.passes.tiling.tiles import Tiling
 from meshcut.rules import ShardContext, rule_for

@@ -6,7 +6,7 @@ from safetensors.numpy import save_file
 
 import meshcut
 from meshcut.compiler import Options
-from meshcut.frontend.jax.trace import trace_job
+from meshcut.frontend.trace import trace_job
 from meshcut.ir.evaluate import evaluate
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves

@@ -29,7 +29,7 @@ from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
-from meshcut.frontend.jax.trace import trace_function, trace_job
+from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.garbage import without_garbage_collection
 from meshcut.ir.settings import own_settings
 from meshcut.job import Job, JobSpec, as_target, load_job

@@ -1,6 +1,5 @@
 """Traces JAX functions into graphs.
 
-trace.py        traces a job's functions. Start here; it calls the modules below
 jaxprs.py       makes a function's jaxpr from the types of its arguments
 from_jaxpr.py   converts a jaxpr to a graph, helped by constants, trip_counts, batched_while and placement
 manual_axes.py  says what a shard_map and its collectives mean on one device
