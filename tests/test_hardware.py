@@ -37,7 +37,7 @@ def test_a_file_changes_only_the_figures_that_it_gives(tmp_path):
 @pytest.mark.parametrize(
     ("description", "complaint"),
     [
-        ({"like": "h200"}, "must be one of cpu, v100"),
+        ({"like": "h900"}, "must be one of cpu, v100"),
         ({"like": ["h100"]}, "must be one of cpu, v100"),
         ({"like": "h100", "accelerator": {"memory": 1}}, '"memory" is not one of'),
         ({"like": "h100", "accelerator": {"memory_bytes": 1}}, "reserved_bytes"),
@@ -112,7 +112,9 @@ def test_without_its_compiler_a_target_names_the_extra_and_gives_no_figure(monke
 )
 def test_a_float8_matmul_is_cheaper_only_where_the_device_multiplies_those_types(name, left, right, share):
     operands = [jax.ShapeDtypeStruct((256, 256), dtype) for dtype in (left, right)]
-    traced = trace_function(lambda a, b: jax.lax.dot(a, b, preferred_element_type="float32"), operands, {"x": 1})
+    traced = trace_function(
+        lambda a, b: jax.lax.dot(a, b, preferred_element_type="float32"), operands, {"x": 1}, None, None
+    )
     (dot,) = (op for op in traced.graph.walk() if op.name == "dot_general")
     target = TARGETS[name]
     assert target.seconds(rule_for(dot).work) * target.flops_per_s == pytest.approx(share * 2 * 256**3)

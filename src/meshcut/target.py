@@ -19,6 +19,8 @@ class WorkKind(enum.Enum):
     """One multiplication or addition in a matmul, a convolution or a similar dense kernel."""
     FLOAT8_FLOP = "float8_flop"
     """A flop of a matmul whose operands are both 8-bit floats."""
+    ATTENTION = "attention"
+    """One flop of the matmuls in fused attention, with its share of the softmax."""
     FACTORIZATION = "factorization"
     """One flop of a Cholesky, QR or similar factorization, or of a triangular solve."""
     BUTTERFLY = "butterfly"
@@ -50,6 +52,7 @@ class WorkCosts:
     hash: float = 120
     float8_flop: float = 0.5
     """It counts only on a GPU that has float8 units. Other devices widen the operands, and pay for a whole flop."""
+    attention: float = 1.5
 
     def __post_init__(self) -> None:
         if not all(cost > 0 for cost in astuple(self)):
