@@ -1,0 +1,287 @@
+"""Writes a run's Slurm batch script, and talks to Slurm's commands.
+
+Slurm only queues and places the run. Detecting faults and recovering stay with Meshcut, which does it in seconds
+where Slurm takes minutes. The script only runs job.py, which starts Meshcut on every node.
+"""
+
+import hashlib
+import math
+import os
+import re
+import secrets
+import shlex
+import signal
+import subprocess
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.permissions import may_write_to
+from meshcut.rpc.trust import TRUST_VARIABLE, trusts_network
+from meshcut.storage import REHEARSAL_VARIABLE, is_rehearsal
+
+NODE_OVERHEAD_BYTES = 4 << 30
+"""The memory to ask for beyond the workers': for the agent, the batch loader, a coordinator and the compiler."""
+MACHINES_PER_SPARE = 32
+MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
+"""The command line that runs this installation of Meshcut."""
+SCRIPT_NAME = "job.sbatch"
+WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
+"""The script sets this when it runs job.py a second time, only to send the job back to the queue."""
+
+_ERRAND_NAME = "meshcut-nodes-for-"
+_FILTERS = ("SQUEUE_", "SINFO_", "SCANCEL_")
+"""Variables with these prefixes hold a user's own filters and formats."""
+_RUNNING_STATES = ("RUNNING", "CONFIGURING", "RESIZING", "SIGNALING", "STOPPED", "SUSPENDED")
+_UP_STATE = re.compile(r"(idle|mixed|allocated|completing|planned|reserved|maint)[-+~#%!$@^]*")
+"""The states, as sinfo spells them, of a node that will take jobs with nobody's help. A `*` marks a silent one."""
+
+
+@dataclass(frozen=True)
+class Request:
+    """Everything that goes into a batch script."""
+
+    run_dir: Path
+    train_arguments: Sequence[str]
+    """The arguments of `meshcut train`, without those that say where it runs."""
+    engine: str
+    workers: int
+    workers_per_machine: int
+    process_bytes: int
+    """The plan's bound on one worker's resident memory."""
+    secret_file: Path
+    spares: int | None = None
+    """How many spare machines to ask for. By default it is one for every `MACHINES_PER_SPARE`, or part of that."""
+    cpus_per_worker: int = 1
+    uses_gpus: bool = False
+    """Whether each worker needs a GPU."""
+    warning_s: int = 120
+    """How long before the time limit Slurm should send SIGTERM, so that the run can commit."""
+    has_shared_directory: bool = True
+    """Whether all nodes see the same `run_dir`. With etcd, each may have its own."""
+    copies: int = 1
+    """How many machines must keep each shard."""
+    failure_domain: str | None = None
+    """A word that each node's shell expands to the name of its failure domain."""
+    holders: Sequence[str] = ()
+    """The nodes that the first allocation must include, because the latest commit is on their disks."""
+    sbatch_options: Sequence[str] = ()
+
+    @property
+    def machines(self) -> int:
+        """How many machines the mesh and the copies of its shards need."""
+        return max(math.ceil(self.workers / self.workers_per_machine), self.copies)
+
+    @property
+    def spare_machines(self) -> int:
+        """How many idle machines to ask for besides."""
+        if self.spares is not None:
+            return self.spares
+        return 0 if self.workers <= self.workers_per_machine else math.ceil(self.machines / MACHINES_PER_SPARE)
+
+    @property
+    def nodes(self) -> int:
+        """How many nodes the job is sure to get. The user's own --nodes has the last word."""
+        asked = re.match(r"\d+", self.option("--nodes", "-N"))
+        return int(asked[0]) if asked else self.machines + self.spare_machines
+
+    @property
+    def named_nodes(self) -> str:
+        """The user's own choice of nodes, which Meshcut never changes."""
+        return self.option("--nodelist", "-w") or self.option("--nodefile", "-F")
+
+    def option(self, long: str, short: str) -> str:
+        """Returns the value that the user has given one of sbatch's options, or else an empty string."""
+        return ["", *re.findall(rf"(?:^|\s)(?:{long}[= ]|{short})\s*(\S+)", " ".join(self.sbatch_options))][-1]
+
+
+def job_name(run_dir: Path) -> str:
+    """Returns a job name that is unique to the run directory, so that Slurm never runs two of its jobs at once."""
+    path = run_dir.resolve()
+    name = re.sub(r"[^\w.-]", "_", path.name)
+    return f"meshcut-{name}-{hashlib.blake2b(os.fsencode(path), digest_size=3).hexdigest()}"
+
+
+def batch_script(request: Request) -> str:
+    """Returns the text of the script to give to sbatch."""
+    memory_mib = (request.workers_per_machine * request.process_bytes + NODE_OVERHEAD_BYTES) >> 20
+    options = [
+        (f"--job-name={job_name(request.run_dir)}", ""),
+        (f"--nodes={request.machines + request.spare_machines}", f"{request.spare_machines} of them spare"),
+        *[(f"--nodelist={','.join(request.holders)}", "they hold the latest commit")] * bool(request.holders),
+        ("--ntasks-per-node=1", "an agent, which starts the node's workers"),
+        (f"--cpus-per-task={request.workers_per_machine * request.cpus_per_worker}", ""),
+        *[(f"--gpus-per-node={request.workers_per_machine}", "one for each worker")] * request.uses_gpus,
+        (f"--mem={memory_mib}M", "from the plan's bound on each worker"),
+        ("--no-kill", "a node that fails is replaced by a spare"),
+        ("--requeue", "after preemption, resume from the last commit"),
+        (f"--signal=TERM@{request.warning_s}", "commit before the time limit"),
+        ("--dependency=singleton", "one job at a time for this run"),
+        (f"--output={shlex.quote(_output_pattern(request))}", ""),
+        ("--open-mode=append", ""),
+        *((option, "") for option in request.sbatch_options),
+    ]
+    header = [f"#SBATCH {option:26} # {why}" if why else f"#SBATCH {option}" for option, why in options]
+    command = [
+        ["set", "--", sys.executable, "-P", "-m", "meshcut.deploy.slurm.job"],
+        ["--workers", str(request.workers_per_machine), "--spares", str(request.nodes - request.machines)]
+        + ["--keep-nodelist"] * bool(request.named_nodes)
+        + [f"--failure-domain={request.failure_domain}"] * bool(request.failure_domain),
+        ["--run-dir", str(request.run_dir), "--secret-file", str(request.secret_file), "--engine", request.engine],
+        ["--", *request.train_arguments],
+    ]
+    return "\n".join(
+        [
+            "#!/bin/sh",
+            "# Written by `meshcut submit`. It may be edited, and given to sbatch again to resume the run.",
+            *header,
+            "",
+            "trap '' TERM  # Until Python has a handler for it.",
+            f"cd {shlex.quote(os.getcwd())} || exit 2",
+            *[f"export {TRUST_VARIABLE}=1"] * trusts_network(),
+            *[f"export {REHEARSAL_VARIABLE}=1"] * is_rehearsal(),
+            "# With `srun --no-kill`: `meshcut train` on two nodes (one stands by), `meshcut agent` on the others.",
+            " \\\n    ".join(map(shlex.join, command)),
+            f'{WAS_KILLED_VARIABLE}= "$@"',
+            "status=$?",
+            f'[ $status -ne {128 + signal.SIGKILL} ] || {WAS_KILLED_VARIABLE}=1 exec "$@"  # It requeues the job.',
+            "exit $status",
+            "",
+        ]
+    )
+
+
+def _output_pattern(request: Request) -> str:
+    """Returns where the job's output goes, in the notation of sbatch's --output."""
+    directory, name = (request.run_dir, "slurm.log") if request.has_shared_directory else (Path.cwd(), "slurm-%j.log")
+    if re.search(r"[\\\n]", str(directory)) and not request.option("--output", "-o"):
+        raise BadInput(
+            f"Slurm cannot write its output in {directory}, whose path has a backslash or a line break. "
+            "Use another directory, or name a file with --sbatch=--output=FILE."
+        )
+    return os.path.join(str(directory).replace("%", "%%"), name)
+
+
+def submit(script: Path) -> str:
+    """Queues a batch script, and returns the Slurm job's number."""
+    return ask_slurm("sbatch", "--parsable", str(script)).partition(";")[0]
+
+
+def submit_errand(job: str, command: Sequence[str]) -> None:
+    """From inside a job, queues a command that needs one core for a moment, under the same account."""
+    inherited = {flag: os.environ.get(f"SLURM_JOB_{flag.upper()}") for flag in ("partition", "account", "qos")}
+    options = [f"--{flag}={value}" for flag, value in inherited.items() if value]
+    options += [f"--job-name={_ERRAND_NAME}{job}", "--nodes=1", "--mem=500M", "--time=10", f"--output={os.devnull}"]
+    ask_slurm("sbatch", *options, f"--wrap={shlex.join(command)}")
+
+
+def cancel_errands(job: str) -> None:
+    """Cancels those of a job's errands that are still queued."""
+    ask_slurm("scancel", f"--user={os.getuid()}", f"--name={_ERRAND_NAME}{job}")
+
+
+def queued_jobs(run_dir: Path, timeout_s: float | None = None) -> list[str]:
+    """Describes the run's jobs, such as "1234 PENDING (Resources)". One that was renamed is known by its script.
+
+    Any user can give a job that name, so only the jobs of those who may write to the run count. A name may also
+    hold what looks like another row, so each field ends with a mark that no other user can see.
+    """
+    end = secrets.token_hex()
+    row_format = f"%i %T %R{end}%U{end}%j{end}%o{end}"
+    listed = ask_slurm("squeue", "--noheader", "--all", timeout_s=timeout_s, SQUEUE_FORMAT=row_format)
+    name, script = job_name(run_dir), os.path.realpath(run_dir / SCRIPT_NAME)
+    fields = listed.split(end)
+    rows = (fields[first : first + 4] for first in range(0, len(fields) - 4, 4))
+    return [
+        description.strip()
+        for description, user, its_name, command in rows
+        if its_name == name or (command.endswith(SCRIPT_NAME) and os.path.realpath(command) == script)
+        if may_write_to(run_dir, int(user))
+    ]
+
+
+class JobState(NamedTuple):
+    """What Slurm's controller says of a job."""
+
+    restarts: int
+    """How often it has been requeued. With the job's number, this names an allocation."""
+    is_running: bool
+    is_waiting: bool
+    """Whether it is pending, or may be once its last processes have exited."""
+    has_timed_out: bool
+    was_preempted: bool
+    may_be_requeued: bool
+    has_lost_its_script: bool
+    """Whether it runs on without the node of its batch script, as `--no-kill` lets it."""
+    required_nodes: str
+    """The nodes without which it does not start, such as "cpu[0-2]"."""
+    script: str
+    """The path that was given to sbatch."""
+
+
+def job_state(job: str) -> JobState | None:
+    """Returns a job's state, or None if it ended so long ago that Slurm has forgotten it."""
+    fields = "RestartCnt:|,State:|,Reason:|,PreemptTime:|,Requeue:|,BatchHost:|,NodeList:|,ReqNodes:|,Command:|"
+    try:
+        line = ask_slurm("squeue", "--noheader", "--states=all", f"--jobs={job}", f"--Format={fields}")
+    except MeshcutError as error:
+        if "Invalid job id" in str(error):
+            return None
+        raise
+    if not line:
+        return None
+    restarts, state, reason, preempted_at, requeue, first, nodes, required, script = line.split("|", 8)
+    is_running = state in _RUNNING_STATES
+    return JobState(
+        restarts=int(restarts),
+        is_running=is_running,
+        is_waiting=state in ("PENDING", "COMPLETING", "REQUEUED", "REQUEUE_HOLD"),
+        has_timed_out=reason == "TimeLimit",
+        was_preempted=preempted_at not in ("N/A", "None"),
+        may_be_requeued=requeue != "0",
+        has_lost_its_script=is_running and first not in ["n/a", *host_names(nodes)],  # n/a: they are booting.
+        required_nodes=required,
+        script=script.removesuffix("|"),
+    )
+
+
+def requeue(job: str, state: JobState) -> None:
+    """Asks for a job to go back to the queue. `Incomplete` leaves one alone that has just been cancelled."""
+    ask_slurm("scontrol", "requeue", *["Incomplete"] * state.is_running, job)
+
+
+def require_nodes(job: str, nodes: Sequence[str]) -> None:
+    """Sets the nodes without which a pending job does not start. One that is running would shrink to them."""
+    ask_slurm("scontrol", "update", f"JobId={job}", f"ReqNodeList={','.join(nodes)}")
+
+
+def host_names(nodes: str) -> list[str]:
+    """Expands a list such as "cpu[0-2]"."""
+    return ask_slurm("scontrol", "show", "hostnames", nodes).split()
+
+
+def cluster_nodes() -> dict[str, bool]:
+    """Returns whether each of the cluster's nodes is up."""
+    rows = map(str.split, ask_slurm("sinfo", "--noheader", "--all", "--Node", "--format=%N %T").splitlines())
+    return {node: bool(_UP_STATE.fullmatch(state)) for node, state in rows}
+
+
+def ask_slurm(*command: str, timeout_s: float | None = None, **variables: str) -> str:
+    """Runs one of Slurm's commands with these variables set, and returns what it printed."""
+    environment = {name: value for name, value in os.environ.items() if not name.startswith(_FILTERS)} | variables
+    # A job that is requeued gets SIGTERM in every process. The command inherits this mask, and so is not cut short.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    try:
+        answer = subprocess.run(command, env=environment, capture_output=True, errors="replace", timeout=timeout_s)
+    except FileNotFoundError:
+        raise BadInput(f"There is no {command[0]} here. Submit from a login node, or use `meshcut train`.") from None
+    except subprocess.TimeoutExpired:
+        raise MeshcutError(f"{command[0]} does not answer. Try again later.") from None
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    if answer.returncode:
+        raise MeshcutError(f"{command[0]} failed:\n{answer.stderr.strip()}")
+    return answer.stdout.strip()

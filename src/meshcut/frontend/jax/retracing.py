@@ -1,0 +1,149 @@
+"""Refuses a job whose step would not be the same program at every step.
+
+Meshcut compiles the step once. On one device, `jax.jit` traces it again whenever the signature of the state or the
+batch changes (see signatures.py), and the new trace may compute something else:
+
+    init returns   {"gain": 2}                 weakly typed, so `pixels * gain` is uint8, and wraps
+    step returns   {"gain": gain + int32(0)}   int32, so from step 2 on the product is int32
+
+Most such changes are harmless: a running loss that starts as `0.0` becomes float32, and nothing else is different.
+So the step is traced for each signature that it can meet, and the job is refused only if the programs differ.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import replace
+from functools import cached_property
+from typing import Any
+
+import jax
+
+from meshcut.errors import BadInput
+from meshcut.frontend.jax.equivalence import ValueNumbering
+from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
+from meshcut.frontend.jax.signatures import Change, describe_change, leaf_types, same_signature
+from meshcut.job.definition import Job
+
+MOST_SIGNATURES = 32
+"""A state whose signature has not repeated after this many steps is taken to change for ever."""
+
+
+class Retracer:
+    """Traces `step` or `evaluate` for other signatures, and compares each trace with the one that is compiled."""
+
+    def __init__(self, job: Job, compiled: Trace):
+        self._job, self._compiled = job, compiled
+
+    def require_same_program(self, state: Any, batch: Any, cause: str, change: Change) -> Any:
+        """Raises BadInput if these arguments give another program, and otherwise returns the shapes of the result.
+
+        `cause` and `change` say how the arguments came to differ, for the message.
+        """
+        name = self._compiled.name
+        trace = _trace(self._job, name, state, batch)
+        source = self._numbering.difference(ValueNumbering(trace.jaxpr))
+        if source is None and leaf_types(trace.result) == leaf_types(self._compiled.result):
+            return trace.result
+        place = f" at {source}" if source and source.file else ""
+        raise BadInput(
+            f"{cause}: {change.description}.\n"
+            f"jax.jit would then trace {name} again and compute something else{place}, but Meshcut compiles it once.\n"
+            f"{change.remedy}"
+        )
+
+    def follow_state(self, state: Any, batch: Any, known: list[Any]) -> None:
+        """Traces step after step from `state`, until its signature is among those `known`. New ones join that list."""
+        while not any(same_signature(state, each) for each in known):
+            cause, change = "step changes the state", describe_change(known[-1], state)
+            if len(known) == MOST_SIGNATURES:
+                raise BadInput(f"{cause} at every step: {change.description}.\n{change.remedy}")
+            known.append(state)
+            state, _ = self.require_same_program(state, batch, cause, change)
+
+    @cached_property
+    def _numbering(self) -> ValueNumbering:
+        return ValueNumbering(self._compiled.jaxpr)
+
+
+def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) -> list[Any]:
+    """Raises BadInput if what the step does to the state's signature would change `step` or `evaluate`.
+
+    The traces are for the initial state and batch 0. Returns every signature that the state takes, the initial first.
+    """
+    initial, batch = step.arguments
+    states = [initial]
+    Retracer(job, step).follow_state(step.result[0], batch, states)
+    if evaluate:
+        retracer, eval_batch = Retracer(job, evaluate), evaluate.arguments[1]
+        for state in states[1:]:
+            retracer.require_same_program(state, eval_batch, "step changes the state", describe_change(initial, state))
+    return states
+
+
+def with_checked_batches(job: Job) -> Job:
+    """Returns the job with batch functions that raise BadInput if a batch would change the program."""
+    eval_batch = _CheckedBatches(job, "evaluate", "eval_batch") if job.evaluate else job.eval_batch
+    return replace(job, batch=_CheckedBatches(job, "step", "batch"), eval_batch=eval_batch)
+
+
+class _CheckedBatches:
+    """A job's batch function, which compares the signature of each batch with that of batch 0.
+
+    If the job declares `batch_shapes`, the step was compiled for those, so they take the place of batch 0.
+    `name` is the batch function's name in the job, and `consumer` that of the function which takes its batches.
+    Batches with other leaves, shapes or dtypes pass through. Whoever copies them into buffers reports those.
+    """
+
+    def __init__(self, job: Job, consumer: str, name: str):
+        self._job, self._consumer, self._name = job, consumer, name
+        self._make: Callable[[int], Any] = getattr(job, name)
+        declared = job.batch_shapes if name == "batch" else None
+        self._has_first, self._first = declared is not None, jax.tree.map(shape_of, declared)
+        self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)
+
+    def __call__(self, step: int) -> Any:
+        if not self._has_first and step != 0:
+            self(0)  # This comes before the step's own batch is made, because a loader may reuse its buffers.
+        batch = self._make(step)
+        shapes = jax.tree.map(shape_of, batch)
+        if not self._has_first:
+            self._has_first, self._first = True, shapes
+        is_known = any(same_signature(shapes, each) for each in (self._first, *self._accepted))
+        if not is_known and leaf_types(shapes) == leaf_types(self._first):
+            if list(leaf_types(shapes)) != list(leaf_types(self._first)):  # Traces are compared by position.
+                raise BadInput(
+                    f"{self._name}({step}) has the leaves of {self._name}(0) in another order. "
+                    "Keep one order, or use a plain dict, whose keys JAX sorts."
+                )
+            self._require_same_program(shapes, f"{self._name}({step}) differs from {self._name}(0)")
+            self._accepted.append(shapes)
+        return batch
+
+    def _require_same_program(self, batch: Any, cause: str) -> None:
+        """Tries a new signature of the batch with every signature that the state is known to take."""
+        retracer, states, change = self._retracer, self._states, describe_change(self._first, batch)
+        known = len(states)
+        for state in states[:known]:
+            result = retracer.require_same_program(state, batch, cause, change)
+            if self._consumer == "step":  # The state may take on the batch's weak types or static fields.
+                retracer.follow_state(result[0], batch, states)
+        if len(states) > known:  # Earlier batches were not tried with these new states.
+            self._accepted.clear()
+            for state in states[known:]:
+                retracer.require_same_program(state, self._first, cause, change)
+
+    @cached_property
+    def _retracer(self) -> Retracer:
+        return Retracer(self._job, _trace(self._job, self._consumer, self._states[0], self._first))
+
+    @cached_property
+    def _states(self) -> list[Any]:
+        """The signatures that the state is known to take, the initial one first."""
+        job = self._job
+        state = make_jaxpr(job.init, [jax.eval_shape(jax.random.key, 0)], job.mesh, "init").result
+        batch = self._first if self._consumer == "step" else jax.tree.map(shape_of, job.batch(0))
+        return require_one_program(job, _trace(job, "step", state, batch))
+
+
+def _trace(job: Job, name: str, state: Any, batch: Any) -> Trace:
+    return make_jaxpr(getattr(job, name), [state, batch], job.mesh, name)
