@@ -45,7 +45,7 @@ class PlanFlags:
         str | None, _flag("--target", f"The hardware: {', '.join(TARGETS)}, or a JSON file.", metavar="NAME|FILE")
     ] = None
     links: Annotated[Path | None, _flag("--links", "A JSON file that describes the machines' links.")] = None
-    as_written: Annotated[bool, _flag("--as-written", "Never recompute, loop over pieces or pipeline.")] = False
+    as_written: Annotated[bool, _flag("--as-written", "Never fuse, recompute, tile or pipeline.")] = False
     microbatches: Annotated[
         int | None, _flag("--microbatches", "Run the batch as this many microbatches, with the same result.")
     ] = None

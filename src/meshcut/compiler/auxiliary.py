@@ -8,6 +8,7 @@ from dataclasses import replace
 
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
+from meshcut.compiler.proposals.attention import fused
 from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
@@ -33,5 +34,5 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: float | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
     as_written = auxiliary_variant(name, function, step)
-    root = rerolled(as_written, cap_bytes, is_auxiliary=True) if step.may_rewrite else as_written.frozen()
+    root = fused(rerolled(as_written, cap_bytes, is_auxiliary=True)) if step.may_rewrite else as_written.frozen()
     return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

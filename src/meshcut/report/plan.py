@@ -12,6 +12,7 @@ from meshcut.permissions import write_own_file
 from meshcut.planner.explain import advice
 from meshcut.planner.explain.parallelism import describe_parallelism
 from meshcut.report import page, plan_summary, plan_time, text
+from meshcut.report.plan_attention import attention_warnings
 from meshcut.sharding import describe_sub_axes
 from meshcut.units import describe_bytes, parse_bytes
 
@@ -51,7 +52,8 @@ class Plan:
         """Sentences about annotations, constants and operations that cost more than the user may expect."""
         functions = self.compiled.functions
         ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
-        return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
+        costly = *captured_warnings(functions), *advice.warnings(self.compiled.explanation)
+        return [*ignored, *costly, *attention_warnings(self.compiled.main)]
 
     @cached_property
     def instead_of_microbatches(self) -> list[str]:

@@ -39,7 +39,7 @@ def find_seeds(index: Index) -> list[Op]:
         for _ in range(MOST_STEPS if size else 0):
             arrays = (each for op in front for each in op.operands if each.type.size == size and is_float(each))
             earlier = set(filter(None, map(index.producer, arrays)))
-            seeds |= {op for op in earlier if op.name == "dot_general"}
+            seeds |= {op for op in earlier if op.name == "dot_general" and op.phase is exponential.phase}
             front = {op for op in earlier if _acts_in_place(op) or op.name in _MOVES}
     return sorted(seeds, key=index.position.__getitem__)
 

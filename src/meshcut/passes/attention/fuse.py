@@ -1,9 +1,11 @@
 """Replaces plain attention by the fused operation wherever that is proved and checked to compute the same."""
 
-from functools import cache
+from collections import defaultdict
+from functools import cache, partial
 from typing import NamedTuple
 
 from meshcut.ir import Op, Region, Source
+from meshcut.ir.build import DependencyCycle
 from meshcut.ir.graph import ArrayType, Renaming
 from meshcut.passes.attention.checking import agree
 from meshcut.passes.attention.extent import Extent, extent_of, find_seeds
@@ -22,17 +24,26 @@ class FuseAttention(Pass, frozen=True):
 
     activity = "fusing attention"
 
+    @staticmethod
+    def may_apply_to(graph: Region) -> bool:
+        """Returns quickly whether a graph has anything that looks like attention."""
+        index = Index(graph)
+        return any(_looks_like_attention(index, extent_of(index, seed)) for seed in find_seeds(index))
+
     def apply(self, graph: Region) -> None:
         fusion = _Fusion(graph)
         if not fusion.fused:
             raise PassDoesNotApply("The program has no attention that can be fused.")
-        fusion.index.replace({old: new for renaming in fusion.fused.values() for old, new in renaming.items()})
+        try:
+            fusion.index.replace({old: new for renaming in fusion.fused.values() for old, new in renaming.items()})
+        except DependencyCycle as cycle:
+            raise PassDoesNotApply(f"The gradients of an attention cannot be computed together: {cycle}.") from cycle
         remove_dead_code(graph)
         sink_broadcasts(graph)
         remove_dead_code(graph)
 
     def describe(self, graph: Region) -> str:
-        places = dict.fromkeys(str(seed.source) for seed in _Fusion(graph.copy()).fused)
+        places = dict.fromkeys(str(seed.source) for seed in _Fusion(graph.copy(), is_for_report=True).fused)
         return f"fuse the attention at {', '.join(places)}, so that its scores are never stored"
 
 
@@ -42,21 +53,25 @@ class LeftAlone(NamedTuple):
     source: Source
     reason: str
     scores: ArrayType
+    trips: int
+    """How many such arrays its line makes in a step."""
 
 
 def left_alone(graph: Region) -> list[LeftAlone]:
     """Returns the attentions that `FuseAttention` cannot fuse, with one entry for each line of code."""
-    fusion = _Fusion(graph.copy())
-    found: dict[str, LeftAlone] = {}
-    for seed, extent in fusion.extents.items():
-        if seed in fusion.reasons and not seed.source.is_backward and _looks_like_attention(fusion.index, extent):
-            found.setdefault(str(seed.source), LeftAlone(seed.source, fusion.reasons[seed], seed.results[0].type))
+    if not FuseAttention.may_apply_to(graph):
+        return []
+    fusion, found = _Fusion(graph.copy(), is_for_report=True), dict[Source, LeftAlone]()
+    for seed, reason in fusion.reasons.items():
+        if not seed.source.is_backward and _looks_like_attention(fusion.index, fusion.extents[seed]):
+            known = found.get(seed.source, LeftAlone(seed.source, reason, seed.results[0].type, 0))
+            found[seed.source] = known._replace(trips=known.trips + fusion.index.trips(seed))
     return list(found.values())
 
 
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
     """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router."""
-    for matmul, side in readers_of(index, extent):
+    for matmul, side in readers_of(index, extent) if extent.reduces_queries is not None else ():
         layout, dims = extent.layouts[index.origin(matmul.operands[side])], MatmulDims.of(matmul, side)
         summed, free = ([layout[dim] for dim in each] for each in (dims.summed, dims.free))
         mixes = any(has_axis(summed, one) and has_axis(free, other) for one, other in [(KEY, QUERY), (QUERY, KEY)])
@@ -68,39 +83,42 @@ def _looks_like_attention(index: Index, extent: Extent) -> bool:
 class _Fusion:
     """Writes the fused operations beside the old ones, and decides which may replace them."""
 
-    def __init__(self, graph: Region):
+    def __init__(self, graph: Region, is_for_report: bool = False):
+        """For a report, one fused attention stands for all the others that the same calls have made."""
         self.index = Index(graph)
         self.extents = {seed: extent_of(self.index, seed) for seed in find_seeds(self.index)}
         self.fused: dict[Op, Renaming] = {}
         self.reasons: dict[Op, str] = {}
-        self._mask_reader = cache(lambda axes, region, phase: MaskReader(self.index, axes))
+        self._mask_reader = cache(partial(MaskReader, self.index))
+        copies, calls = defaultdict(list), set()
+        for seed in self.extents:
+            copies[self.index.identity(seed.results[0])].append(seed)
         with sharing_work():
-            for seed, extent in self.extents.items():
+            for seeds in (each for each in copies.values() if each[0].source.stack not in calls):
                 try:
-                    self.fused[seed] = self._fuse(extent)
+                    self.fused |= self._fuse_all([self.extents[seed] for seed in seeds])
+                    calls |= {seeds[0].source.stack} if is_for_report else set()
                 except NotAttention as refusal:
-                    self.reasons[seed] = str(refusal)
-        self._keep_only_whole_ones()
+                    self.reasons |= dict.fromkeys(seeds, str(refusal))
+
+    def _fuse_all(self, extents: list[Extent]) -> dict[Op, Renaming]:
+        """Fuses an attention together with its recomputations, unless any of their scores would still be needed."""
+        fused = {extent.seed: self._fuse(extent) for extent in extents}
+        replaced = {op for extent in extents for op, _ in readers_of(self.index, extent)}
+        if other := next((op for extent in extents for op in extent.ends if op not in replaced), None):
+            raise NotAttention(f"its scores or weights also reach the matmul at {other.source}")
+        return fused
 
     def _fuse(self, extent: Extent) -> Renaming:
         found = match(self.index, extent)
         inputs = [view for view in found.inputs.values() if view.value.constant is None]
 
         def masks_of(result: Result) -> Masks:
-            reader = self._mask_reader(found.axes, self.index.home[result.value], result.matmul.phase)
-            masks: Masks = reader.read(result.scores)
-            inputs.extend([*(bias.view for bias in masks.biases if bias.view.value.type.size > 1)])
+            masks = self._mask_reader(found.axes).read(result.scores)
+            inputs.extend(bias.view for bias in masks.biases if bias.view.value.type.size > 1)
             return masks
 
         forward, renaming = write(self.index, found, masks_of)
         if not agree(self.index, renaming.items(), {view.identity for view in inputs}, forward):
             raise NotAttention("the fused operation gave other results on random inputs")
         return renaming
-
-    def _keep_only_whole_ones(self) -> None:
-        """Gives up an attention whose scores would still be needed, as for the maximum in an unfused recomputation."""
-        replaced = {op for seed in self.fused for op, _ in readers_of(self.index, self.extents[seed])}
-        for seed in [seed for seed in self.fused if not replaced.issuperset(self.extents[seed].ends)]:
-            other = next(op for op in self.extents[seed].ends if op not in replaced)
-            self.reasons[seed] = f"its scores or weights also reach the matmul at {other.source}"
-            del self.fused[seed]

@@ -51,6 +51,11 @@ class Index:
         """Returns what a value has in common with those that are equal to it, recomputed ones included."""
         return self._numbers.get(self.origin(value), self.origin(value))
 
+    def trips(self, op: Op) -> int:
+        """Returns how often the scans around an operation run it."""
+        scan, _ = self._around.get(self.home[op.results[0]], (None, None))
+        return scan.length * self.trips(scan) if scan else 1
+
     @cached_property
     def _numbers(self) -> dict[Value, int]:
         return number_values(self.graph)

@@ -7,13 +7,14 @@ of 24 is reshaped to [6, 4], then the first dimension is `batch // 4 % 6`, and t
 import itertools
 import math
 from collections.abc import Hashable, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import jax.numpy as jnp
 import numpy as np
 
 from meshcut.ir import Op, Value
+from meshcut.ir.build import constant
 from meshcut.passes.attention.index import Index
 
 BATCH, QUERY, KEY, FEATURE = "batch", "query", "key", "feature"
@@ -42,6 +43,11 @@ class View:
     identity: Hashable
     layout: Layout
     value: Value = field(compare=False)
+    rounded_to: np.dtype | None = None
+
+    @property
+    def dtype(self) -> np.dtype:
+        return np.dtype(self.rounded_to or self.value.dtype)
 
     def has(self, digit: Digit) -> bool:
         """Returns whether the array varies with any part of a digit."""
@@ -161,7 +167,7 @@ def factors_of(index: Index, matmul: Op, layout: Layout) -> list[View]:
         dims = MatmulDims.of(matmul, side)
         features = whole(FEATURE, [operand.shape[dim] for dim in dims.summed])
         free, start = layout[start : start + len(dims.free)], start + len(dims.free)
-        views.append(view_of(index, operand, dims.layout(layout[: len(dims.batch)], features, free)))
+        views.append(factor_of(index, operand, dims.layout(layout[: len(dims.batch)], features, free)))
     return views
 
 
@@ -185,4 +191,17 @@ def view_of(index: Index, value: Value, layout: Layout) -> View:
         if (earlier := layout if widens else before_move(op, layout)) is None:
             break
         value, layout = op.operands[0], earlier
+    if op and op.name == "iota":
+        dim = op.params["dimension"]
+        return View(("iota", value.dtype), (layout[dim],), constant(np.arange(value.shape[dim]).astype(value.dtype)))
     return View(index.identity(value), layout, index.origin(value))
+
+
+def factor_of(index: Index, value: Value, layout: Layout) -> View:
+    """Returns a view of a matmul's operand. If that was repeated and then rounded, the view is of the smaller array."""
+    view = view_of(index, value, layout)
+    if (cast := index.producer(view.value)) and is_float_cast(cast):
+        before = view_of(index, cast.operands[0], view.layout)
+        if before.value.type.size < view.value.type.size:
+            return replace(before, rounded_to=view.value.dtype)
+    return view

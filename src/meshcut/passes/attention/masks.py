@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.ir import Op
+from meshcut.ir import Op, Value
 from meshcut.ir.build import constant
 from meshcut.passes.attention.algebra import Biasing, Exponential, Masking, Test
 from meshcut.passes.attention.index import Index
@@ -57,8 +57,9 @@ class MaskReader:
 
     def __init__(self, index: Index, axes: Axes):
         self._index, self._axes, self._ranges = index, axes, RangeReader(index, axes)
-        self._choices: dict[View, Choice | None] = {}
-        self._conditions: dict[Test, Condition] = {}
+        # The keys have the values too, because an equal array of another layer may be out of reach.
+        self._choices: dict[tuple[Value, View], Choice | None] = {}
+        self._conditions: dict[tuple[Value, Test], Condition] = {}
 
     def read(self, scores: Exponential) -> Masks:
         """Returns the masks of some scores. Raises NotAttention if one fill cannot describe them."""
@@ -135,9 +136,9 @@ class MaskReader:
 
     def _described(self, tests: tuple[Test, ...]) -> list[Condition]:
         for test in tests:
-            if test not in self._conditions:
-                self._conditions[test] = self._ranges.read(test)
-        return [self._conditions[test] for test in tests]
+            if (test.view.value, test) not in self._conditions:
+                self._conditions[test.view.value, test] = self._ranges.read(test)
+        return [self._conditions[test.view.value, test] for test in tests]
 
     def _keys_seen(self, band: Band | None) -> np.ndarray:
         rows, keys = np.arange(self._axes.queries.size), self._axes.keys.size
@@ -154,7 +155,7 @@ class MaskReader:
 
     def _choice(self, view: View, depth: int = MOST_DEPTH) -> Choice | None:
         """Reads an array that has at most two values. A boolean one always does, if only as a test of itself."""
-        if view not in self._choices:
+        if (view.value, view) not in self._choices:
             op, found = self._index.producer(view.value), None
             if op and op.name in ELEMENTWISE and depth:
                 operands = (self._choice(each, depth - 1) for each in self._operands(op, view))
@@ -164,8 +165,8 @@ class MaskReader:
                 found = self._known_choice(view)
             if not found and view.value.dtype == np.bool_:
                 found = Choice((Test(view, True),), np.asarray(True), np.asarray(False))
-            self._choices[view] = found
-        return self._choices[view]
+            self._choices[view.value, view] = found
+        return self._choices[view.value, view]
 
     def _known_choice(self, view: View) -> Choice | None:
         if (array := static_array(self._index, view.value)) is None:

@@ -32,10 +32,10 @@ from meshcut.passes.attention.layouts import (
     after_move,
     cut,
     digits_of,
+    factor_of,
     has_axis,
     is_float_cast,
     overlaps,
-    view_of,
     whole,
 )
 from meshcut.passes.attention.reading import Reader, number_in
@@ -57,6 +57,8 @@ class Result:
     scores: Exponential
     inputs: dict[str, View]
     """Those of "q", "k", "v" and "dout" that it reads besides the scores."""
+    dtype: np.dtype
+    """The narrowest type that it has had."""
 
 
 class Axes(NamedTuple):
@@ -126,7 +128,7 @@ def _result(index: Index, reader: Reader, extent: Extent, matmul: Op, side: int)
     layout, theirs = extent.layouts[index.origin(weights)], MatmulDims.of(matmul, 1 - side)
     batch, summed, free = (tuple(layout[dim] for dim in dims) for dims in MatmulDims.of(matmul, side))
     features = whole(FEATURE, [array.shape[dim] for dim in theirs.free])
-    other = view_of(index, array, theirs.layout(batch, summed, features))
+    other = factor_of(index, array, theirs.layout(batch, summed, features))
     made = (*batch, *features, *free) if side else (*batch, *free, *features)
 
     sums_keys = has_axis(summed, KEY)
@@ -135,7 +137,7 @@ def _result(index: Index, reader: Reader, extent: Extent, matmul: Op, side: int)
     scores, gradient, factor = _recognised(reader.read(weights, layout), matmul)
     name, operand = [[("dv", "dout"), ("out", "v")], [("dk", "q"), ("dq", "k")]][gradient is not None][sums_keys]
     inputs = {operand: other} | ({"dout": gradient.by_query, "v": gradient.by_key} if gradient else {})
-    return Result(name, matmul, matmul.results[0], made, factor, weights, scores, inputs)
+    return Result(name, matmul, matmul.results[0], made, factor, weights, scores, inputs, matmul.results[0].dtype)
 
 
 def _recognised(formula: Formula, matmul: Op) -> tuple[Exponential, Product | None, float]:
@@ -168,7 +170,7 @@ def _followed(index: Index, result: Result, shared: list[View] | None) -> Result
         elif op.name == "mul" and (number := number_in(index, op.operands[op.operands[0] is ahead.value])):
             ahead = replace(ahead, value=op.results[0], factor=ahead.factor * number)
         elif is_float_cast(op) and op.results[0].dtype.itemsize == 2 < ahead.value.dtype.itemsize:
-            result = ahead = replace(ahead, value=op.results[0])
+            result = ahead = replace(ahead, value=op.results[0], dtype=op.results[0].dtype)
         elif is_float_cast(op) and op.results[0].dtype == np.float32:
             ahead = replace(ahead, value=op.results[0])
         elif op.name == "reduce_sum" and shared and result.name in ("dk", "dv"):

@@ -192,8 +192,9 @@ class Reader:
             if not self._depends_on_scores(other):
                 bias = Biasing(view_of(self._index, other, other_layout), sign)
                 return replace(scores, steps=(*scores.steps, bias)), shift
-            added = self.read(other, other_layout)
-            return (scores, shift + added * Formula.of(times=sign)) if added.is_of_row else None
+            if not (added := self.read(other, other_layout)).is_of_row:
+                raise NotAttention("its softmax is not over the keys")
+            return scores, shift + added * Formula.of(times=sign)
         test = op.operands[0]
         if op.name == "select_n" and test.dtype == np.bool_ and number is not None and not shift.terms:
             if self._depends_on_scores(test):

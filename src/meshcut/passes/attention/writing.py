@@ -68,13 +68,13 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
 
 def _dtype_of(found: Match) -> Any:
     """Returns the type of the operands. It is narrow only if every input is, and every result is rounded to it."""
-    inputs = [view.value.dtype for view in found.inputs.values()]
+    inputs = [view.dtype for view in found.inputs.values()]
     inside = [value.dtype for value in found.extent.layouts]
     if other := next((dtype for dtype in inside if dtype.name not in DTYPES), None):
         raise NotAttention(f"it computes in {other}")
     if min(dtype.itemsize for dtype in inside) < min(dtype.itemsize for dtype in inputs):
         raise NotAttention("it rounds its scores or weights to a narrower type than any of its operands")
-    dtypes = {*inputs, *(each.value.dtype for each in found.results)}
+    dtypes = {*inputs, *(each.dtype for each in found.results)}
     return inputs[0] if len(dtypes) == 1 and inputs[0].name in DTYPES else np.dtype(np.float32)
 
 
@@ -121,7 +121,8 @@ class _Writer:
 
     def operand(self, name: str, view: View) -> Value:
         """Returns an input as the fused operation takes it."""
-        return self.call(_arranged, (view.layout, self.layout(name), self._dtype), view.value)[0]
+        (rounded,) = self.call(_arranged, (view.layout, view.layout, view.dtype), view.value)
+        return self.call(_arranged, (view.layout, self.layout(name), self._dtype), rounded)[0]
 
     def result(self, result: Result, made: Value) -> Value:
         """Returns what the fused operation has made in the form that the graph had it in."""

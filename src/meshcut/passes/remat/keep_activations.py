@@ -18,7 +18,7 @@ from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.floats.copies import mark_equal_operations, number_values
 from meshcut.rules import rule_for
-from meshcut.target import Work
+from meshcut.target import Work, WorkKind
 
 
 class KeepActivations(Pass, frozen=True):
@@ -71,7 +71,7 @@ class Recomputation:
 
     @property
     def value_bytes(self) -> int:
-        return self.original.op.results[0].type.bytes
+        return sum(result.type.bytes for result in self.original.op.results)
 
 
 def find_recomputations(graph: Region) -> list[Recomputation]:
@@ -80,7 +80,7 @@ def find_recomputations(graph: Region) -> list[Recomputation]:
 
     def search(region: Region, trips: int) -> Iterator[Recomputation]:
         for first, again, is_behind_barrier in _repeats(region, numbers):
-            if is_behind_barrier and (rule := rule_for(again.op)) and rule.is_heavy:
+            if is_behind_barrier and (rule := rule_for(again.op)) and _may_be_kept(again.op, rule.work):
                 yield Recomputation(first, again, rule.work, trips)
         for op in region.ops:
             for inner in op.regions:
@@ -89,10 +89,15 @@ def find_recomputations(graph: Region) -> list[Recomputation]:
     return list(search(graph, 1))
 
 
+def _may_be_kept(op: Op, work: Work) -> bool:
+    """Of the heavy operations with several results, only attention is kept, together with its rows' statistics."""
+    return work.amount > 0 and (len(op.results) == 1 or work.kind is WorkKind.ATTENTION)
+
+
 def keep_forward_values(region: Region, wanted: Container[Value]) -> None:
     """Reads from the forward pass each of the wanted values that the region's scans recompute, however cheap it is."""
     for first, again, _ in list(_repeats(region, number_values(region))):
-        if again.op.results[0] in wanted and first.scan and again.scan:
+        if len(again.op.results) == 1 and again.op.results[0] in wanted and first.scan and again.scan:
             _keep(first, again)
 
 
@@ -109,7 +114,7 @@ def _repeats(region: Region, numbers: dict[Value, int]) -> Iterator[tuple[Place,
             is_behind_barrier |= isinstance(op, Barrier)
             if isinstance(op, Scan) and not scan:
                 yield from visit(op.body, op)
-            elif op.primitive and len(op.results) == 1:
+            elif op.primitive and op.results:
                 place = Place(op, code, scan)
                 first = firsts.setdefault((numbers[op.results[0]], scan.length if scan else None), place)
                 if op.source.is_backward and not first.op.source.is_backward and not (scan and first.scan is scan):
@@ -119,17 +124,17 @@ def _repeats(region: Region, numbers: dict[Value, int]) -> Iterator[tuple[Place,
 
 
 def _keep(original: Place, repeat: Place) -> None:
-    value, again = original.op.results[0], repeat.op.results[0]
+    values, again = original.op.results, repeat.op.results
     if original.scan and repeat.scan:
-        stack = Value(value.type.stacked(original.scan.length))
-        original.scan.rewire(outputs=[*original.scan.outputs, Output(value, stack)])
-        repeat.scan.rewire(inputs=[*repeat.scan.inputs, Input(stack, again)])
+        stacks = [Value(value.type.stacked(original.scan.length)) for value in values]
+        original.scan.rewire(outputs=[*original.scan.outputs, *map(Output, values, stacks)])
+        repeat.scan.rewire(inputs=[*repeat.scan.inputs, *map(Input, stacks, again)])
     else:
         # The value goes through the barrier, or XLA would merge the cheap work after it with the forward pass.
         between = repeat.region.ops[repeat.region.ops.index(original.op) : repeat.region.ops.index(repeat.op)]
         barrier = next((op for op in reversed(between) if isinstance(op, Barrier)), None)
         if barrier is None:
             return
-        barrier.operands.append(value)
-        barrier.results.append(again)
-    repeat.op.results = [Value(again.type)]
+        barrier.operands += values
+        barrier.results += again
+    repeat.op.results = [Value(each.type) for each in again]
