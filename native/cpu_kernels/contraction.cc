@@ -1,53 +1,20 @@
 #include "contraction.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <atomic>
 #include <cstring>
-#include <mutex>
 #include <optional>
-#include <stdexcept>
 
-#include "block_pool.h"
 #include "gemm.h"
+#include "instruction_sets.h"
 
 namespace meshcut {
 namespace {
 
 namespace ffi = xla::ffi;
 
-using Gemm = void (*)(const Contraction&, const Workspace&);
 using Result = ffi::Result<ffi::AnyBuffer>;
 using Start = ffi::BufferR0<ffi::S64>;
 using Axes = ffi::Span<const int64_t>;
-
-std::vector<std::pair<std::string, Gemm>> supported_gemms() {
-  std::vector<std::pair<std::string, Gemm>> gemms = {{"portable", gemm_portable}};
-#if defined(__x86_64__)
-  __builtin_cpu_init();
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) gemms.emplace_back("avx2", gemm_avx2);
-  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq")) {
-    gemms.emplace_back("avx512", gemm_avx512);
-  }
-#endif
-  return gemms;
-}
-
-std::atomic<Gemm> chosen_gemm = supported_gemms().back().second;
-
-// A worker runs one contraction at a time, so one workspace is all the scratch that contractions ever need.
-void run(const Contraction& contraction) {
-  static std::mutex mutex;
-  static const Workspace workspace{
-      .memory = static_cast<char*>(map_pages(kWorkspaceBytes)),
-      .cache_bytes = std::max<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE), 512 << 10),
-  };
-  if (!workspace.memory) throw std::bad_alloc();
-  const std::lock_guard lock(mutex);
-  chosen_gemm.load()(contraction, workspace);
-}
 
 std::optional<Element> element_of(ffi::DataType type) {
   switch (type) {
@@ -56,6 +23,7 @@ std::optional<Element> element_of(ffi::DataType type) {
       return Element::kBF16;
     case ffi::F32: return Element::kF32;
     case ffi::F64: return Element::kF64;
+    case ffi::S8: return Element::kInt8;
     case ffi::S32: return Element::kInt32;
     case ffi::S64: return Element::kInt64;
     default: return std::nullopt;
@@ -184,18 +152,5 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutTranspose, transpose,
                                   .Attr<Axes>("columns"));
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutFence, fence, ffi::Ffi::Bind().RemainingArgs().RemainingRets());
-
-std::vector<std::string> instruction_sets() {
-  std::vector<std::string> names;
-  for (const auto& [name, gemm] : supported_gemms()) names.push_back(name);
-  return names;
-}
-
-void use_instruction_set(const std::string& wanted) {
-  for (const auto& [name, gemm] : supported_gemms()) {
-    if (name == wanted) return chosen_gemm.store(gemm);
-  }
-  throw std::invalid_argument("This machine cannot run " + wanted);
-}
 
 }  // namespace meshcut

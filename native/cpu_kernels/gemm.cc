@@ -18,8 +18,8 @@ constexpr int64_t kRowBlock = 48;
 constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 208 << 10, kStateBytes = 112 << 10;
 static_assert(kRightBytes + kLeftBytes + kStateBytes == kThreadBytes);
 
-constexpr int64_t blocks_in(int64_t length, int64_t block) { return (length + block - 1) / block; }
 constexpr int64_t length_of(const Nest& nest) { return nest.end - nest.begin; }
+constexpr bool has_one_run(const Contraction& contraction) { return length_of(contraction.depth) <= kDepthBlock; }
 
 // One block of the depth, for part of the result. Its tasks are tiles of that part, by batch, column and row.
 struct Pass {
@@ -61,9 +61,6 @@ class Gemm {
     next_lhs_rows_.fill(contraction_.rows, &Axis::lhs, next_row, is_followed ? next_rows : 0);
     aim_at_rows(row, rows);
     multiply_block(contraction_.accumulate || pass_.k > contraction_.depth.begin, packs_right);
-    if constexpr (kNarrowOut) {
-      if (pass_.k + kDepthBlock >= contraction_.depth.end) round_rows(rows);
-    }
   }
 
  private:
@@ -94,7 +91,8 @@ class Gemm {
       rhs_depth_.fill(depth, &Axis::rhs, corner.k, steps);
       lhs_steps_ = lhs_depth_.stretch<T>(0, steps);
       rhs_steps_ = rhs_depth_.stretch<T>(0, steps);
-      lhs_depth_is_dense_ = lhs_depth_.is_dense(0, steps);
+      words_ = words_in<Stored>(steps);
+      lhs_has_words_ = sizeof(Stored) * steps == sizeof(T) * words_ && lhs_depth_.is_dense(0, steps);
     }
     corner_ = corner;
   }
@@ -107,31 +105,31 @@ class Gemm {
     } else {
       out_columns_.fill(contraction_.columns, &Axis::out, first, count);
     }
-    dense_columns_ = out_columns_.stretch<T>(0, out_columns_.count).dense;
+    dense_columns_ = (kNarrowOut ? narrow_columns_ : out_columns_).template stretch<T>(0, count).dense;
   }
 
   void aim_at_rows(int64_t first, int64_t count) {
     out_rows_.fill(contraction_.rows, &Axis::out, first, count);
     for (int64_t i = 0; i < count; ++i) {
       if constexpr (kNarrowOut) {
-        targets_[i] = sums_ + (first - pass_.first_row + i) * column_block_;
+        targets_[i] = sums_ + (has_one_run(contraction_) ? 0 : first - pass_.first_row + i) * column_block_;
+        narrow_targets_[i] = out_ + out_rows_.at[i];
       } else {
         targets_[i] = out_ + out_rows_.at[i];
       }
     }
   }
 
-  // Packs rows of the left operand, unless they are already dense and wide and can be read in place.
+  // Packs rows of the left operand, unless they lie in memory as words and can be read in place.
   void prepare_left(OffsetSpan rows) {
-    if constexpr (std::is_same_v<Stored, T>) {
-      if (lhs_depth_is_dense_) {
-        for (int64_t i = 0; i < rows.count; ++i) starts_[i] = lhs_ + rows.at[i] + lhs_steps_.at[0];
-        return;
-      }
+    // The extra line keeps the rows in different cache sets.
+    constexpr int64_t pitch = words_in<Stored>(kDepthBlock) + kLineBytes / sizeof(T);
+    if (!lhs_has_words_) pack_left(lhs_, rows, lhs_steps_, left_, pitch);
+    for (int64_t i = 0; i < rows.count; ++i) {
+      const Stored* in_place = lhs_ + rows.at[i] + lhs_steps_.at[0];
+      starts_[i] = lhs_has_words_ ? reinterpret_cast<const T*>(in_place) : left_ + i * pitch;
+      if constexpr (kRightBias<Stored> != 0) excess_[i] = excess_of<Stored>(starts_[i], words_);
     }
-    constexpr int64_t pitch = kDepthBlock + kLineBytes / sizeof(T);  // Keeps the rows in different cache sets.
-    pack(lhs_, rows, lhs_steps_, left_, pitch);
-    for (int64_t i = 0; i < rows.count; ++i) starts_[i] = left_ + i * pitch;
   }
 
   // The first block of rows packs each panel of the right operand just before it uses it.
@@ -148,39 +146,33 @@ class Gemm {
         prefetcher_.spread(lhs_, next_lhs_rows_.stretch<T>(0, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
       }
       // A panel that no later rows will read is overwritten by the next, which keeps it in the cache.
-      T* panel = keeps_right_ ? right_ + column * rhs_steps_.count : right_;
-      if (packs_right) pack(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
+      T* panel = keeps_right_ ? right_ + column * words_ : right_;
+      if (packs_right) pack_right(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
       multiply_panel(rows.count, column, panel, add);
     }
   }
 
   void multiply_panel(int64_t rows, int64_t column, const T* panel, bool add) {
     const int64_t columns = smaller(kTileColumns<T>, rhs_columns_.count - column);
-    Tile<T> tile{};
+    Tile<Stored> tile{};
     tile.right = panel;
-    tile.steps = lhs_steps_.count;
+    tile.steps = words_;
     tile.columns = out_columns_.at + column;
     tile.add = add;
+    tile.rounded_columns = narrow_columns_.at + column;
+    const bool rounds = kNarrowOut && pass_.k + kDepthBlock >= contraction_.depth.end;
     for (int64_t row = 0; row < rows; row += kTileRows) {
       const int64_t tile_rows = smaller(kTileRows, rows - row);
       tile.left = starts_ + row;
+      tile.excess = excess_ + row;
       tile.out = targets_ + row;
+      tile.rounded = rounds ? narrow_targets_ + row : nullptr;
       tile.prefetcher = prefetcher_.take(tile.steps / 2);
       if (column + columns <= dense_columns_) {
-        multiply_tile_of(tile_rows, (columns + kLanes<T> - 1) / kLanes<T>, tile);
+        multiply_tile_of(tile_rows, columns, tile);
       } else {
         multiply_ragged_tile(tile_rows, columns, tile);
       }
-    }
-  }
-
-  void round_rows(int64_t rows) {
-    const bool dense = narrow_columns_.is_dense(0, narrow_columns_.count);
-    const int64_t *at = narrow_columns_.at, columns = narrow_columns_.count;
-    for (int64_t row = 0; row < rows; ++row) {
-      const T* sums = targets_[row];
-      Out* out = out_ + out_rows_.at[row];
-      for (int64_t i = 0; i < columns; ++i) narrow(sums[i], out[dense ? at[0] + i : at[i]]);
     }
   }
 
@@ -198,15 +190,17 @@ class Gemm {
   Prefetcher prefetcher_;
   const T* starts_[kRowBlock];
   T* targets_[kRowBlock];
-  int64_t dense_columns_;
-  bool lhs_depth_is_dense_;
+  Stored* narrow_targets_[kRowBlock];
+  T excess_[kRowBlock];
+  int64_t dense_columns_, words_;
+  bool lhs_has_words_;
 };
 
 // Returns the width of a block of columns: what fits in half of the cache, evened out over the blocks.
-template <class T>
+template <class Stored, class T = Wide<Stored>>
 int64_t choose_column_block(const Contraction& contraction, int64_t cache_bytes) {
-  const int64_t fit =
-      smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / smaller(kDepthBlock, length_of(contraction.depth));
+  const int64_t words = words_in<Stored>(smaller(kDepthBlock, length_of(contraction.depth)));
+  const int64_t fit = smaller(kRightBytes, cache_bytes / 2) / sizeof(T) / words;
   const int64_t most = smaller(fit, Offsets::kCapacity) / kTileColumns<T>;
   const int64_t panels = blocks_in(length_of(contraction.columns), kTileColumns<T>);
   return blocks_in(panels, blocks_in(panels, most)) * kTileColumns<T>;
@@ -217,7 +211,7 @@ void multiply_in_passes(const Contraction& contraction, const Workspace& workspa
   using Thread = Gemm<Stored, Out>;
   const Nest &batch = contraction.batch, &rows = contraction.rows, &columns = contraction.columns,
              &depth = contraction.depth;
-  const int64_t column_block = choose_column_block<Wide<Stored>>(contraction, workspace.cache_bytes);
+  const int64_t column_block = choose_column_block<Stored>(contraction, workspace.cache_bytes);
   static_assert(sizeof(Thread) <= kStateBytes && std::is_trivially_destructible_v<Thread>);
   Pass pass;
   const auto set_up = [&](char* own) {
@@ -232,7 +226,7 @@ void multiply_in_passes(const Contraction& contraction, const Workspace& workspa
       run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, caller, spare});
     }
   };
-  if constexpr (std::is_same_v<Out, Wide<Stored>>) {
+  if (std::is_same_v<Out, Wide<Stored>> || has_one_run(contraction)) {
     const int64_t column_blocks = blocks_in(length_of(columns), column_block);
     sum_up({batch.begin, length_of(batch), columns.begin, column_blocks, rows.begin, length_of(rows), depth.begin});
   } else {
@@ -257,13 +251,18 @@ void multiply_into(const Contraction& contraction, const Workspace& workspace) {
 
 template <class Stored>
 void multiply(const Contraction& contraction, const Workspace& workspace) {
-  if (contraction.out_type == contraction.operand_type) return multiply_into<Stored, Stored>(contraction, workspace);
+  if constexpr (std::is_class_v<Stored>) {
+    if (contraction.out_type == contraction.operand_type) return multiply_into<Stored, Stored>(contraction, workspace);
+  }
   multiply_into<Stored, Wide<Stored>>(contraction, workspace);
 }
 
 }  // namespace
 
 void MESHCUT_GEMM(const Contraction& contraction, const Workspace& workspace) {
+#if defined(MESHCUT_ONLY)
+  multiply<MESHCUT_ONLY>(contraction, workspace);
+#else
   if (!contraction.depth.rank) {
     if (contraction.operand_type == Element::kInt32) return copy_transposed<uint32_t>(contraction);
     return copy_transposed<uint64_t>(contraction);
@@ -273,9 +272,11 @@ void MESHCUT_GEMM(const Contraction& contraction, const Workspace& workspace) {
     case Element::kBF16: return multiply<BFloat16>(contraction, workspace);
     case Element::kF32: return multiply<float>(contraction, workspace);
     case Element::kF64: return multiply<double>(contraction, workspace);
+    case Element::kInt8: return multiply<int8_t>(contraction, workspace);
     case Element::kInt32: return multiply<uint32_t>(contraction, workspace);
     case Element::kInt64: return multiply<uint64_t>(contraction, workspace);
   }
+#endif
 }
 
 }  // namespace meshcut

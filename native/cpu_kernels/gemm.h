@@ -5,6 +5,7 @@
 //
 // Every element is summed in one order, whatever the instruction set or cache size: the depth is cut into runs of
 // kDepthBlock, each run is a chain of fused multiply-adds from zero, and the runs are added in turn.
+// A run of bfloat16 takes its terms in the order 1, 0, 3, 2 and so on, as the processor's dot product does.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +17,7 @@ inline constexpr int64_t kDepthBlock = 512;
 inline constexpr int64_t kSumsBytes = 1 << 20, kThreadBytes = 1344 << 10;
 inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 2 * kThreadBytes;
 
-enum class Element { kF16, kBF16, kF32, kF64, kInt32, kInt64 };
+enum class Element { kF16, kBF16, kF32, kF64, kInt8, kInt32, kInt64 };
 
 // One loop, with its stride in each array. Strides are in elements, and are zero for an array that lacks the axis.
 struct Axis {
@@ -31,7 +32,7 @@ struct Nest {
 
 // The arguments of out[batch, rows, columns] = sum over depth of lhs[batch, rows, depth] * rhs[batch, depth, columns].
 struct Contraction {
-  Element operand_type, out_type;  // These are equal, or 16-bit operands have an f32 result.
+  Element operand_type, out_type;  // These are equal, or narrow operands have a result of 32 bits.
   const void* lhs;
   const void* rhs;
   void* out;
@@ -49,5 +50,7 @@ struct Workspace {
 void gemm_portable(const Contraction& contraction, const Workspace& workspace);
 void gemm_avx2(const Contraction& contraction, const Workspace& workspace);
 void gemm_avx512(const Contraction& contraction, const Workspace& workspace);
+void gemm_avx512_vnni(const Contraction& contraction, const Workspace& workspace);  // Only for int8.
+void gemm_avx512_bf16(const Contraction& contraction, const Workspace& workspace);  // Only for bfloat16.
 
 }  // namespace meshcut

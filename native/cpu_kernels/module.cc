@@ -9,6 +9,7 @@
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
+#include "instruction_sets.h"
 #include "ledger.h"
 #include "spare_thread.h"
 #include "stacks.h"

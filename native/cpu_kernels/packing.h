@@ -9,6 +9,7 @@ namespace meshcut {
 namespace {
 
 constexpr int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+constexpr int64_t blocks_in(int64_t length, int64_t block) { return (length + block - 1) / block; }
 
 // A range of positions within an Offsets.
 struct OffsetSpan {

@@ -35,6 +35,7 @@ class PinnedCpuPlatform(HostPlatform):
         return super().memory(functions, held._replace(scratch=held.scratch + workspace_bytes))
 
     def prepare_worker(self) -> None:
+        _kernels.instruction_sets()  # Proves that this processor's dot products give the bits of any other processor.
         self.has_large_loader_stacks = patches.enlarge_loader_stacks()
         if not patches.install_block_pool():
             super().prepare_worker()

@@ -67,12 +67,15 @@ def _multiply_complex(
 def kernel_types(lhs: ir.Type, rhs: ir.Type, out: ir.Type) -> tuple[ir.Type, ir.Type]:
     """Returns the types in which the kernel takes operands and gives its result.
 
-    Narrow integers are widened, which is exact: integer sums wrap around, so a wider sum has the same low bits.
+    Narrow integers other than int8 are widened, which is exact: integer sums wrap around, so a wider sum has the same
+    low bits.
     """
     widest = max(mlir.bits(kind) for kind in (lhs, rhs, out))
     wide: ir.Type = ir.F64Type.get() if widest > 32 else ir.F32Type.get()
     if all(isinstance(kind, ir.IntegerType) for kind in (lhs, rhs, out)):
         wide = ir.IntegerType.get_signless(max(32, widest))
+        if lhs == rhs == ir.IntegerType.get_signless(8) and widest <= 32:
+            return lhs, wide
     if lhs == rhs and mlir.is_half(lhs) and widest <= 32:
         return lhs, out if out == lhs else wide
     return wide, wide
