@@ -207,3 +207,32 @@ def test_the_rows_of_a_stack_overwrite_donated_arguments_through_one_call(dtype,
     assert lowered(reversed_rows, *rows).count("@meshcut_unstack") == (dtype not in ("bool", "int4"))
     got = one_device.run(one_device.compile_local(reversed_rows, rows, donated=len(rows)), rows)
     np.testing.assert_array_equal(got, rows[::-1])
+
+
+def test_bf16_arithmetic_in_f32_rounds_every_value_as_xla_does():
+    def function(a, b):
+        product = products.rounded(a * b)
+        return [product + a, product - b, b / (1 + jnp.exp(-a)), jnp.maximum(jnp.tanh(a), abs(b)), a.max(1)]
+
+    a = np.arange(1 << 16, dtype=np.uint16).view(jnp.bfloat16).reshape(256, 256)
+    arguments = [a, np.random.default_rng(0).permutation(a.ravel()).reshape(a.shape)]
+    assert "reduce_precision" in one_device.lowered_text(one_device.device_function(function, arguments))
+    results = one_device.run(one_device.compile_local(function, arguments), arguments)
+    for got, want in zip(results, jax.jit(function)(*arguments), strict=True):
+        np.testing.assert_array_equal(got.astype(np.float32), np.asarray(want).astype(np.float32))
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "fill", "is_joined"),
+    [((0, 5), (3, 0), 0, True), ((5, 0), (0, 3), 0, True), ((0, 5), (3, 0), 1, False), ((0, 5), (2, 1), 0, False)],
+)
+def test_padded_parts_are_joined_only_if_they_complete_each_other(first, second, fill, is_joined):
+    def function(a, b):
+        return [
+            jax.lax.pad(a, np.float32(fill), [(0, 0, 0), (*first, 0)]) + jax.lax.pad(b, 0.0, [(0, 0, 0), (*second, 0)])
+        ]
+
+    arguments = [np.arange(6, dtype=np.float32).reshape(2, 3), np.arange(10, dtype=np.float32).reshape(2, 5)]
+    assert ("concatenate" in one_device.lowered_text(one_device.device_function(function, arguments))) == is_joined
+    results = one_device.run(one_device.compile_local(function, arguments), arguments)
+    np.testing.assert_array_equal(results, function(*arguments))

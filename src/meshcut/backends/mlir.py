@@ -116,6 +116,14 @@ def constant(value: ir.Value) -> int | None:
     return int(np.array(op.attributes["value"])) if op and is_number else None
 
 
+def float_constant(value: ir.Value) -> float | None:
+    """Returns the number that `value` holds, if it is a scalar float constant."""
+    op = producer(value, "stablehlo.constant")
+    if not op or shape(value) or not isinstance(element(value), ir.FloatType):
+        return None
+    return ir.FloatAttr(ir.DenseElementsAttr(op.attributes["value"]).get_splat_value()).value
+
+
 def terminator(block: ir.Block) -> ir.Operation:
     """Returns the last operation of a block."""
     return block.operations[len(block.operations) - 1].operation

@@ -52,6 +52,8 @@ def compiler_environment(numerics: Mapping[str, str]) -> dict[str, str]:
     flags = ["--xla_disable_hlo_passes=tree_reduction_rewriter"]  # hlo/reduction.py takes its place.
     if numerics["isa"] in _CPU_FLAGS:
         flags.append(f"--xla_cpu_max_isa={numerics['isa'].upper()}")
+    if numerics["isa"] == "avx512":
+        flags.append("--xla_cpu_prefer_vector_width=512")
     return environment.compiler_environment(*flags)
 
 

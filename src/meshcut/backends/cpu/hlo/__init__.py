@@ -7,7 +7,16 @@ lowers something else. `postconditions` checks the result, so a rewrite cannot s
 from jax.extend.mlir import ir
 
 from meshcut.backends import lowering, mlir
-from meshcut.backends.cpu.hlo import bf16, convolution, copies, matmul, ordering, postconditions, reduction
+from meshcut.backends.cpu.hlo import (
+    bf16,
+    bf16_arithmetic,
+    convolution,
+    copies,
+    matmul,
+    ordering,
+    postconditions,
+    reduction,
+)
 
 
 def rewrite(module: ir.Module) -> None:
@@ -20,6 +29,7 @@ def rewrite(module: ir.Module) -> None:
         convolution.replace_convolutions(module)
         mlir.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
         copies.replace_transposes(module)
+        copies.join_padded_parts(module)
         copies.store_broadcast_sines(module)
         copies.unstack_results(module)
         copies.store_much_sliced(module)
@@ -28,6 +38,7 @@ def rewrite(module: ir.Module) -> None:
         # Chaining comes before merging, or a matmul that is recomputed on purpose would be merged with the first.
         ordering.chain_calls(module)
         mlir.merge_equal(module)
+        bf16_arithmetic.compute_in_f32(module)
         bf16.move_as_integers(module)
         lowering.keep_slices_apart(module)
         mlir.merge_equal(module)

@@ -1,6 +1,7 @@
 """Rewrites that avoid slow or needless passes over memory. They save time, and do not change any result."""
 
 from jax.extend.mlir import ir
+from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
 from meshcut.backends.cpu.contraction import Axis, Contraction, dense_strides
@@ -29,6 +30,34 @@ def replace_transposes(module: ir.Module) -> None:
             if copy := Contraction.transposing(axes):
                 attributes = {name: mlir.dense(nest) for name, nest in copy.attributes().items() if name != "depth"}
                 mlir.replace(op, ordered_call("meshcut_transpose", [source.array], [op.result.type], attributes, {}))
+
+
+def join_padded_parts(module: ir.Module) -> None:
+    """Turns the sum of two arrays that are padded to complete each other into a concatenation.
+
+    Such a sum is the gradient of cutting an array in two, and XLA's loop for it tests every index. As when XLA drops
+    the addition of a zero, -0.0 keeps its sign.
+    """
+    for op in mlir.operations(module, "stablehlo.add"):
+        pads = [pad for operand in op.operands if (pad := mlir.producer(operand, "stablehlo.pad")) and _adds_zeros(pad)]
+        if len(pads) == 2:
+            first, second = sorted(pads, key=lambda pad: mlir.integers(pad, "edge_padding_low"))
+            parts, shape = [first.operands[0], second.operands[0]], mlir.shape(op.result)
+            dims = {dim for part in parts for dim, size in enumerate(mlir.shape(part)) if size != shape[dim]}
+            if len(dims) == 1:
+                (dim,) = dims
+                starts = [mlir.integers(pad, "edge_padding_low")[dim] for pad in (first, second)]
+                sizes = [mlir.shape(part)[dim] for part in parts]
+                if starts == [0, sizes[0]] and sum(sizes) == shape[dim]:
+                    with ir.InsertionPoint(op):
+                        mlir.replace(op, [stablehlo.concatenate(parts, dim)])
+
+
+def _adds_zeros(pad: ir.Operation) -> bool:
+    """Returns whether a pad only puts zeros around its operand."""
+    edges = [*mlir.integers(pad, "edge_padding_low"), *mlir.integers(pad, "edge_padding_high")]
+    is_plain = min(edges, default=0) >= 0 and not any(mlir.integers(pad, "interior_padding"))
+    return is_plain and mlir.float_constant(pad.operands[1]) == 0
 
 
 def store_broadcast_sines(module: ir.Module) -> None:
