@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <optional>
 
 #include "gemm.h"
 #include "instruction_sets.h"
@@ -15,20 +14,6 @@ namespace ffi = xla::ffi;
 using Result = ffi::Result<ffi::AnyBuffer>;
 using Start = ffi::BufferR0<ffi::S64>;
 using Axes = ffi::Span<const int64_t>;
-
-std::optional<Element> element_of(ffi::DataType type) {
-  switch (type) {
-    case ffi::F16: return Element::kF16;
-    case ffi::U16:  // bf16 arrives as uint16, because XLA would widen it otherwise.
-      return Element::kBF16;
-    case ffi::F32: return Element::kF32;
-    case ffi::F64: return Element::kF64;
-    case ffi::S8: return Element::kInt8;
-    case ffi::S32: return Element::kInt32;
-    case ffi::S64: return Element::kInt64;
-    default: return std::nullopt;
-  }
-}
 
 // An attribute holds each axis as four integers, and has at least one axis.
 Nest nest_of(Axes numbers) {
@@ -109,6 +94,20 @@ ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<f
 ffi::Error fence(ffi::RemainingArgs, ffi::RemainingRets) { return ffi::Error::Success(); }
 
 }  // namespace
+
+std::optional<Element> element_of(ffi::DataType type) {
+  switch (type) {
+    case ffi::F16: return Element::kF16;
+    case ffi::U16:  // bf16 arrives as uint16, because XLA would widen it otherwise.
+      return Element::kBF16;
+    case ffi::F32: return Element::kF32;
+    case ffi::F64: return Element::kF64;
+    case ffi::S8: return Element::kInt8;
+    case ffi::S32: return Element::kInt32;
+    case ffi::S64: return Element::kInt64;
+    default: return std::nullopt;
+  }
+}
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
                               ffi::Ffi::Bind()

@@ -1,6 +1,9 @@
 // The FFI handlers through which XLA calls the kernel of gemm.h.
 #pragma once
 
+#include <optional>
+
+#include "gemm.h"
 #include "xla/ffi/api/ffi.h"
 
 namespace meshcut {
@@ -9,5 +12,8 @@ XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutRaggedContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutTranspose);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
+
+// Returns the kernels' name for one of XLA's types.
+std::optional<Element> element_of(xla::ffi::DataType type);
 
 }  // namespace meshcut

@@ -25,6 +25,7 @@ using Gemm = void (*)(const Contraction&, const Workspace&);
 struct InstructionSet {
   std::string name;
   Gemm gemm;
+  void (*attend)(const Attention&, const Workspace&);
   std::optional<Element> only = {};  // A set of dot products serves one type of operand.
 };
 
@@ -96,14 +97,16 @@ bool passes_trial(const InstructionSet& dots) {
 #endif
 
 std::vector<InstructionSet> find_supported() {
-  std::vector<InstructionSet> sets = {{"portable", gemm_portable}};
+  std::vector<InstructionSet> sets = {{"portable", gemm_portable, attend_portable}};
 #if defined(__x86_64__)
   __builtin_cpu_init();
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) sets.push_back({"avx2", gemm_avx2});
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
+    sets.push_back({"avx2", gemm_avx2, attend_avx2});
+  }
   if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq")) {
-    sets.push_back({"avx512", gemm_avx512});
-    const InstructionSet vnni{"avx512_vnni", gemm_avx512_vnni, Element::kInt8};
-    const InstructionSet bf16{"avx512_bf16", gemm_avx512_bf16, Element::kBF16};
+    sets.push_back({"avx512", gemm_avx512, attend_avx512});
+    const InstructionSet vnni{"avx512_vnni", gemm_avx512_vnni, nullptr, Element::kInt8};
+    const InstructionSet bf16{"avx512_bf16", gemm_avx512_bf16, attend_avx512_bf16, Element::kBF16};
     if (__builtin_cpu_supports("avx512vnni") && passes_trial(vnni)) sets.push_back(vnni);
     if (__builtin_cpu_supports("avx512bf16") && passes_trial(bf16)) sets.push_back(bf16);
   }
@@ -135,6 +138,11 @@ const InstructionSet& set_for(Element type) {
 void run(const Contraction& contraction) {
   const std::lock_guard lock(mutex);
   set_for(contraction.operand_type).gemm(contraction, workspace());
+}
+
+void run(const Attention& attention) {
+  const std::lock_guard lock(mutex);
+  set_for(attention.type).attend(attention, workspace());
 }
 
 std::vector<std::string> instruction_sets() {

@@ -4,12 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "attention.h"
 #include "gemm.h"
 
 namespace meshcut {
 
 // Runs a kernel with the instruction set that is in use for its type of element.
 void run(const Contraction& contraction);
+void run(const Attention& attention);
 
 // Returns the instruction sets that this machine can run, slowest first. The first call tries the processor's dot
 // products, and leaves out any that gives other bits than plain multiply-adds, or that is slower.

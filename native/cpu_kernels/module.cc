@@ -6,6 +6,8 @@
 #include <system_error>
 
 #include "../common/cores.h"
+#include "attention.h"
+#include "attention_call.h"
 #include "block_pool.h"
 #include "contraction.h"
 #include "gemm.h"
@@ -46,10 +48,13 @@ NB_MODULE(_kernels, module) {
   module.doc() = "Local arithmetic with bounded scratch and the same bits on every machine, and XLA's memory pool.";
 
   module.attr("WORKSPACE_BYTES") = kWorkspaceBytes;
+  module.attr("MOST_ATTENTION_FEATURES") = kMostFeatures;
+  module.attr("MOST_ATTENTION_RANGES") = kMostRanges;
   module.def("handlers", [] {
     nb::dict handlers;
     handlers["meshcut_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutContract));
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
+    handlers["meshcut_attend"] = nb::capsule(reinterpret_cast<void*>(MeshcutAttend));
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
     handlers["meshcut_unstack"] = nb::capsule(reinterpret_cast<void*>(MeshcutUnstack));

@@ -11,24 +11,10 @@ import pytest
 from jax import lax
 from jax.extend.random import threefry2x32_p
 
-from meshcut import _kernels
 from meshcut.backends.cpu import determinism, kernels
 from tests.support import one_device
 
 SIZES = (1, 1, 2, 3, 5, 7, 16, 17, 32, 48, 65)
-
-
-@pytest.fixture
-def instruction_sets():
-    """Calling it goes through every version of the kernel that this machine can run."""
-
-    def each():
-        for name in _kernels.instruction_sets():
-            _kernels.use_instruction_set(name)
-            yield name
-
-    yield each
-    _kernels.use_instruction_set(_kernels.instruction_sets()[-1])
 
 
 def small_integers(rng: random.Random, shape, dtype) -> np.ndarray:
@@ -144,6 +130,33 @@ def test_every_instruction_set_gives_the_same_bits(instruction_sets):
     executable = one_device.compile_local(lambda a, b: [a @ b, a.astype(jnp.bfloat16) @ b.astype(jnp.bfloat16)], arrays)
     results = {b"".join(r.tobytes() for r in one_device.run(executable, arrays)) for _ in instruction_sets()}
     assert len(results) == 1
+
+
+@pytest.mark.parametrize("spec", ["ik,kj->ij", "ki,kj->ij", "ik,jk->ij", "ki,jk->ij"])
+@pytest.mark.parametrize("depth", [3, 64, 1041])
+def test_bfloat16_dot_products_round_underflow_and_overflow_as_multiply_adds_do(spec, depth, instruction_sets):
+    rng, arrays = np.random.default_rng(0), []
+    for names in spec[:5].split(","):
+        lines = rng.normal(size=(83, depth)) * 2.0 ** rng.choice([0, 0, -3, -63, -66, -128, 62], (83, 1))
+        arrays.append(np.ascontiguousarray(lines.T if names[0] == "k" else lines).astype(jnp.bfloat16))
+    types = (np.float32, jnp.bfloat16)
+    executable = one_device.compile_local(
+        lambda a, b: [jnp.einsum(spec, a, b, preferred_element_type=each) for each in types], arrays
+    )
+    assert len({b"".join(r.tobytes() for r in one_device.run(executable, arrays)) for _ in instruction_sets()}) == 1
+
+
+def test_int8_products_are_exact_over_the_whole_range(instruction_sets):
+    rng = np.random.default_rng(0)
+    specs = {"ik,kj->ij": [(70, 1100), (1100, 130)], "ki,jk->ij": [(1031, 103), (111, 1031)]}
+    cases = [
+        (
+            functools.partial(jnp.einsum, spec, preferred_element_type=np.int32),
+            [rng.integers(-128, 128, shape, np.int8) for shape in shapes],
+        )
+        for spec, shapes in specs.items()
+    ]
+    assert_all_match(cases, instruction_sets)
 
 
 @pytest.mark.parametrize("sizes", [[5, 0, 40, 25], [0, 0, 0, 0], [3, 3, 3, 3], [70, 0, 0, 0]])

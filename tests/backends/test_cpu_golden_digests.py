@@ -12,13 +12,14 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.backends.cpu import determinism
+from meshcut.backends.cpu import attention, determinism
 from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 
-OWN_KERNELS = {"5": "05957f9b4c15c985"}
+OWN_KERNELS = {"6": "0f44003b538c7d18"}
 """By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
-XLA_KERNELS = {("5", "0.10.2"): "d086bee0645a60cb", ("5", "0.12.2"): "53d017d86d889684"}
+XLA_KERNELS = {("6", "0.10.2"): "d086bee0645a60cb", ("6", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
 
@@ -30,7 +31,8 @@ def scrambled(*shape):
 
 def own_kernels(a, b, image):
     half = a.astype(jnp.bfloat16) @ b.astype(jnp.bfloat16)
-    return [a @ b, half, b.sum(0), lax.conv_general_dilated(image, image[:, :, :3, :3], (2, 1), "SAME")]
+    attended = attention.forward(image[:, :, :, None], image, image, form=Form())
+    return [a @ b, half, b.sum(0), *attended, lax.conv_general_dilated(image, image[:, :, :3, :3], (2, 1), "SAME")]
 
 
 def xla_kernels(a, b, image):

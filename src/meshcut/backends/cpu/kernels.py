@@ -8,6 +8,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _kernels
+from meshcut.backends.cpu import attention
 from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.ir.settings import LONG_DIMENSION
@@ -16,7 +17,7 @@ from meshcut.jax_compat import unrolled_threefry
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
 
-USING_THE_WORKSPACE = {"meshcut_contract", "meshcut_ragged_contract", "meshcut_transpose"}
+USING_THE_WORKSPACE = {"meshcut_attend", "meshcut_contract", "meshcut_ragged_contract", "meshcut_transpose"}
 """The kernels that pack their operands into a workspace of `_kernels.WORKSPACE_BYTES`."""
 MAX_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
@@ -84,6 +85,8 @@ def materialize(block: jax.Array) -> jax.Array:
 
 
 KERNELS: dict[str, Callable[..., Any]] = {
+    "attention": attention.forward,
+    "attention_backward": attention.backward,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
     "threefry2x32": threefry2x32,

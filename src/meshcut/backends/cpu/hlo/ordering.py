@@ -20,7 +20,7 @@ from jax.extend.mlir import ir
 from meshcut.backends import mlir
 from meshcut.backends.interface import RULE_SCOPE
 
-_KERNELS = ("contract", "ragged_contract", "transpose", "fence")
+_KERNELS = ("attend", "contract", "ragged_contract", "transpose", "fence")
 _COLLECTIVES = ("transfer", "begin", "finish", "open_stream", "take", "give", "close_stream", "rejoin")
 ORDERED = {f"meshcut_{name}" for name in (*_KERNELS, *_COLLECTIVES)}
 UNORDERED = {"meshcut_threefry", "meshcut_store", "meshcut_unstack", "meshcut_report"}

@@ -1,0 +1,425 @@
+// The kernels of attention.h. A task keeps a few blocks of queries packed, and takes blocks of keys past them.
+//
+// A block is skipped only if all its weights are sure to be exactly zero, and the head's arrays are finite. So a row
+// whose keys are all masked, a mild fill and a NaN behind the mask give what the plain program gives.
+#include "attention.h"
+
+#include <new>
+
+#include "attention_blocks.h"
+#include "attention_mask.h"
+#include "spare_thread.h"
+
+namespace meshcut {
+namespace {
+
+constexpr int64_t kMostQueryBlocks = 8, kKeySpan = 8 * kBlock;
+constexpr int64_t kStateBytes = 192 << 10, kRoomWords = (kThreadBytes - kStateBytes) / sizeof(float);
+
+// Returns whether scores up to `ceiling` have a weight of zero in rows whose shifts are at least `least_shift`.
+bool is_negligible(float ceiling, float least_shift) { return ceiling == -INFINITY || ceiling - least_shift < -100; }
+
+float least_of(const float* values, int64_t count) {
+  float least = INFINITY;
+  for (int64_t i = 0; i < count; ++i) least = values[i] < least ? values[i] : least;
+  return least;
+}
+
+// Returns how many queries a task takes. The gradient needs five arrays for each block of them, and five for the keys.
+int64_t query_span(const Attention& attention) {
+  const int64_t features =
+      attention.features > attention.value_features ? attention.features : attention.value_features;
+  return smaller(kMostQueryBlocks, kRoomWords / (5 * kBlock * padded(features)) - 1) * kBlock;
+}
+
+// A task: one span of a head's queries, with one span of its keys if it is for the gradient.
+struct Part {
+  int64_t head, query_span, key_span;
+  bool begins_queries, begins_keys;  // Whether no earlier task has written their gradients.
+};
+
+// What one thread needs in either direction.
+template <class Stored>
+class Scorer {
+ public:
+  Scorer(const Attention& attention, float* room) : attention_(attention), mask_(attention), free_(room) {}
+
+ protected:
+  static const Stored* typed(const void* array) { return static_cast<const Stored*>(array); }
+  static void clear(float* block, int64_t features) {
+    std::memset(block, 0, kBlock * padded(features) * sizeof *block);
+  }
+
+  float* take_room(int64_t features) { return std::exchange(free_, free_ + kBlock * padded(features)); }
+  Rows rows(const auto& block, int64_t features) const { return {attention_, head_, block, features}; }
+
+  void aim_at(Part part) {
+    if (part.head != head_) {
+      head_ = part.head;
+      const bool may_skip = attention_.bias.data || attention_.mask.data || !attention_.ranges.empty();
+      mask_.aim_at(head_, may_skip && attention_.keys > kBlock ? reach() : NAN);
+    }
+    const int64_t span = query_span(attention_), first = part.query_span * span;
+    blocks_ = blocks_in(smaller(span, attention_.queries * attention_.groups - first), kBlock);
+    for (int64_t b = 0; b < blocks_; ++b) mask_.describe(queries_[b], first + b * kBlock);
+  }
+
+  void score(const QueryBlock& queries, Right q, Left k, Allowed allowed) {
+    multiply_blocks<Stored>(k, q, keys_.count, queries.count, attention_.features,
+                            [to = scores_, scale = attention_.scale](int64_t key, int64_t i, Floats sums) {
+                              store(to + key * kBlock + i, sums * scale);
+                            });
+    mask_.apply(queries, keys_, allowed, scores_);
+  }
+
+  const Attention& attention_;
+  Mask mask_;
+  int64_t head_ = -1, blocks_;
+  QueryBlock queries_[kMostQueryBlocks];
+  KeyBlock keys_;
+  alignas(kLineBytes) float scores_[kBlock * kBlock];
+
+  // Returns the place of a query's shift and total.
+  int64_t place_of(const QueryBlock& block, int64_t i) const {
+    return (head_ * attention_.groups + block.group[i]) * attention_.queries + block.position[i];
+  }
+
+ private:
+  float reach() const {
+    const Attention& a = attention_;
+    const auto of_queries = [&](const void* array, int64_t features) {
+      return greatest_magnitude<Stored>(array, head_, a.heads, a.queries, a.groups * features);
+    };
+    const auto of_keys = [&](const void* array, int64_t features) {
+      return greatest_magnitude<Stored>(array, head_, a.heads, a.keys, features);
+    };
+    float others = of_keys(a.v, a.value_features);
+    if (a.d_out) others += of_queries(a.out, a.value_features) + of_queries(a.d_out, a.value_features);
+    const float products = of_queries(a.q, a.features) * of_keys(a.k, a.features) * a.features * 1.01f;
+    return others == others ? products * std::fabs(a.scale) : NAN;
+  }
+
+  float* free_;
+};
+
+template <class Stored>
+class Forward : Scorer<Stored> {
+  using Base = Scorer<Stored>;
+  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_, Base::scores_;
+  using Base::rows, Base::typed, Base::take_room;
+
+ public:
+  Forward(const Attention& attention, float* room)
+      : Base(attention, room), k_room_(take_room(attention.features)), v_room_(take_room(attention.value_features)) {
+    for (int64_t b = 0; b < query_span(attention) / kBlock; ++b) {
+      states_[b].q_room = take_room(attention.features);
+      states_[b].sums = take_room(attention.value_features);
+    }
+  }
+
+  // Blocks whose scores are all very low are put off, until the rows' maxima show whether they count.
+  void run(Part part) {
+    Base::aim_at(part);
+    for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
+    const auto is_put_off = [](float ceiling) { return is_negligible(ceiling, -100); };
+    sweep([&](int64_t b, float ceiling) {
+      if (is_put_off(ceiling) && ceiling > states_[b].put_off) states_[b].put_off = ceiling;
+      return !is_put_off(ceiling);
+    });
+    const auto counts = [&](int64_t b, float ceiling) {
+      return is_put_off(ceiling) && !is_negligible(ceiling, least_of(states_[b].maxima, queries_[b].count));
+    };
+    bool any_counts = false;
+    for (int64_t b = 0; b < blocks_; ++b) any_counts |= counts(b, states_[b].put_off);
+    if (any_counts) sweep(counts);
+    for (int64_t b = 0; b < blocks_; ++b) finish(queries_[b], states_[b]);
+  }
+
+ private:
+  // The softmax of a block of queries over the keys so far.
+  struct State {
+    alignas(kLineBytes) float maxima[kBlock], totals[kBlock];
+    float *q_room, *sums;
+    Right q;
+    float put_off;  // The highest ceiling of the blocks that were put off.
+  };
+
+  void begin(const QueryBlock& block, State& state) {
+    state.q = rows(block, attention_.features).transposed_as_right(typed(attention_.q), state.q_room);
+    Base::clear(state.sums, attention_.value_features);
+    for (int64_t i = 0; i < kBlock; ++i) state.maxima[i] = -INFINITY, state.totals[i] = 0;
+    state.put_off = -INFINITY;
+  }
+
+  void sweep(auto is_wanted) {
+    for (int64_t first = 0; first < attention_.keys; first += kBlock) {
+      mask_.describe(keys_, first);
+      Left k{};
+      Right v{};
+      for (int64_t b = 0; b < blocks_; ++b) {
+        const Allowed allowed = mask_.allowed(queries_[b], keys_);
+        if (!is_wanted(b, mask_.ceiling(queries_[b], keys_, allowed))) continue;
+        if (!k.words) {
+          k = rows(keys_, attention_.features).as_left(typed(attention_.k), k_room_);
+          v = rows(keys_, attention_.value_features).as_right(typed(attention_.v), v_room_);
+        }
+        Base::score(queries_[b], states_[b].q, k, allowed);
+        for (int64_t i = 0; i < queries_[b].count; i += kFloatLanes) weigh(states_[b], i);
+        multiply_blocks<Stored>({scores_, 1, kBlock}, v, queries_[b].count, attention_.value_features, keys_.count,
+                                [to = states_[b].sums, v, decays = decays_](int64_t i, int64_t j, Floats sums) {
+                                  float* place = to + i * v.pitch + j;
+                                  store(place, multiply_add<float>(load(place), broadcast(decays + i), sums));
+                                });
+      }
+    }
+  }
+
+  // Replaces the scores of a vector of queries by their weights, as words along the keys.
+  void weigh(State& state, int64_t i) {
+    float* const column = scores_ + i;
+    const int64_t keys = keys_.count;
+    const Floats before = load(state.maxima + i);
+    Floats maximum = before, total{};
+    for (int64_t key = 0; key < keys; ++key) {
+      const Floats score = load(column + key * kBlock);
+      maximum = greater_of(score, maximum);
+    }
+    const Floats shift = maximum == -INFINITY ? Floats{} : maximum, decay = exponential(before - shift);
+#pragma GCC unroll 4
+    for (int64_t key = 0; key < keys; key += kTerms<Stored>) {
+      Floats weights[kTerms<Stored>] = {};
+      for (int term = 0; term < kTerms<Stored> && key + term < keys; ++term) {
+        total += weights[term] = exponential(load(column + (key + term) * kBlock) - shift);
+      }
+      store(column + key / kTerms<Stored> * kBlock, as_words<Stored>(weights));
+    }
+    store(state.maxima + i, maximum);
+    store(state.totals + i, multiply_add<float>(load(state.totals + i), decay, total));
+    store(decays_ + i, decay);
+  }
+
+  void finish(const QueryBlock& block, State& state) {
+    const int64_t features = attention_.value_features;
+    for (int64_t i = 0; i < block.count; ++i) {
+      const float total = state.totals[i] == 0 && attention_.zeroes_empty_rows ? 1 : state.totals[i];
+      attention_.shift[Base::place_of(block, i)] = state.maxima[i] == -INFINITY ? 0 : state.maxima[i];
+      attention_.total[Base::place_of(block, i)] = canonical<float>(total);
+      float* sums = state.sums + i * padded(features);
+      for (int64_t j = 0; j < features; j += kFloatLanes) store(sums + j, load(sums + j) * (1 / total));
+    }
+    rows(block, features).write(state.sums, static_cast<Stored*>(attention_.out));
+  }
+
+  float *const k_room_, *const v_room_;
+  State states_[kMostQueryBlocks];
+  alignas(kLineBytes) float decays_[kBlock];
+};
+
+template <class Stored>
+class Backward : Scorer<Stored> {
+  using Base = Scorer<Stored>;
+  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_, Base::scores_;
+  using Base::rows, Base::typed, Base::take_room, Base::clear;
+
+ public:
+  Backward(const Attention& attention, float* room)
+      : Base(attention, room), features_(attention.features), value_features_(attention.value_features) {
+    for (float** each : {&k_rooms_[0], &k_rooms_[1], &d_k_}) *each = take_room(features_);
+    for (float** each : {&v_room_, &d_v_}) *each = take_room(value_features_);
+    for (State& state : std::span(states_, query_span(attention) / kBlock)) {
+      for (float** each : {&state.q_rooms[0], &state.q_rooms[1], &state.d_q}) *each = take_room(features_);
+      for (float*& each : state.d_out_rooms) each = take_room(value_features_);
+    }
+  }
+
+  void run(Part part) {
+    Base::aim_at(part);
+    for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
+    const int64_t end = smaller(attention_.keys, (part.key_span + 1) * kKeySpan);
+    for (int64_t first = part.key_span * kKeySpan; first < end; first += kBlock) take_keys(first, part.begins_keys);
+    for (int64_t b = 0; b < blocks_; ++b) {
+      write(queries_[b], features_, states_[b].d_q, attention_.d_q, states_[b].is_packed, part.begins_queries);
+    }
+  }
+
+ private:
+  struct State {
+    alignas(kLineBytes) float shifts[kBlock], inverse_totals[kBlock], means[kBlock];
+    float least_shift;
+    bool is_packed;
+    float *q_rooms[2], *d_out_rooms[2], *d_q;
+    Right q, q_transposed, d_out, d_out_transposed;
+  };
+
+  void begin(const QueryBlock& block, State& state) {
+    for (int64_t i = 0; i < block.count; ++i) {
+      state.shifts[i] = attention_.shift[Base::place_of(block, i)];
+      state.inverse_totals[i] = 1 / attention_.total[Base::place_of(block, i)];
+    }
+    state.least_shift = least_of(state.shifts, block.count);
+    state.is_packed = false;
+  }
+
+  void pack_queries(const QueryBlock& block, State& state) {
+    const Rows inputs = rows(block, features_), outputs = rows(block, value_features_);
+    const Stored *q = typed(attention_.q), *d_out = typed(attention_.d_out);
+    state.q = inputs.as_right(q, state.q_rooms[0]);
+    state.q_transposed = inputs.transposed_as_right(q, state.q_rooms[1]);
+    state.d_out = outputs.as_right(d_out, state.d_out_rooms[0]);
+    state.d_out_transposed = outputs.transposed_as_right(d_out, state.d_out_rooms[1]);
+    // The weighted mean of the gradients of a row's weights is also the dot product of its result and that's gradient.
+    for (int64_t i = 0; i < block.count; ++i) {
+      state.means[i] = dot(typed(attention_.out) + outputs[i], d_out + outputs[i], value_features_);
+    }
+    clear(state.d_q, features_);
+    state.is_packed = true;
+  }
+
+  void pack_keys() {
+    const Rows keys = rows(keys_, features_);
+    k_left_ = keys.as_left(typed(attention_.k), k_rooms_[0]);
+    k_right_ = keys.as_right(typed(attention_.k), k_rooms_[1]);
+    v_ = rows(keys_, value_features_).as_left(typed(attention_.v), v_room_);
+    clear(d_k_, features_);
+    clear(d_v_, value_features_);
+  }
+
+  void take_keys(int64_t first, bool begins) {
+    mask_.describe(keys_, first);
+    bool is_packed = false;
+    for (int64_t b = 0; b < blocks_; ++b) {
+      const Allowed allowed = mask_.allowed(queries_[b], keys_);
+      if (is_negligible(mask_.ceiling(queries_[b], keys_, allowed), states_[b].least_shift)) continue;
+      if (!std::exchange(is_packed, true)) pack_keys();
+      if (!states_[b].is_packed) pack_queries(queries_[b], states_[b]);
+      add_block(queries_[b], states_[b], allowed);
+    }
+    write(keys_, features_, d_k_, attention_.d_k, is_packed, begins);
+    write(keys_, value_features_, d_v_, attention_.d_v, is_packed, begins);
+  }
+
+  void add_block(const QueryBlock& block, const State& state, Allowed allowed) {
+    const int64_t queries = block.count, keys = keys_.count;
+    Base::score(block, state.q_transposed, k_left_, allowed);
+    multiply_blocks<Stored>(
+        v_, state.d_out_transposed, keys, queries, value_features_,
+        [to = d_scores_](int64_t key, int64_t i, Floats sums) { store(to + key * kBlock + i, sums); });
+    const bool has_replaced = allowed != Allowed::kAll && !attention_.adds_fill;
+    for (int64_t i = 0; i < queries; i += kFloatLanes) differentiate(state, i, has_replaced);
+    for (int64_t key = 0; queries % kTerms<Stored> && key < keys; ++key) {  // Completes the last word with a zero.
+      for (float* words : {scores_, d_scores_})
+        store(reinterpret_cast<Stored*>(words + key * kBlock) + queries, Stored{});
+    }
+    add_product({scores_, kBlock, 1}, state.d_out, keys, value_features_, queries, d_v_);
+    add_product({d_scores_, kBlock, 1}, state.q, keys, features_, queries, d_k_);
+    const float* along_keys = kTerms<Stored> == 1 ? d_scores_ : d_scores_along_keys_;
+    add_product({along_keys, 1, kBlock}, k_right_, queries, features_, keys, state.d_q);
+  }
+
+  // Replaces a vector of queries' scores by their weights, and the weights' gradients by those of the dot products.
+  void differentiate(const State& state, int64_t i, bool has_replaced) {
+    const Floats shift = load(state.shifts + i), inverse = load(state.inverse_totals + i), mean = load(state.means + i);
+    const float scale = attention_.scale;
+#pragma GCC unroll 2
+    for (int64_t key = 0, keys = keys_.count; key < keys; key += kTerms<Stored>) {
+      Floats gradients[kTerms<Stored>] = {};
+      for (int term = 0; term < kTerms<Stored> && key + term < keys; ++term) {
+        const int64_t row = (key + term) * kBlock;
+        const Floats weight = exponential(load(scores_ + row + i) - shift) * inverse;
+        const Floats gradient = weight * ((load(d_scores_ + row + i) - mean) * scale);
+        gradients[term] = has_replaced ? mask_.where_allowed(row + i, gradient, Floats{}) : gradient;
+        store_terms<Stored>(scores_ + row, i, weight);
+        store_terms<Stored>(d_scores_ + row, i, gradients[term]);
+      }
+      if (kTerms<Stored> > 1) store(d_scores_along_keys_ + key / 2 * kBlock + i, as_words<Stored>(gradients));
+    }
+  }
+
+  static void add_product(Left left, Right right, int64_t rows, int64_t columns, int64_t terms, float* to) {
+    multiply_blocks<Stored>(left, right, rows, columns, terms, [to, right](int64_t i, int64_t j, Floats sums) {
+      store(to + i * right.pitch + j, load(to + i * right.pitch + j) + sums);
+    });
+  }
+
+  void write(const auto& block, int64_t features, float* sums, float* gradient, bool has_sums, bool begins) {
+    if (begins && !has_sums) clear(sums, features);
+    if (begins || has_sums) rows(block, features).write(sums, gradient, !begins);
+  }
+
+  const int64_t features_, value_features_;
+  State states_[kMostQueryBlocks];
+  float *k_rooms_[2], *v_room_, *d_k_, *d_v_;
+  Left k_left_, v_;
+  Right k_right_;
+  alignas(kLineBytes) float d_scores_[kBlock * kBlock], d_scores_along_keys_[kBlock / 2 * kBlock];
+};
+
+// Runs sets of independent parts on the calling thread and the spare one.
+template <class Kernel>
+class Threads {
+ public:
+  Threads(const Attention& attention, const Workspace& workspace) {
+    static_assert(sizeof(Kernel) <= kStateBytes && std::is_trivially_destructible_v<Kernel>);
+    for (int i = 0; i < 2; ++i) {
+      char* own = workspace.memory + kSumsBytes + i * kThreadBytes;
+      kernels_[i] = new (own) Kernel(attention, reinterpret_cast<float*>(own + kStateBytes));
+    }
+  }
+
+  template <class PartOf>
+  void run(int64_t parts, int64_t multiplies_each, PartOf part_of) {
+    using State = std::pair<Kernel*, PartOf*>;
+    State caller{kernels_[0], &part_of}, spare{kernels_[1], &part_of};
+    const auto run = [](void* state, int64_t task, int64_t) {
+      const auto [kernel, part_of] = *static_cast<State*>(state);
+      kernel->run((*part_of)(task));
+    };
+    run_tasks({parts, multiplies_each, run, &caller, &spare});
+  }
+
+ private:
+  Kernel* kernels_[2];
+};
+
+template <class Stored>
+void attend(const Attention& attention, const Workspace& workspace) {
+  int64_t heads = attention.heads;
+  for (const int64_t size : attention.batch) heads *= size;
+  const int64_t queries = attention.queries * attention.groups, span = smaller(queries, query_span(attention));
+  const int64_t query_spans = blocks_in(queries, span), key_spans = blocks_in(attention.keys, kKeySpan);
+  const int64_t multiplies_per_key = span * (attention.features + attention.value_features);
+  if (!attention.d_out) {
+    const auto part_of = [&](int64_t task) { return Part{task / query_spans, task % query_spans, 0, true, true}; };
+    Threads<Forward<Stored>> threads(attention, workspace);
+    return threads.run(heads * query_spans, multiplies_per_key * attention.keys, part_of);
+  }
+  // Parts that run together must share neither queries nor keys, so a round takes one diagonal of the grid of spans.
+  // A head with a long diagonal is finished before the next, while it is in the cache.
+  Threads<Backward<Stored>> threads(attention, workspace);
+  const int64_t diagonal = smaller(query_spans, key_spans), rounds = query_spans + key_spans - diagonal;
+  const int64_t together = diagonal < 4 ? heads : 1;
+  for (int64_t first = 0; first < heads; first += together) {
+    for (int64_t round = 0; round < rounds; ++round) {
+      threads.run(together * diagonal, 2 * multiplies_per_key * smaller(attention.keys, kKeySpan), [&](int64_t task) {
+        const int64_t head = first + task / diagonal, staying = task % diagonal, moving = (staying + round) % rounds;
+        const bool is_new = round == 0 || (staying == diagonal - 1 && moving > staying);
+        if (query_spans <= key_spans) return Part{head, staying, moving, round == 0, is_new};
+        return Part{head, moving, staying, is_new, round == 0};
+      });
+    }
+  }
+}
+
+}  // namespace
+
+void MESHCUT_ATTEND(const Attention& attention, const Workspace& workspace) {
+#if defined(MESHCUT_ONLY)
+  attend<MESHCUT_ONLY>(attention, workspace);
+#else
+  if (attention.type == Element::kBF16) return attend<BFloat16>(attention, workspace);
+  if (attention.type == Element::kF16) return attend<Float16>(attention, workspace);
+  attend<float>(attention, workspace);
+#endif
+}
+
+}  // namespace meshcut
