@@ -2,11 +2,13 @@
 
 import itertools
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
 from jax import lax
 
+from meshcut.backends import products
 from tests.support import one_device
 
 
@@ -228,9 +230,7 @@ def test_bf16_arithmetic_in_f32_rounds_every_value_as_xla_does():
 )
 def test_padded_parts_are_joined_only_if_they_complete_each_other(first, second, fill, is_joined):
     def function(a, b):
-        return [
-            jax.lax.pad(a, np.float32(fill), [(0, 0, 0), (*first, 0)]) + jax.lax.pad(b, 0.0, [(0, 0, 0), (*second, 0)])
-        ]
+        return [lax.pad(a, np.float32(fill), [(0, 0, 0), (*first, 0)]) + lax.pad(b, 0.0, [(0, 0, 0), (*second, 0)])]
 
     arguments = [np.arange(6, dtype=np.float32).reshape(2, 3), np.arange(10, dtype=np.float32).reshape(2, 5)]
     assert ("concatenate" in one_device.lowered_text(one_device.device_function(function, arguments))) == is_joined

@@ -8,11 +8,14 @@ bytes an element if XLA stores it.
 """
 
 import math
+from typing import Any, TypeAlias
 
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
+
+Value: TypeAlias = "ir.Value[Any]"
 
 _ROUNDING = {f"stablehlo.{name}" for name in ("add", "subtract", "multiply", "divide", "exponential", "tanh")}
 _EXACT = {f"stablehlo.{name}" for name in ("negate", "abs", "maximum", "minimum", "select")}
@@ -45,7 +48,7 @@ def _suits(op: ir.Operation, wide: dict[Value, Value]) -> bool:
     return op.name in _EXACT or (not is_converted and (op.name != "stablehlo.divide" or op.operands[1] in wide))
 
 
-def _guarded(op: ir.Operation) -> Value | None:
+def _guarded(op: ir.Operation) -> "Value | None":
     """Returns `p` if this is the `select(p != p, nan, p)` of backends/products.py."""
     test = mlir.producer(op.operands[0], "stablehlo.compare") if op.name == "stablehlo.select" else None
     if not test or "NE" not in str(test.attributes["comparison_direction"]) or len(mlir.users(test.result)) > 1:
@@ -70,7 +73,6 @@ def _upper_half(value: Value) -> Value:
     """Converts to bf16 a value that needs no rounding."""
     shape, word = mlir.shape(value), ir.IntegerType.get_unsigned(32)
     bits = stablehlo.bitcast_convert(mlir.tensor(shape, word), value)
-    half = mlir.convert(
-        stablehlo.shift_right_logical(bits, mlir.full(shape, word, 16)), ir.IntegerType.get_unsigned(16)
-    )
+    shifted = stablehlo.shift_right_logical(bits, mlir.full(shape, word, 16))
+    half = mlir.convert(shifted, ir.IntegerType.get_unsigned(16))
     return stablehlo.bitcast_convert(mlir.tensor(shape, ir.BF16Type.get()), half)
