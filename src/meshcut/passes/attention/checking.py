@@ -80,7 +80,7 @@ class _Miniature(Sampler):
         form: Form = op.params["form"]
         *batch, head, member, query, key = at
         bias, mask, ranges = form.extras(op.operands[3 if op.primitive is attention_p else 7 :])
-        product = self._product(*op.operands[:2], [*batch, query, head, member], [*batch, key, head])
+        product = self._product(op.operands[0], op.operands[1], [*batch, query, head, member], [*batch, key, head])
         added = 0.0 if bias is None else self.elements(bias, at).astype(np.float64)
         allowed = np.asarray(True) if mask is None else self.elements(mask, at)
         for each in ranges:

@@ -114,7 +114,7 @@ class MaskReader:
         return _Mask(self._described(next((each.tests for each in fitting), (step.test,))), step.fill)
 
     def _added(self, biases: list[Biasing]) -> tuple[list[_Mask], list[Biasing]]:
-        """Finds the biases that are zero or one negative number, and returns those as masks and the rest as they are."""
+        """Returns as masks the biases that are zero or one negative number, and then the others."""
         masks: dict[int, _Mask] = {}
         for number, bias in enumerate(biases):
             choice = self._choice(bias.view)

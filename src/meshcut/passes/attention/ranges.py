@@ -27,7 +27,7 @@ _EXACT_IN_FLOAT32 = 1 << 22
 
 
 class Between(NamedTuple):
-    """The test `lowest <= position - sum(base) <= highest`. The position is 0 if absent, and a limit may be infinite."""
+    """The test `lowest <= position - sum(base) <= highest`. An absent position is 0. A limit may be infinite."""
 
     position: View | None
     base: Terms
