@@ -16,6 +16,7 @@ from meshcut.errors import BadInput
 # could then take every commit. Turn it on only for a run that may be lost (journal/failure-domains.md).
 REHEARSAL_VARIABLE = "MESHCUT_REHEARSAL"
 HOW_TO_REHEARSE = f"give --rehearsal, or set {REHEARSAL_VARIABLE}=1"
+BUCKET_SCHEMES = ("s3", "gs", "az")
 
 _URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
 """One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""
@@ -54,13 +55,38 @@ def rehearse() -> None:
     os.environ[REHEARSAL_VARIABLE] = "1"
 
 
+def bucket_url(path: str | os.PathLike[str]) -> str | None:
+    """Returns a URL in its one spelling, such as "s3://lab/runs/7", or None for a path on a file system.
+
+    It refuses a URL that is not a bucket's. A message never repeats one that may hold credentials.
+    """
+    if not _URL.match(text := os.fspath(path)):
+        return None
+    scheme, _, rest = text.partition(":")
+    names = [name for name in rest.split("/") if name]
+    if re.search(r"^/*[^/]*(@|:.*@)|\?.*(sig|token|key|credential)\w*=", rest, re.IGNORECASE):
+        raise BadInput(f"That {scheme}:// URL holds credentials. Give them in the store's usual variables instead.")
+    url = f"{scheme.lower()}://{'/'.join(names)}"
+    if scheme.lower() not in BUCKET_SCHEMES:
+        raise BadInput(
+            f"{url} is a URL, and Meshcut knows only s3://, gs:// and az://. For a local folder of that name, give "
+            "its absolute path."
+        )
+    if not (names and re.fullmatch(r"[\w.-]+", names[0], re.ASCII) and rest.isprintable()) or {".", ".."} & {*names}:
+        raise BadInput(f"{url} is not the URL of a bucket. Write it as {scheme}://BUCKET/PATH, with no port or `..`.")
+    return url
+
+
+def locate(path: str | os.PathLike[str]) -> str:
+    """Returns the URL or the absolute path, which means the same to a process in any directory."""
+    return bucket_url(path) or os.path.abspath(path)
+
+
 def refuse_url(path: str | os.PathLike[str]) -> None:
     """Raises BadInput for a URL, which would otherwise be taken for a local folder with a name such as `s3:`."""
-    if _URL.match(text := os.fspath(path)):
-        scheme, _, rest = text.partition(":")
+    if url := bucket_url(path):
         raise BadInput(
-            f"{scheme}://{rest.lstrip('/')} is a URL, and Meshcut reads and writes only files. Name a path on a file "
-            "system, and copy to or from the store with its own tool. For a local folder of that name, give its "
+            f"{url} is a URL, and this must be a path on a file system. For a local folder of that name, give its "
             "absolute path."
         )
 

@@ -1,0 +1,320 @@
+"""The objects under one URL. Every request can safely be repeated, so a failed one is, until its patience runs out."""
+
+import contextlib
+import errno
+import itertools
+import random
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any, NamedTuple, TypeVar
+
+from obstore.exceptions import BaseError
+from obstore.store import ObjectStore
+
+from meshcut.cloud.client import Changed, Outage, PastTheEnd, advice, client, translate
+from meshcut.errors import BadInput
+
+Bytes = bytes | bytearray | memoryview
+T = TypeVar("T")
+
+TIMEOUT_S = 20.0
+UPLOAD_TIMEOUT_S = 120.0
+"""The time for sending one part, and getting its answer."""
+START_PATIENCE_S = 25.0
+"""How long a command that starts keeps trying. With one more timeout, that stays under a minute."""
+LONGEST_BACKOFF_S = 2.0
+FIRST_RANGE_BYTES = 1 << 16
+SKIPPED_BYTES = 1 << 20
+"""A reader drops up to this much of a download to get to what it wants, which is quicker than a new request."""
+READ_THREADS, THREAD_BYTES = 4, 16 << 20
+"""A cloud gives one connection about 100 MB a second, so a large read is divided among several."""
+
+
+@dataclass
+class Patience:
+    """For how long a request is repeated during an outage, and whom to tell of one."""
+
+    seconds: float = 2.0
+    say: Callable[[str], object] = lambda _: None
+
+    @contextlib.contextmanager
+    def raised(self, seconds: float, say: Callable[[str], object] | None = None) -> Iterator[None]:
+        """Changes the patience for the length of a block."""
+        before = self.seconds, self.say
+        self.seconds, self.say = seconds, say or self.say
+        try:
+            yield
+        finally:
+            self.seconds, self.say = before
+
+    def outlast(self, attempt: Callable[[], T]) -> T:
+        """Calls `attempt` until it raises no Outage. The delays are random, so that workers do not return together."""
+        began_at, delay_s = time.monotonic(), 0.0
+        while True:
+            try:
+                return attempt()
+            except Outage as outage:
+                if time.monotonic() - began_at >= self.seconds:
+                    raise
+                if not delay_s:
+                    self.say(str(outage.strerror))
+            delay_s = min(2 * delay_s or 0.1, LONGEST_BACKOFF_S)
+            time.sleep(random.uniform(delay_s / 2, delay_s))
+
+
+class Parts(NamedTuple):
+    """How a large object is uploaded. Stores take at most 10,000 parts, of at least 5 MiB."""
+
+    size: int = 8 << 20
+    at_once: int = 8
+
+    @staticmethod
+    def of(total_bytes: int) -> "Parts":
+        """Returns the parts for an object of at most this size."""
+        return Parts(max(Parts().size, total_bytes // 9000))
+
+
+class Version(NamedTuple):
+    """What tells one content of an object from any other."""
+
+    e_tag: str
+    number: str | None = None
+    """Google's conditions go by this, and not by the tag."""
+
+
+class Found(NamedTuple):
+    """What the store knows of an object."""
+
+    size: int
+    version: Version
+    written_at: float
+    """A Unix time by the store's own clock."""
+
+
+class _Download:
+    """A range of an object that is on its way. TCP holds back what has not been asked for, so it takes no memory."""
+
+    def __init__(self, answer: Any, consumed: int) -> None:
+        self.offset, self.end = answer.range
+        self.consumed = consumed
+        """How much has been read in order, from this download and those that it continues."""
+        self._chunks = iter(answer.stream(min_chunk_size=1))
+        self._held = memoryview(b"")
+
+    def read_into(self, offset: int, buffer: memoryview) -> int:
+        stop: int = min(offset + len(buffer), self.end)
+        while self.offset < stop:
+            if not (held := self._held or memoryview(next(self._chunks, b""))):
+                raise Outage(errno.EIO, "the store's answer was cut short")
+            count = min(len(held), (offset if self.offset < offset else stop) - self.offset)
+            if (at := self.offset - offset) >= 0:
+                buffer[at : at + count] = held[:count]
+            self._held, self.offset, self.consumed = held[count:], self.offset + count, self.consumed + count
+        return stop - offset
+
+
+class Bucket:
+    """The objects whose names begin with a URL. It is a `ShardStore`, and its methods raise OSError as those do."""
+
+    def __init__(self, url: str, patience: Patience | None = None) -> None:
+        self.url = url
+        self.patience = patience or Patience()
+        scheme, _, rest = url.partition("://")
+        name, _, self._prefix = rest.partition("/")
+        self._root = f"{scheme}://{name}"
+        self._downloads: dict[str, _Download] = {}
+        """The download that the last read left unfinished, under its object's name."""
+
+    def __truediv__(self, folder: str) -> "Bucket":
+        return Bucket(self.place(folder), self.patience)
+
+    def place(self, name: str) -> str:
+        """Returns an object's URL."""
+        return f"{self.url}/{name}" if name else self.url
+
+    @contextlib.contextmanager
+    def first_contact(self, say: Callable[[str], object] = lambda _: None) -> Iterator[None]:
+        """Raises BadInput if the block's requests fail, since until one succeeds the settings may be wrong."""
+        try:
+            with self.patience.raised(START_PATIENCE_S, lambda why: say(f"Cannot reach {self.url} yet: {why}.")):
+                yield
+        except OSError as error:
+            raise BadInput(f"Cannot use {self.url}: {error.strerror}. {advice(self.url)}") from None
+
+    # Small objects.
+
+    def get(self, name: str) -> tuple[bytes, Version]:
+        """Returns a whole object and its version."""
+
+        def request(store: ObjectStore) -> tuple[bytes, Version]:
+            answer = store.get(self._key(name))
+            version = _found(answer.meta).version
+            return bytes(answer.bytes()), version
+
+        return self._ask(request)
+
+    def write(self, name: str, data: bytes) -> None:
+        """Creates or replaces an object."""
+        self._write(name, data, "overwrite")
+
+    def replace(self, name: str, data: bytes, expected: Version | None) -> Version | None:
+        """Writes an object if it is of this version, or with None if it is absent, and returns its new version.
+
+        Otherwise it returns None. So it does when it meets its own first attempt, whose answer was lost.
+        """
+        mode: Any = "create"
+        if expected:
+            mode = {"e_tag": expected.e_tag} | ({"version": expected.number} if expected.number else {})
+        with contextlib.suppress(FileExistsError, Changed):
+            return self._write(name, data, mode)
+        return None
+
+    def mark(self, names: Iterable[str]) -> None:
+        for name in names:
+            self.write(name, b"")
+
+    def _write(self, name: str, data: bytes, mode: Any) -> Version:
+        timeout_s = TIMEOUT_S if len(data) <= 1 << 20 else UPLOAD_TIMEOUT_S
+        answer = self._ask(lambda store: store.put(self._key(name), data, mode=mode, use_multipart=False), timeout_s)
+        return Version(answer["e_tag"] or "", answer["version"])
+
+    # Large objects.
+
+    def put(self, name: str, content: Iterable[Bytes], parts: Parts = Parts()) -> None:
+        """Streams an object, which appears whole or not at all. The content's pieces must not change meanwhile.
+
+        They are sent from where they lie, with no copy. The content can be read only once, so after an outage of more
+        than a few seconds it is the caller who must try again.
+        """
+        pieces, first, size = map(memoryview, content), [], 0
+        while size < parts.size and (piece := next(pieces, None)) is not None:
+            first.append(piece)
+            size += len(piece)
+        if size < parts.size:
+            self.write(name, b"".join(first))
+            return
+        failures: list[BaseException] = []
+
+        def sent() -> Iterator[memoryview]:
+            try:
+                for piece in itertools.chain((first.pop(0) for _ in range(len(first))), pieces):
+                    yield from (piece[at : at + parts.size] for at in range(0, len(piece), parts.size))
+            except Exception as failure:
+                failures.append(failure)
+                raise
+
+        try:
+            with _translating():
+                store = client(self._root, UPLOAD_TIMEOUT_S)
+                store.put(self._key(name), self._sending(sent()), chunk_size=parts.size, max_concurrency=parts.at_once)
+        except OSError as error:
+            raise (failures[0] if failures else error) from None
+
+    def _sending(self, pieces: Iterator[memoryview]) -> Iterator[memoryview]:
+        """Passes on the pieces of an upload as the store takes them. A subclass can follow its progress here."""
+        return pieces
+
+    def read_into(self, name: str, offset: int, buffer: memoryview, version: Version | None = None) -> int:
+        """Fills the buffer from `offset` on, unless the object ends first, and returns the number of bytes read.
+
+        Given a `version`, it raises Changed if the object has another.
+        """
+        if (threads := min(READ_THREADS, len(buffer) // THREAD_BYTES)) < 2:
+            return self._read_in_order(name, offset, buffer, version)
+        share = -(-len(buffer) // threads)
+        with ThreadPoolExecutor(threads) as pool:
+            starts = range(0, len(buffer), share)
+            return sum(pool.map(lambda at: self._read_in_order(name, offset + at, buffer[at:][:share], version), starts))
+
+    def _read_in_order(self, name: str, offset: int, buffer: memoryview, version: Version | None) -> int:
+        """Reads on in the last download if it can. Like a kernel's read-ahead, ranges double while reads are in order."""
+        count = 0
+
+        def read_some(store: ObjectStore) -> bool:
+            nonlocal count
+            at, last = offset + count, self._downloads.pop(name, None)
+            download = last if last and 0 <= at - last.offset <= SKIPPED_BYTES else None
+            if not download or at >= download.end:
+                consumed = download.consumed if download else 0
+                options: Any = {"range": (at, at + max(len(buffer) - count, consumed, FIRST_RANGE_BYTES))}
+                options |= {"if_match": version.e_tag} if version else {}
+                download = _Download(store.get(self._key(name), options=options), consumed)
+            try:
+                more = download.read_into(at, buffer[count:])
+            finally:  # The next attempt goes on from there.
+                count += max(download.offset - at, 0)
+            self._downloads = {name: download}
+            return more > 0
+
+        with contextlib.suppress(PastTheEnd):
+            while count < len(buffer) and self._ask(read_some):
+                pass
+        return count
+
+    # Names.
+
+    def find(self, name: str) -> Found:
+        """Returns what the store knows of an object."""
+        return _found(self._ask(lambda store: store.head(self._key(name))))
+
+    def size(self, name: str) -> int:
+        return self.find(name).size
+
+    def version(self, name: str) -> str:
+        return self.find(name).version.e_tag
+
+    def names(self, folder: str = "") -> list[str]:
+        listing = self._ask(lambda store: store.list_with_delimiter(self._key(folder)))
+        keys = {*listing["common_prefixes"], *(each["path"] for each in listing["objects"])} - {self._key(folder)}
+        return [key.rpartition("/")[2] for key in keys]
+
+    def walk(self, folder: str = "") -> dict[str, Found]:
+        """Returns all the objects under a folder, however deep, by their names from there."""
+        key = self._key(folder)
+        listed = self._ask(lambda store: store.list(key, chunk_size=1000).collect())
+        return {each["path"][len(key) :].lstrip("/"): _found(each) for each in listed if each["path"] != key}
+
+    def delete(self, name: str) -> None:
+        self._delete([self._key(name)])
+
+    def delete_folder(self, folder: str) -> None:
+        self._delete([self._key(f"{folder}/{name}") for name in self.walk(folder)])
+
+    def _delete(self, keys: list[str]) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._ask(lambda store: store.delete(keys))
+
+    def flush(self, folder: str) -> None:
+        """Does nothing, since an object is durable before it can be seen."""
+
+    def drop_cache(self, name: str) -> None:
+        self._downloads.pop(name, None)
+
+    def free_bytes(self) -> int | None:
+        return None
+
+    def _key(self, name: str) -> str:
+        return f"{self._prefix}/{name}".strip("/")
+
+    def _ask(self, request: Callable[[ObjectStore], T], timeout_s: float = TIMEOUT_S) -> T:
+        def attempt() -> T:
+            with _translating():
+                return request(client(self._root, timeout_s))
+
+        return self.patience.outlast(attempt)
+
+
+@contextlib.contextmanager
+def _translating() -> Iterator[None]:
+    try:
+        yield
+    except Outage:
+        raise
+    except (BaseError, OSError, NotImplementedError) as error:
+        raise translate(error) from None
+
+
+def _found(meta: Any) -> Found:
+    return Found(meta["size"], Version(meta["e_tag"] or "", meta["version"]), meta["last_modified"].timestamp())

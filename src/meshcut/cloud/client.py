@@ -1,0 +1,106 @@
+"""Configures obstore from each store's usual variables, and translates its errors.
+
+obstore's messages quote the request's URL and the server's answer, and either may hold a key or a token. Errors end up
+in a run's events and its commit log. So a translated one quotes only the HTTP status and the store's name for the error.
+"""
+
+import errno
+import functools
+import os
+import re
+from datetime import timedelta
+from typing import Any
+
+from obstore import exceptions
+from obstore.store import ObjectStore, from_url
+
+from meshcut.errors import BadInput
+
+THREADS = 4
+"""How many threads carry a process's requests. By default obstore would start one for each core, in every worker."""
+
+_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
+_ADVICE = {
+    "s3": "AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+    "gs": "GOOGLE_APPLICATION_CREDENTIALS",
+    "az": "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
+}
+_NO_BUCKET = ("NoSuchBucket", "ContainerNotFound")
+_PASSING = ("RequestTimeout", "IncompleteBody", "InvalidPart", "NoSuchUpload", "XAmzContentSHA256Mismatch")
+"""Stores blame these on the client, although it is the network that causes them."""
+
+
+class Outage(OSError):
+    """The store has not answered, or is overloaded. The request may have been carried out, and may be repeated."""
+
+
+class Refusal(OSError):
+    """The store has refused the request, as it does for wrong credentials. That says nothing about the data."""
+
+
+class Changed(OSError):
+    """The object is no longer of the version that the request named."""
+
+
+class PastTheEnd(OSError):
+    """The object ends before the range that was asked for begins."""
+
+
+def advice(url: str) -> str:
+    """Returns the sentence that says what to check when a bucket cannot be used."""
+    return f"Check the bucket's name, the network, and {_ADVICE[url.partition(':')[0]]}."
+
+
+def client(root: str, timeout_s: float) -> ObjectStore:
+    """Returns this process's client for a bucket such as "s3://lab", which gives up on a request after this silence."""
+    prefix = _VARIABLES[root.partition(":")[0]]
+    return _client(root, timeout_s, tuple(each for each in os.environ.items() if each[0].startswith(prefix)))
+
+
+@functools.lru_cache(maxsize=32)
+def _client(root: str, timeout_s: float, variables: tuple[tuple[str, str], ...]) -> ObjectStore:
+    os.environ.setdefault("TOKIO_WORKER_THREADS", str(THREADS))
+    options: Any = {"read_timeout": timedelta(seconds=timeout_s), "timeout": timedelta(days=1)}
+    if any(re.search("ENDPOINT|BASE_URL", name) and value.startswith("http://") for name, value in variables):
+        options["allow_http"] = True
+    retries: Any = {
+        "max_retries": 10,
+        "retry_timeout": timedelta(seconds=timeout_s / 8),
+        "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=1), "base": 2},
+    }
+    try:
+        return from_url(root, client_options=options, retry_config=retries)
+    except (exceptions.BaseError, ValueError, OSError):
+        given = ", ".join(sorted(name for name, _ in variables)) or "none"
+        raise BadInput(f"The variables for {root} are incomplete or malformed (set: {given}). {advice(root)}") from None
+
+
+def translate(error: Exception) -> OSError:
+    """Returns the error that stands for one of obstore's."""
+    text = str(error)
+    found, named = re.search(r"status code: (\d{3})", text), re.search(r"<Code>([A-Za-z0-9]{1,60})</Code>", text)
+    status, code = int(found[1]) if found else 0, named[1] if named else ""
+    answer = f"the store answers {status} {code}".rstrip()
+    if isinstance(error, exceptions.AlreadyExistsError):
+        return FileExistsError(errno.EEXIST, "the object exists")
+    if isinstance(error, exceptions.PreconditionError):
+        return Changed(errno.ESTALE, "the object has been replaced")
+    if isinstance(error, FileNotFoundError) and code not in (*_NO_BUCKET, *_PASSING):
+        return FileNotFoundError(errno.ENOENT, "there is no such object")
+    if status == 416:
+        return PastTheEnd(errno.ERANGE, answer)
+    if status == 507 or "Quota" in code:
+        return OSError(errno.ENOSPC, answer)
+    if status in (408, 409, 429, 499) or (status >= 500 and status != 501) or code in _PASSING:
+        return Outage(errno.EBUSY, answer)
+    if status:
+        return Refusal(errno.EKEYREJECTED, answer)
+    if "InvalidCertificate" in text:
+        return Refusal(errno.EKEYREJECTED, "the store's certificate is not trusted (see SSL_CERT_FILE)")
+    if "BareRedirect" in text:
+        return Refusal(errno.EKEYREJECTED, "the bucket is in another region")
+    if isinstance(error, NotImplementedError | exceptions.NotSupportedError):
+        return Refusal(errno.EKEYREJECTED, "the client's variables turn off what this request needs")
+    if "ConnectionRefused" in text:
+        return Outage(errno.EHOSTUNREACH, "the store refuses connections")
+    return Outage(errno.EHOSTUNREACH, "the store does not answer")
