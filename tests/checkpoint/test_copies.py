@@ -23,7 +23,7 @@ from meshcut.checkpoint import (
 from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
-from meshcut.checkpoint.shards.store import FileStore
+from meshcut.checkpoint.store import FileStore
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh

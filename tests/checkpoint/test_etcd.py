@@ -315,7 +315,7 @@ def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_get
         settings = etcd_settings_with_standbys(
             tmp_path / run_dir, endpoints, "", cluster.secret_file, tmp_path / secret
         )
-        checkpoint.check_name(tmp_path / run_dir, settings, machine, claims)
+        checkpoint.storage_of(tmp_path / run_dir, settings).check_name(machine, claims)
         return settings.name
 
     name("refused/run", "m0", claims=False)

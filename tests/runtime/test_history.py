@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from meshcut import checkpoint
-from meshcut.checkpoint import ownership
 from meshcut.report.status import run_status
 from meshcut.runtime.telemetry import bookmark, events, summary
 from tests.checkpoint.support import save_step, small_schema, start_run
@@ -172,7 +171,7 @@ def test_neither_status_nor_a_new_leader_reads_the_history_before_the_bookmark(t
 def test_no_swap_of_the_directory_sends_a_line_to_another_run(tmp_path, monkeypatch, first, moment):
     logs = {name: start_run(tmp_path / name, small_schema()) for name in ("run", "other")}
     for name, log in logs.items():
-        ownership.claim(checkpoint.Disk(), tmp_path / name, log.identity)
+        checkpoint.Shards(tmp_path / name).ownership.claim(log.identity)
     point(link := tmp_path / "link", tmp_path / first)
     before, original = files_of(tmp_path / "other"), getattr(events, moment)
 

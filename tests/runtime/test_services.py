@@ -28,7 +28,6 @@ from meshcut.runtime.config import (
     PackedProgram,
     Welcome,
 )
-from meshcut.runtime.launch.run_record import claim_directory
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
@@ -466,4 +465,4 @@ def test_a_command_whose_log_is_in_etcd_needs_no_room_on_its_own_disk(tmp_path, 
     log, etcd = start_run(tmp_path / "elsewhere", small_schema()), checkpoint.Etcd(("http://etcd:2379",), "run")
     monkeypatch.setattr(checkpoint.Disk, "create", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
     monkeypatch.setattr(checkpoint.Shards, "claim", lambda _: None)
-    claim_directory(mock.Mock(run_dir=tmp_path / "full"), mock.Mock(etcd=etcd), log)
+    checkpoint.storage_of(tmp_path / "full", etcd).claim(log.identity)

@@ -8,7 +8,7 @@ import pytest
 
 from meshcut.checkpoint import CommitLog, CopyService, Retained
 from meshcut.checkpoint.log.files import FileLog
-from meshcut.checkpoint.shards.store import FileStore
+from meshcut.checkpoint.store import FileStore
 from meshcut.runtime.protocol import Agent, Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.coordinator.membership import Membership

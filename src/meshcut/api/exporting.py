@@ -1,7 +1,7 @@
 """`meshcut.export` writes out a committed step, as the command of the same name does."""
 
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from meshcut import checkpoint
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
@@ -9,8 +9,12 @@ from meshcut.checkpoint.formats.huggingface import export_huggingface, read_mode
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
 from meshcut.errors import BadInput
-from meshcut.storage import refuse_url
+from meshcut.model_folder import ModelFolder
+from meshcut.storage import bucket_url
 from meshcut.weights import Patterns, Renamings
+
+if TYPE_CHECKING:
+    from meshcut.checkpoint.formats.uploads import Upload
 
 
 def export(
@@ -28,8 +32,8 @@ def export(
     """Writes a committed step as whole arrays, named by leaf, and returns the step's number.
 
     Args:
-        run_dir: The run's directory.
-        out: The safetensors file to write, or the directory if `orbax` or `huggingface` is set.
+        run_dir: The run's directory or URL.
+        out: The safetensors file to write, or the directory if `orbax` or `huggingface` is set. It may be a URL.
         step: The step to export. By default it is the latest that is committed.
         orbax: Whether to write an Orbax checkpoint.
         huggingface: Whether to write a PyTorch job's model, with no optimizer, as a folder for `from_pretrained`.
@@ -38,18 +42,38 @@ def export(
         rename: Regular expressions and their replacements, which are applied in turn to the names that are written.
         access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
-    refuse_url(run_dir)
-    refuse_url(out)
+    run_dir, url = bucket_url(run_dir) or run_dir, bucket_url(out)
     if huggingface and (orbax or only or rename):
         raise BadInput(
             "--huggingface writes the whole model, so --orbax, --only and --rename do not apply. Leave one out."
         )
     if dtype and dtype not in FLOAT_DTYPES:
         raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
-    path = export_destination(Path(out))
+    destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
     with checkpoint.read_saved(run_dir, step, **access) as reader:
         if huggingface:
-            export_huggingface(reader, read_model_folder(Path(run_dir)), path, dtype)
+            destination.huggingface(reader, read_model_folder(checkpoint.storage_of(run_dir)), dtype)
         else:
-            (export_orbax if orbax else export_safetensors)(Selection(reader, only, rename, dtype), path)
+            (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
     return reader.commit.step
+
+
+class _Files(NamedTuple):
+    """An export to a file system, with the methods of an `Upload`."""
+
+    path: Path
+
+    def safetensors(self, selection: Selection) -> None:
+        export_safetensors(selection, self.path)
+
+    def orbax(self, selection: Selection) -> None:
+        export_orbax(selection, self.path)
+
+    def huggingface(self, reader: checkpoint.Reader, folder: ModelFolder, dtype: str | None) -> None:
+        export_huggingface(reader, folder, self.path, dtype)
+
+
+def _upload_to(url: str) -> "Upload":
+    from meshcut.checkpoint.formats.uploads import Upload  # It needs an extra.
+
+    return Upload(url)

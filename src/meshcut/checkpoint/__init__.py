@@ -4,6 +4,7 @@ To save a step, each worker writes one shard file, and the coordinator then appe
 the step saved. To restore, a worker reads the parts of the shards that it needs, on whatever mesh, and verifies them
 against the commit's checksums. docs/storage.md describes the files and the failures.
 
+    storages/     a shared directory, a bucket or local disks, behind the one interface that the runtime uses
     log/          the commit log, which also fences a coordinator that has been replaced
     shards/       which rank saves which elements, the file format, and reading
     ownership     whether a directory is the run's own, which is checked before every write to it
@@ -39,12 +40,13 @@ from meshcut.checkpoint.records import (
     Save,
 )
 from meshcut.checkpoint.replication.copies import CopyService
-from meshcut.checkpoint.run_dir import check_name, open_log, read_saved
+from meshcut.checkpoint.run_dir import open_log, read_saved
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.shards.schema import SavedLeaf, Schema
 from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES
 from meshcut.checkpoint.shards.shards import Shards
+from meshcut.checkpoint.storages import Storage, find_storage, storage_of
 
 __all__ = [
     "SCRATCH_BYTES",
@@ -72,12 +74,13 @@ __all__ = [
     "SavedLeaf",
     "Schema",
     "Shards",
+    "Storage",
     "UncachedDisk",
     "Unreachable",
     "WrongDirectory",
-    "check_name",
     "default_etcd_name",
     "digest",
+    "find_storage",
     "is_live",
     "lock_run",
     "name_among_coordinators",
@@ -88,4 +91,5 @@ __all__ = [
     "remember_etcd",
     "remembered_etcd",
     "reopen_weights",
+    "storage_of",
 ]

@@ -13,6 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
 from meshcut.rpc.trust import trusts_network
+from meshcut.storage import bucket_url
 
 TLS_FILE_NAMES = ("ca.pem", "cert.pem", "key.pem")
 
@@ -111,6 +112,8 @@ def _place_of(run_dir: str | Path) -> dict[str, str | int]:
 
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:
     """Returns the settings that `remember_etcd` stored, or None if there are none."""
+    if bucket_url(run_dir):
+        return None
     path = Path(run_dir) / _ETCD_FILE
     try:
         return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)

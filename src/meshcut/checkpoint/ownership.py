@@ -18,98 +18,105 @@ import re
 from pathlib import Path
 
 from meshcut.checkpoint.disk import Disk
-from meshcut.checkpoint.etcd_settings import remembered_etcd
-from meshcut.checkpoint.failures import Damaged, WrongDirectory
+from meshcut.checkpoint.etcd_settings import remembered_name
+from meshcut.checkpoint.failures import WrongDirectory
 from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Identity
+from meshcut.checkpoint.store import FileStore, ShardStore
 
 
-def labels(disk: Disk, run_dir: Path) -> set[str]:
-    """Returns the identifiers of the runs that have claimed the directory."""
-    matches = (re.fullmatch(r"\.run-([0-9a-f]+)", name) for name in disk.names(run_dir / "shards"))
-    return {match[1] for match in matches if match}
+class Ownership:
+    """The label among a run's shards, and the log beside them. Its methods raise OSError if they cannot tell."""
+
+    def __init__(self, run_dir: str | Path, shards: ShardStore, log: entries.EntryStore) -> None:
+        self.entries = log
+        self._run_dir = run_dir
+        self._shards = shards
+
+    def labels(self) -> set[str]:
+        """Returns the identifiers of the runs that have claimed the directory."""
+        matches = (re.fullmatch(r"\.run-([0-9a-f]+)", name) for name in self._shards.names())
+        return {match[1] for match in matches if match}
+
+    def others(self, run_id: str) -> set[str]:
+        """Returns the labels of other runs, unless there is this run's. That spares a listing of all the commits."""
+        return set() if self._has_label(run_id) else self.labels() - {run_id}
+
+    def check(self, identity: Identity) -> None:
+        """Raises WrongDirectory unless the run may write here. It may raise LogUnavailable."""
+        if others := self.others(identity.run):
+            raise WrongDirectory(f"{self._run_dir} belongs to another run ({min(others)}, not {identity.run})")
+        if identity.etcd_name is None:
+            self._check_log_entry(identity)
+        # It looks for the label again, since another worker may just have claimed the disk, and saved.
+        elif not self._has_label(identity.run) and (why := self._why_taken(identity.etcd_name)):  # noqa: SIM102
+            if not self._has_label(identity.run):
+                raise WrongDirectory(f"{self._run_dir} {why}")
+
+    def claim(self, identity: Identity) -> None:
+        """Does `check`, and then labels the directory unless it has its label."""
+        self.check(identity)
+        if self._has_label(identity.run):
+            return
+        self._shards.mark([label := f".run-{identity.run}"])
+        if others := self.labels() - {identity.run}:
+            self._shards.delete(label)
+            raise WrongDirectory(
+                f"{self._run_dir} has just been taken by another run ({min(others)}, not {identity.run})"
+            )
+
+    def _has_label(self, run_id: str) -> bool:
+        try:
+            self._shards.size(f".run-{run_id}")
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+        return True
+
+    def _check_log_entry(self, identity: Identity) -> None:
+        if (data := self._read_entry(identity.entry)) is None:
+            what = "is a copy of the run's directory" if self.labels() else "does not hold the run"
+            raise WrongDirectory(f"{self._run_dir} {what}: it lacks entry {identity.entry} of the commit log")
+        try:
+            writer = entries.decode(data, identity.entry).writer
+        except ValueError:
+            return  # Damage to an entry must not stop later saves, and the label has been checked.
+        if writer != identity.writer:
+            raise WrongDirectory(
+                f"{self._run_dir} holds another run, or a fork of this one: log entry {identity.entry} differs"
+            )
+
+    def _read_entry(self, index: int) -> bytes | None:
+        return self.entries.read(index)
+
+    def _why_taken(self, etcd_name: str) -> str | None:
+        """Says why a run whose log is in etcd may not keep its copies here, if it may not."""
+        return "is no local disk, and the run keeps its commit log in etcd"
+
+
+class DirectoryOwnership(Ownership):
+    """The ownership of a directory on a file system."""
+
+    def __init__(self, run_dir: Path, disk: Disk) -> None:
+        super().__init__(run_dir, FileStore(run_dir / "shards", disk), FileLog(run_dir / "log", disk))
+        self._disk = disk
+
+    def _read_entry(self, index: int) -> bytes | None:
+        if (data := self.entries.read(index)) is not None:
+            return data
+        self._disk.names(Path(self.entries.place(index)).parent)  # A listing makes NFS forget that a name was missing.
+        return self.entries.read(index)
+
+    def _why_taken(self, etcd_name: str) -> str | None:
+        if self._disk.names(Path(self._run_dir, "log")):
+            return "belongs to another run, whose commit log is not in etcd"
+        if (name := remembered_name(self._run_dir)) not in (None, etcd_name):
+            return f"belongs to another run, whose name in etcd is {name}"
+        return "holds the shards of an unknown run" if any(map(self._shards.names, self._shards.names())) else None
 
 
 def is_another_runs(run_dir: str | Path, run_id: str) -> bool:
-    """Returns whether the directory is known to have another run's label. With no `run_id` it never is."""
-    disk = Disk()
+    """Returns whether a directory is known to have another run's label. With no `run_id` it never is."""
     with contextlib.suppress(OSError):
-        if run_id and not _has_label(disk, Path(run_dir), run_id):
-            return bool(labels(disk, Path(run_dir)) - {run_id})  # Another process may just have added our label.
+        return bool(run_id and DirectoryOwnership(Path(run_dir), Disk()).others(run_id))
     return False
-
-
-def check(disk: Disk, run_dir: Path, identity: Identity) -> None:
-    """Raises WrongDirectory unless the run may write here, and OSError or LogUnavailable if that cannot be told."""
-    found = {identity.run} if _has_label(disk, run_dir, identity.run) else labels(disk, run_dir)
-    if others := found - {identity.run}:
-        raise WrongDirectory(f"{run_dir} belongs to another run ({min(others)}, not {identity.run})")
-    if identity.etcd_name is None:
-        _check_log_entry(disk, run_dir, identity)
-    elif not found:
-        try:
-            _check_is_free(disk, run_dir, identity.etcd_name)
-        except WrongDirectory:
-            if not _has_label(disk, run_dir, identity.run):  # Another worker may just have claimed it, and saved.
-                raise
-
-
-def claim(disk: Disk, run_dir: Path, identity: Identity) -> None:
-    """Does `check`, and then labels the directory unless it has its label."""
-    check(disk, run_dir, identity)
-    if _has_label(disk, run_dir, identity.run):
-        return
-    label = _label(run_dir, identity.run)
-    disk.make_directory(label.parent)
-    with contextlib.suppress(FileExistsError):
-        disk.close(disk.create(label))
-    if others := labels(disk, run_dir) - {identity.run}:
-        with contextlib.suppress(FileNotFoundError):
-            disk.remove(label)
-        raise WrongDirectory(f"{run_dir} has just been taken by another run ({min(others)}, not {identity.run})")
-    disk.sync_directory(label.parent)
-
-
-def _label(run_dir: Path, run_id: str) -> Path:
-    return run_dir / "shards" / f".run-{run_id}"
-
-
-def _has_label(disk: Disk, run_dir: Path, run_id: str) -> bool:
-    """Looks for one label without listing the shards' directory, which may hold thousands of commits."""
-    try:
-        disk.size(_label(run_dir, run_id))
-    except (FileNotFoundError, NotADirectoryError):
-        return False
-    return True
-
-
-def _check_log_entry(disk: Disk, run_dir: Path, identity: Identity) -> None:
-    log = FileLog(run_dir / "log", disk)
-    if (data := log.read(identity.entry)) is None:
-        disk.names(Path(log.place(identity.entry)).parent)  # A listing makes NFS forget that a name was missing.
-        data = log.read(identity.entry)
-    if data is None:
-        what = "is a copy of the run's directory" if labels(disk, run_dir) else "does not hold the run"
-        raise WrongDirectory(f"{run_dir} {what}: it lacks entry {identity.entry} of the commit log")
-    try:
-        writer = entries.decode(data, identity.entry).writer
-    except ValueError:
-        return  # Damage to an entry must not stop later saves, and the label has been checked.
-    if writer != identity.writer:
-        raise WrongDirectory(f"{run_dir} holds another run, or a fork of this one: log entry {identity.entry} differs")
-
-
-def _check_is_free(disk: Disk, run_dir: Path, etcd_name: str) -> None:
-    """Accepts a directory that has no shards, and nothing else of another run."""
-    if disk.names(run_dir / "log"):
-        raise WrongDirectory(f"{run_dir} belongs to another run, whose commit log is not in etcd")
-    try:
-        remembered = remembered_etcd(run_dir)
-    except Damaged:
-        remembered = None
-    if remembered and remembered.name != etcd_name:
-        raise WrongDirectory(f"{run_dir} belongs to another run, whose name in etcd is {remembered.name}")
-    shards = run_dir / "shards"
-    if any(disk.names(shards / name) for name in disk.names(shards)):
-        raise WrongDirectory(f"{run_dir} holds the shards of an unknown run")

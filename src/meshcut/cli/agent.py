@@ -65,7 +65,7 @@ def addresses(text: str) -> tuple[Address, ...]:
 def agent(
     coordinators: Coordinators,
     secret_file: SecretFile,
-    run_dir: Annotated[Path, typer.Option(metavar="DIR", help="The run directory, as this machine sees it.")],
+    run_dir: Annotated[str, typer.Option(metavar="DIR", help="The run directory, as this machine sees it.")],
     workers: Annotated[int, typer.Option(help="How many workers this machine offers.")],
     machine: MachineName = "",
     host: Host = None,

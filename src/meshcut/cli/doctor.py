@@ -5,7 +5,6 @@ import socket
 import sys
 import tempfile
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -33,7 +32,7 @@ def doctor(
     stand_in: Annotated[bool, typer.Option("--stand-in", help="Let CPUs stand in for the accelerators.")] = False,
     as_json: JsonOption = False,
     run_dir: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="A new one, as for `meshcut train`.", rich_help_panel=flags.PANEL)
+        str | None, typer.Option(metavar="DIR", help="A new one, as for `meshcut train`.", rich_help_panel=flags.PANEL)
     ] = None,
     listen: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Where agents reach this command.", rich_help_panel=flags.PANEL)
@@ -49,24 +48,25 @@ def doctor(
 ) -> None:
     """Check in about a minute that a machine or a cluster can train: versions, devices, links and recovery."""
     from meshcut.doctor import job
-    from meshcut.doctor.machine import default_workers, examine
+    from meshcut.doctor.machine import default_workers, examine, examine_bucket
     from meshcut.doctor.trial import Trial
 
     if machines > 1 and not (secret_file and run_dir):
         raise BadInput(
             f"--machines is {machines}, but no agent could join. Give --listen, --secret-file and --run-dir."
         )
-    if run_dir and runtime.read_events(run_dir):
+    findings = _printed([examine_bucket(url)] if run_dir and (url := storage.bucket_url(run_dir)) else [])
+    if run_dir and not _has_failed(findings) and runtime.read_events(run_dir):
         raise BadInput(f"{run_dir} holds an earlier run. Give --run-dir a new directory.")
     hardware, engine = find_target(target), engine_of({"engine": engine, "target": target})
     uses_gpus = hardware.platform == "cuda" and not stand_in
-    findings = _printed(examine(hardware, engine, uses_gpus))
+    findings += _printed(examine(hardware, engine, uses_gpus))
     if not _has_failed(findings):
         workers = workers_per_machine or default_workers(uses_gpus)
         options = option_fields(PlanOptions(target=target, workers_per_machine=workers, memory=MEMORY))
         with tempfile.TemporaryDirectory(prefix="meshcut-doctor-") as scratch:
             rehearsal = run_dir is None or storage.is_rehearsal()  # Nothing in the scratch directory is meant to last.
-            run_dir = run_dir or Path(scratch)
+            run_dir = run_dir or scratch
             request = runtime.Training(
                 job.__file__,
                 {job.BETWEEN: machines, job.INSIDE: workers},

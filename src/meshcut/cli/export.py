@@ -24,8 +24,8 @@ PORT_PATIENCE_S = 70.0
 
 
 def export(
-    run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory. The run may still be going.")],
-    out: Annotated[Path, typer.Argument(help="The file to write, or with --orbax or --huggingface the folder.")],
+    run_dir: Annotated[str, typer.Argument(metavar="DIR", help="The run directory. The run may still be going.")],
+    out: Annotated[str, typer.Argument(help="The file to write, or with --orbax or --huggingface the folder.")],
     step: Annotated[int | None, typer.Option(help="A step that is still kept. By default the latest.")] = None,
     orbax: Annotated[bool, typer.Option("--orbax", help="Write an Orbax checkpoint, not safetensors.")] = False,
     huggingface: Annotated[

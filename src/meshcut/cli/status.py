@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -20,7 +19,7 @@ STATES = {True: "running", False: "not running", None: "unknown, since you may o
 
 
 def status(
-    run_dir: Annotated[Path, typer.Argument(metavar="DIR", help="The run directory.")],
+    run_dir: Annotated[str, typer.Argument(metavar="DIR", help="The run's directory or URL.")],
     as_json: JsonOption = False,
     etcd: EtcdEndpoints = "",
     etcd_name: EtcdName = "",

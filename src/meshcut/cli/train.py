@@ -54,7 +54,7 @@ def _cluster(help: str, **more: Any) -> Any:
 def train(
     given: PlanFlags,
     steps: Annotated[int, typer.Option(help="The total, counting steps that are committed already.")],
-    run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits and events. Name it again to resume.")],
+    run_dir: Annotated[str, typer.Option(metavar="DIR", help="A directory or URL. Name it again to resume.")],
     seed: Annotated[int, typer.Option(help="For the job's `init`.")] = 0,
     eval_every: Annotated[str | None, _remembered("Run the job's `evaluate` this often.", "K|never", "never")] = None,
     on_nan: Annotated[
@@ -197,7 +197,7 @@ def _step_range(text: str | None) -> tuple[int, int] | None:
     return int(first), int(last)
 
 
-def _summary(result: runtime.TrainResult, run_dir: Path, from_step: int | None) -> str:
+def _summary(result: runtime.TrainResult, run_dir: str, from_step: int | None) -> str:
     if result.committed_step is None:
         return "Stopped before any step was committed."
     digest = f", with digest {result.state_digest}" if result.state_digest else ""

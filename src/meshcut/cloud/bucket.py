@@ -24,6 +24,8 @@ UPLOAD_TIMEOUT_S = 120.0
 """The time for sending one part, and getting its answer."""
 START_PATIENCE_S = 25.0
 """How long a command that starts keeps trying. With one more timeout, that stays under a minute."""
+READER_PATIENCE_S = 600.0
+"""How long an export, or a reader of weights or tokens, waits for a store that it has reached before."""
 LONGEST_BACKOFF_S = 2.0
 FIRST_RANGE_BYTES = 1 << 16
 SKIPPED_BYTES = 1 << 20
@@ -121,6 +123,9 @@ class Bucket:
     def __init__(self, url: str, patience: Patience | None = None) -> None:
         self.url = url
         self.patience = patience or Patience()
+        self.parts = Parts()
+        self.on_progress: Callable[[], object] = lambda: None
+        """It is called whenever an upload or a read has got further."""
         scheme, _, rest = url.partition("://")
         name, _, self._prefix = rest.partition("/")
         self._root = f"{scheme}://{name}"
@@ -135,10 +140,10 @@ class Bucket:
         return f"{self.url}/{name}" if name else self.url
 
     @contextlib.contextmanager
-    def first_contact(self, say: Callable[[str], object] = lambda _: None) -> Iterator[None]:
+    def first_contact(self) -> Iterator[None]:
         """Raises BadInput if the block's requests fail, since until one succeeds the settings may be wrong."""
         try:
-            with self.patience.raised(START_PATIENCE_S, lambda why: say(f"Cannot reach {self.url} yet: {why}.")):
+            with self.patience.raised(max(START_PATIENCE_S, self.patience.seconds)):
                 yield
         except OSError as error:
             raise BadInput(f"Cannot use {self.url}: {error.strerror}. {advice(self.url)}") from None
@@ -182,13 +187,13 @@ class Bucket:
 
     # Large objects.
 
-    def put(self, name: str, content: Iterable[Bytes], parts: Parts = Parts()) -> None:
+    def put(self, name: str, content: Iterable[Bytes]) -> None:
         """Streams an object, which appears whole or not at all. The content's pieces must not change meanwhile.
 
         They are sent from where they lie, with no copy. The content can be read only once, so after an outage of more
         than a few seconds it is the caller who must try again.
         """
-        pieces, first, size = map(memoryview, content), [], 0
+        parts, pieces, first, size = self.parts, map(memoryview, content), [], 0
         while size < parts.size and (piece := next(pieces, None)) is not None:
             first.append(piece)
             size += len(piece)
@@ -200,7 +205,9 @@ class Bucket:
         def sent() -> Iterator[memoryview]:
             try:
                 for piece in itertools.chain((first.pop(0) for _ in range(len(first))), pieces):
-                    yield from (piece[at : at + parts.size] for at in range(0, len(piece), parts.size))
+                    for at in range(0, len(piece), parts.size):
+                        yield piece[at : at + parts.size]
+                        self.on_progress()
             except Exception as failure:
                 failures.append(failure)
                 raise
@@ -208,13 +215,9 @@ class Bucket:
         try:
             with _translating():
                 store = client(self._root, UPLOAD_TIMEOUT_S)
-                store.put(self._key(name), self._sending(sent()), chunk_size=parts.size, max_concurrency=parts.at_once)
+                store.put(self._key(name), sent(), chunk_size=parts.size, max_concurrency=parts.at_once)
         except OSError as error:
             raise (failures[0] if failures else error) from None
-
-    def _sending(self, pieces: Iterator[memoryview]) -> Iterator[memoryview]:
-        """Passes on the pieces of an upload as the store takes them. A subclass can follow its progress here."""
-        return pieces
 
     def read_into(self, name: str, offset: int, buffer: memoryview, version: Version | None = None) -> int:
         """Fills the buffer from `offset` on, unless the object ends first, and returns the number of bytes read.
@@ -226,7 +229,9 @@ class Bucket:
         share = -(-len(buffer) // threads)
         with ThreadPoolExecutor(threads) as pool:
             starts = range(0, len(buffer), share)
-            return sum(pool.map(lambda at: self._read_in_order(name, offset + at, buffer[at:][:share], version), starts))
+            counts = pool.map(lambda at: self._read_in_order(name, offset + at, buffer[at:][:share], version), starts)
+        self.on_progress()
+        return sum(counts)
 
     def _read_in_order(self, name: str, offset: int, buffer: memoryview, version: Version | None) -> int:
         """Reads on in the last download if it can. Like a kernel's read-ahead, ranges double while reads are in order."""
@@ -250,7 +255,7 @@ class Bucket:
 
         with contextlib.suppress(PastTheEnd):
             while count < len(buffer) and self._ask(read_some):
-                pass
+                self.on_progress()
         return count
 
     # Names.
@@ -270,10 +275,13 @@ class Bucket:
         keys = {*listing["common_prefixes"], *(each["path"] for each in listing["objects"])} - {self._key(folder)}
         return [key.rpartition("/")[2] for key in keys]
 
-    def walk(self, folder: str = "") -> dict[str, Found]:
-        """Returns all the objects under a folder, however deep, by their names from there."""
+    def walk(self, folder: str = "", is_deep: bool = True) -> dict[str, Found]:
+        """Returns the objects in a folder, and by default those in its subfolders, by their names from there."""
         key = self._key(folder)
-        listed = self._ask(lambda store: store.list(key, chunk_size=1000).collect())
+        if is_deep:
+            listed = self._ask(lambda store: store.list(key, chunk_size=1000).collect())
+        else:
+            listed = self._ask(lambda store: store.list_with_delimiter(key))["objects"]
         return {each["path"][len(key) :].lstrip("/"): _found(each) for each in listed if each["path"] != key}
 
     def delete(self, name: str) -> None:
@@ -290,7 +298,7 @@ class Bucket:
         """Does nothing, since an object is durable before it can be seen."""
 
     def drop_cache(self, name: str) -> None:
-        self._downloads.pop(name, None)
+        self._downloads = {}
 
     def free_bytes(self) -> int | None:
         return None

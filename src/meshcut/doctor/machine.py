@@ -16,6 +16,7 @@ from meshcut.jax_compat import is_tested
 from meshcut.target import Target
 from meshcut.units import describe_bytes
 
+RACES, RIVALS = 10, 8
 CPU_WORKERS = 4
 """How many workers the doctor starts on a machine of CPUs, unless it is told."""
 
@@ -27,6 +28,19 @@ def examine(target: Target, engine: str, uses_gpus: bool) -> Iterator[Finding]:
             yield look()
         except BadInput as error:
             yield Finding(check, "failed", str(error))
+
+
+def examine_bucket(url: str) -> Finding:
+    """Returns whether the store lets just one of several writers create an object, as the commit log needs."""
+    from meshcut.checkpoint.storages.bucket import check_creation  # These need an extra.
+    from meshcut.cloud.bucket import Bucket
+
+    try:
+        with (bucket := Bucket(url)).first_contact():
+            check_creation(bucket / "leases", RACES, RIVALS)
+    except BadInput as error:
+        return Finding("bucket", "failed", str(error))
+    return Finding("bucket", "ok", f"it refused every second creation, in {RACES} races among {RIVALS} writers")
 
 
 def default_workers(uses_gpus: bool) -> int:

@@ -9,8 +9,8 @@ from meshcut import checkpoint
 from meshcut.checkpoint.records import Audit
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import refuse_if_exposed
-from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary, summarize
+from meshcut.runtime.telemetry.history import history_of
+from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
 
 RECENT_FAILURES = 5
 
@@ -49,12 +49,12 @@ class RunStatus(msgspec.Struct, frozen=True):
     """What the run is waiting for, if it is live and waiting."""
 
 
-def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
+def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
-    refuse_if_exposed(run_dir, may_be_missing=True)
-    history, _ = summarize(run_dir)
-    run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
-    live, was_submitted = checkpoint.is_live(run_dir), (run_dir / slurm.SCRIPT_NAME).exists()
+    with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
+        live, history = storage.is_live(), history_of(run_dir).summary()
+        run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
+    was_submitted = Path(run_dir, slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     committed = commits[-1].step if commits else None
@@ -64,7 +64,7 @@ def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
     step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
     return RunStatus(
         live=live,
-        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
+        slurm_jobs=_slurm_jobs(Path(run_dir)) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
@@ -114,7 +114,7 @@ class _FromLog(NamedTuple):
     audit: Audit | None = None
 
 
-def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
+def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     """Reads the commit log. If it is damaged, this returns the problem along with whatever is still readable."""
     problem = None
     for skip_damaged in (False, True):

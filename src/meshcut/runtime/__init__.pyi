@@ -6,4 +6,4 @@ from .launch.request import Training as Training
 from .launch.result import TrainResult as TrainResult
 from .launch.train import preview as preview
 from .launch.train import train as train
-from .telemetry.events import read_events as read_events
+from .telemetry.history import read_events as read_events

@@ -1,24 +1,24 @@
 """Exports a commit as a safetensors file of whole arrays. It streams, so the state never has to fit in memory."""
 
 import contextlib
-import fcntl
 import os
-import re
-import secrets
-import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish, sync_ancestors
+from meshcut.checkpoint.drafts import private_folder
 from meshcut.checkpoint.formats.selection import Selection
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import exposure, resolve_own_path
+from meshcut.permissions import resolve_own_path
 from meshcut.sharding import boxes
+
+Content = Callable[[], Iterable[Bytes]]
+"""Gives the bytes of a file from its beginning, each time that it is called."""
 
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""
-_RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "events.summary", "etcd.json", FOLDER_FILE}
+RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "events.summary", "etcd.json", FOLDER_FILE}
 
 
 def export_destination(out: Path) -> Path:
@@ -32,7 +32,7 @@ def export_destination(out: Path) -> Path:
         raise BadInput(f"{out} is not a regular file, and an export would replace it. Name a regular file.")
     for entry in (path, *path.parents[:-1]):
         is_other_file = entry.is_file() and entry.suffix != ".safetensors"
-        if (entry.name in _RUN_FILES or is_other_file) and _is_run_directory(entry.parent):
+        if (entry.name in RUN_FILES or is_other_file) and _is_run_directory(entry.parent):
             raise BadInput(f"{entry} belongs to the run in {entry.parent}. Export to another place.")
     return path
 
@@ -44,29 +44,13 @@ def _is_run_directory(directory: Path) -> bool:
 
 @contextlib.contextmanager
 def draft_of(path: Path) -> Iterator[Path]:
-    """Yields a hidden path beside `path`, from which the finished export is renamed. What is left there is deleted.
-
-    A process that is killed cannot do that, so it holds a lock on its draft, and the next export to the same path
-    deletes the drafts that nobody holds.
-    """
-    for name in Disk().names(path.parent):
-        if re.fullmatch(rf"\.{re.escape(path.name)}\.draft-[0-9a-f]{{12}}", name) and not exposure(path.parent / name):
-            with contextlib.suppress(OSError), open(path.parent / name / "lock", "r+b") as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                shutil.rmtree(path.parent / name)
-    directory = path.with_name(f".{path.name}.draft-{secrets.token_hex(6)}")
-    try:
+    """Yields a hidden path beside `path`, from which the finished export is renamed. What is left there is deleted."""
+    with contextlib.ExitStack() as stack:
         try:
-            directory.mkdir(0o775)
+            directory = stack.enter_context(private_folder(path.parent, f".{path.name}.draft", 0o775))
         except PermissionError as error:
             raise BadInput(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
-        with open(directory / "unlocked", "wb") as lock:
-            with contextlib.suppress(OSError):  # Without locks the draft has no `lock`, and no other export deletes it.
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                (directory / "unlocked").rename(directory / "lock")
-            yield directory / "draft"
-    finally:
-        shutil.rmtree(directory, ignore_errors=True)
+        yield directory / "draft"
 
 
 def put_in_place(draft: Path, path: Path) -> None:
@@ -83,6 +67,17 @@ def export_safetensors(selection: Selection, path: Path) -> None:
     """
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a file at {path}. Name a file in a directory that exists.")
+    content = safetensors_content(selection)
+    try:
+        with draft_of(path) as draft:
+            publish(Disk(), draft, content(), replace=True)
+            put_in_place(draft, path)
+    except OSError as error:
+        raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def safetensors_content(selection: Selection) -> Content:
+    """Returns the content of a file of these leaves, or raises BadInput if the format cannot hold them."""
     if any(leaf.name == safetensors_header.METADATA_KEY for leaf in selection.leaves):
         raise BadInput(
             f"The state has a leaf named {safetensors_header.METADATA_KEY}, which is a name that safetensors reserves. "
@@ -104,9 +99,4 @@ def export_safetensors(selection: Selection, path: Path) -> None:
             for _, window in selection.windows(leaf):
                 yield boxes.raw_bytes(window)
 
-    try:
-        with draft_of(path) as draft:
-            publish(Disk(), draft, content(), replace=True)
-            put_in_place(draft, path)
-    except OSError as error:
-        raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+    return content

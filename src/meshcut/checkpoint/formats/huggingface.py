@@ -3,58 +3,65 @@
 import json
 import math
 from collections.abc import Iterator, Mapping
+from functools import partial
 from pathlib import Path, PurePosixPath
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
 from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish
-from meshcut.checkpoint.formats.export import FOLDER_FILE, draft_of, put_in_place
+from meshcut.checkpoint.formats.export import FOLDER_FILE, Content, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.storages import Storage
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 from meshcut.sharding import boxes
+
+if TYPE_CHECKING:
+    from meshcut.cloud.paths import ObjectPath
 
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
 
-def keep_model_folder(run_dir: Path, folder: ModelFolder) -> None:
+def keep_model_folder(storage: Storage, folder: ModelFolder) -> None:
     """Stores the description of a run's folder in its directory."""
-    publish(Disk(), run_dir / FOLDER_FILE, [msgspec.msgpack.encode(folder)], replace=True)
+    storage.write_file(FOLDER_FILE, msgspec.msgpack.encode(folder))
 
 
-def read_model_folder(run_dir: Path) -> ModelFolder:
+def read_model_folder(storage: Storage) -> ModelFolder:
     """Returns what `keep_model_folder` stored."""
+    run_dir = storage.run_dir
     advice = "For a PyTorch job, run `meshcut train` on it again, which writes that file."
     try:
-        folder = msgspec.msgpack.decode((run_dir / FOLDER_FILE).read_bytes(), type=ModelFolder)
+        folder = msgspec.msgpack.decode(storage.read_file(FOLDER_FILE), type=ModelFolder)
     except FileNotFoundError:
         raise BadInput(
             f"{run_dir} has no {FOLDER_FILE}, which describes a Hugging Face model. Only a job from meshcut.torch has "
             f"one, in the directory of `meshcut train`. Export any other without --huggingface. {advice}"
         ) from None
     except (OSError, msgspec.DecodeError) as error:
-        raise MeshcutError(f"Cannot read {run_dir / FOLDER_FILE}: {error}. {advice}") from None
+        raise MeshcutError(f"Cannot read {run_dir}/{FOLDER_FILE}: {error}. {advice}") from None
     for name in (*folder.weights, *folder.files):
         if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
-            raise MeshcutError(f"{run_dir / FOLDER_FILE} names {name}, which is outside the export. {advice}")
+            raise MeshcutError(f"{run_dir}/{FOLDER_FILE} names {name}, which is outside the export. {advice}")
     return folder
 
 
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
     """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
-    _require_leaves(reader, folder)
-    if not path.parent.is_dir() or (path.exists() and not _is_replaceable(path, folder)):
+    files = list(folder_files(reader, folder, dtype))
+    if not path.parent.is_dir() or (path.exists() and not is_replaceable(path, folder)):
         raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
     try:
         with draft_of(path) as draft:
-            for name, chunks in _files(reader, folder, dtype):
+            for name, content in files:
                 (draft / name).parent.mkdir(parents=True, exist_ok=True)
-                publish(Disk(), draft / name, chunks, replace=True)
+                publish(Disk(), draft / name, content(), replace=True)
             Disk().sync_directory(draft)
             if path.exists():
                 path.rename(draft.with_name("replaced"))
@@ -72,32 +79,38 @@ def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
             )
 
 
-def _is_replaceable(path: Path, folder: ModelFolder) -> bool:
+def is_replaceable(path: "Path | ObjectPath", folder: ModelFolder) -> bool:
     """Tells whether a directory is empty, or holds an earlier export and nothing else."""
     files = [each for each in path.rglob("*") if not each.is_dir()]
     weights = [each for each in files if each.suffix == ".safetensors"]
     known = {*folder.files, *(f"{name}.index.json" for name in folder.weights)}
-    others = {each.relative_to(path).as_posix() for each in files if each not in weights}
+    others = {each.relative_to(str(path)).as_posix() for each in files if each not in weights}
     return path.is_dir() and others <= known and bool(weights or not files) and all(map(_is_exported, weights))
 
 
-def _is_exported(path: Path) -> bool:
-    with open(path, "rb") as file:
+def _is_exported(path: "Path | ObjectPath") -> bool:
+    with path.open("rb") as file:
         return msgspec.json.encode(_METADATA)[:-1] in file.read(256)
 
 
-def _files(reader: Reader, folder: ModelFolder, dtype: str | None) -> Iterator[tuple[str, Iterator[Bytes]]]:
+def folder_files(reader: Reader, folder: ModelFolder, dtype: str | None) -> Iterator[tuple[str, Content]]:
+    """Yields the name and the content of each file, or raises BadInput if the commit lacks a leaf."""
+    _require_leaves(reader, folder)
     for name, content in folder.files.items():
         is_config = PurePosixPath(name).name == "config.json"
-        yield name, iter([_with_dtype(content, dtype) if dtype and is_config else content])
+        yield name, _whole(_with_dtype(content, dtype) if dtype and is_config else content)
     for name, file in folder.weights.items():
         arrays = {key: _converted(array, dtype) for key, array in file.arrays.items()}
         shards = _shards(name, WeightsFile(arrays, file.is_sharded))
-        yield from ((shard, _safetensors(reader, held)) for shard, held in shards.items())
+        yield from ((shard, partial(_safetensors, reader, held)) for shard, held in shards.items())
         if file.is_sharded:
             places = {key: PurePosixPath(shard).name for shard, held in shards.items() for key in held}
             index = {"metadata": {"total_size": sum(map(_bytes, arrays.values()))}, "weight_map": places}
-            yield f"{name}.index.json", iter([_json(index)])
+            yield f"{name}.index.json", _whole(_json(index))
+
+
+def _whole(data: bytes) -> Content:
+    return lambda: [data]
 
 
 def _with_dtype(config: bytes, dtype: str) -> bytes:

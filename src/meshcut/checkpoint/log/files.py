@@ -2,6 +2,7 @@
 
 import errno
 import re
+from collections.abc import Callable
 from pathlib import Path
 
 from meshcut.checkpoint.disk import Disk, publish, read_whole, sync_ancestors
@@ -9,6 +10,19 @@ from meshcut.checkpoint.failures import LogUnavailable
 
 ENTRIES_PER_DIRECTORY = 1000
 """Entries are grouped so that finding the last takes two short listings, however long the log is."""
+
+
+def entry_name(index: int) -> str:
+    """Returns an entry's name within the log's folder."""
+    return f"{index // ENTRIES_PER_DIRECTORY:06}/{index:09}.json"
+
+
+def last_entry(names: Callable[[str], list[str]]) -> int:
+    """Returns the highest index, or -1 if there is none. `names` lists a folder of the log."""
+    for folder in sorted((name for name in names("") if re.fullmatch(r"[0-9]{6}", name)), reverse=True):
+        if indices := [int(name[:9]) for name in names(folder) if re.fullmatch(r"[0-9]{9}\.json", name)]:
+            return max(indices)
+    return -1
 
 
 class FileLog:
@@ -49,22 +63,18 @@ class FileLog:
     def last(self) -> int:
         """Returns the highest index, or -1 if there are no entries."""
         try:
-            for name in sorted(self._disk.names(self._root), reverse=True):
-                if re.fullmatch(r"[0-9]{6}", name):
-                    files = self._disk.names(self._root / name)
-                    if indices := [int(file[:9]) for file in files if re.fullmatch(r"[0-9]{9}\.json", file)]:
-                        self._sync_last_entry(self._root / name)
-                        return max(indices)
+            if (index := last_entry(lambda folder: self._disk.names(self._root / folder))) >= 0:
+                self._sync_last_entry(self._path(index).parent)
         except OSError as error:
             raise self._unavailable(error) from None
-        return -1
+        return index
 
     def place(self, index: int) -> str:
         """Returns the path of the entry's file."""
         return str(self._path(index))
 
     def _path(self, index: int) -> Path:
-        return self._root / f"{index // ENTRIES_PER_DIRECTORY:06}" / f"{index:09}.json"
+        return self._root / entry_name(index)
 
     def _prepare(self, index: int) -> None:
         """Creates the entry's directory, and makes both it and the previous entry durable."""

@@ -29,7 +29,7 @@ import msgspec
 from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
-from meshcut.checkpoint.run_dir import etcd_log
+from meshcut.checkpoint.storages.directories import etcd_log
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError

@@ -26,14 +26,17 @@ def coordinator_setup(
     identity: checkpoint.Identity,
     secret: rpc.Secret,
     timeline_path: str | None,
+    events_dir: str,
 ) -> CoordinatorSetup:
     """Returns everything that the coordinator process needs, including the program that it ships to agents."""
     bundle, policy = prepared.program.bundle, prepared.policy
+    storage = cluster.storage(training.run_dir)
     config = CoordinatorConfig(
         program=prepared.program.id,
         rank_order=tuple(bundle.target.placement(bundle.mesh)),
         last_step=training.steps,
-        copies=policy.copies if cluster.etcd else None,
+        copies=None if storage.is_shared else policy.copies,
+        are_saves_dear=storage.are_saves_dear,
         index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
         num_coordinators=max(len(cluster.coordinators), 1),
         infers_stalls=bundle.target.accelerator is not None,
@@ -58,6 +61,7 @@ def coordinator_setup(
         welcome=Welcome(identity, bundle.engine, bundle.numerics, extensions, request=training.request_hash),
         timeline_path=timeline_path,
         run_key=prepared.run.key,
+        events_dir=events_dir,
     )
 
 

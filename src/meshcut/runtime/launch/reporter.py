@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Sequence
-from pathlib import Path
 
 from meshcut.backends.executable import Bundle
 from meshcut.runtime.launch.result import StepTimes, TrainResult
@@ -13,12 +12,11 @@ from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_
 class Reporter:
     """The command's view of the run. Other processes write events.jsonl, and this follows the file."""
 
-    def __init__(
-        self, run_dir: str | Path, observers: Sequence[Observer], started_at: float, has_standbys: bool
-    ) -> None:
+    def __init__(self, observers: Sequence[Observer], started_at: float, has_standbys: bool) -> None:
         self.saw_damage = False
         """Whether the latest failure was caused by damaged shards."""
-        self._run_dir = run_dir
+        self.folder = ""
+        """The directory that holds this machine's events.jsonl."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
@@ -44,11 +42,11 @@ class Reporter:
 
     def record(self, event: str, **fields: object) -> None:
         """Appends an event of the command's own to events.jsonl."""
-        append_lines(self._run_dir, encode_event(event, fields))
+        append_lines(self.folder, encode_event(event, fields))
 
     def start_following(self, run_id: str) -> None:
         """Marks the present end of events.jsonl. Only later lines are forwarded."""
-        self._tail = EventTail(self._run_dir, from_end=True, run_id=run_id)
+        self._tail = EventTail(self.folder, from_end=True, run_id=run_id)
 
     def forward_new_events(self) -> None:
         """Passes on the events that have been written since the last call."""

@@ -14,8 +14,7 @@ from msgspec import UNSET, UnsetType
 
 from meshcut import storage
 from meshcut.backends.registry import check_engine
-from meshcut.checkpoint import Etcd, refuse_if_live
-from meshcut.checkpoint.run_dir import etcd_log
+from meshcut.checkpoint import Etcd, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import callers_settings
@@ -131,7 +130,7 @@ class Training:
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 
     def __post_init__(self) -> None:
-        storage.refuse_url(self.run_dir)
+        storage.bucket_url(self.run_dir)  # It refuses any other URL.
         least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in least.items():
             if (
@@ -199,13 +198,16 @@ class Cluster:
         """Returns whether the mesh has more devices than this machine has workers."""
         return self.local_workers(training) < Mesh.of(training.mesh).size
 
+    def storage(self, run_dir: str | Path) -> Storage:
+        """Returns where the run is kept, as this machine reaches it."""
+        return storage_of(run_dir, self.etcd)
+
     def check_storage(self, run_dir: str | Path) -> None:
-        """Refuses a run directory that would not keep what is committed there."""
-        storage.refuse_url(run_dir)
-        if not self.rehearsal:
-            storage.refuse_if_in_memory(run_dir, Path(run_dir, "shards"), Path(run_dir, "log"))
+        """Refuses a run directory that cannot be used, or would not keep what is committed there."""
+        self.storage(run_dir).check(self.rehearsal)
 
     def __post_init__(self) -> None:
+        storage.refuse_url(self.secret_file or "")  # Whoever can read a bucket must not be able to join its run.
         if self.copies is not UNSET and self.copies < 1:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
@@ -225,12 +227,8 @@ def check_request(training: Training, cluster: Cluster) -> None:
     is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
     check_engine(training.engine)
     cluster.check_storage(training.run_dir)
-    if cluster.etcd:
-        etcd_log(cluster.etcd)
-    if os.path.exists(training.run_dir) and not os.path.isdir(training.run_dir):
-        raise BadInput(f"{training.run_dir} is not a directory. Choose another --run-dir.")
     if not cluster.has_standbys:
-        refuse_if_live(training.run_dir)
+        cluster.storage(training.run_dir).refuse_if_live()
     if cluster.coordinators and cluster.listen not in cluster.coordinators:
         raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
     if is_distributed and not (cluster.secret_file and cluster.listen.port):

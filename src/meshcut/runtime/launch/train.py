@@ -22,7 +22,7 @@ import msgspec
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
-from meshcut.checkpoint import ownership, remembered_etcd
+from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.config import JobSource
@@ -33,14 +33,11 @@ from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
-    awaiting_etcd,
-    claim_directory,
     confirm_outcome,
     is_overtaken,
     keep_export_description,
     open_run_log,
     record_run,
-    verify_commit,
 )
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
@@ -48,8 +45,9 @@ from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
 from meshcut.runtime.telemetry.events import Observer
-from meshcut.runtime.telemetry.summary import keeping_summary
+from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.timeline import read_timeline
+from meshcut.storage import bucket_url, locate
 from meshcut.threads import in_background
 
 ASK_OTHERS_S = 1.5
@@ -76,11 +74,12 @@ def train(
     not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
     """
     processes.open_standard_streams()
-    training = dataclasses.replace(training, run_dir=os.path.abspath(training.run_dir))
-    refuse_if_exposed(training.run_dir, may_be_missing=True)
+    training = dataclasses.replace(training, run_dir=locate(training.run_dir))
+    if not bucket_url(training.run_dir):  # What the directory remembers is read next.
+        refuse_if_exposed(training.run_dir, may_be_missing=True)
     cluster = cluster or Cluster()
     cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
-    reporter = Reporter(training.run_dir, observers, started_at or time.time(), cluster.has_standbys)
+    reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
     signals = Signals()
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
@@ -102,9 +101,8 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
-    refuse_if_exposed(training.run_dir, may_be_missing=True)
     cluster.check_storage(training.run_dir)
-    checkpoint.refuse_if_live(training.run_dir)
+    cluster.storage(training.run_dir).refuse_if_live()
     _check_etcd_name(training, cluster, claims=False)
     bundle = prepare_run(training, cluster, training.job_source, say).program.bundle
     require_closed_ports(bundle)
@@ -116,11 +114,12 @@ def _launch(
 ) -> TrainResult:
     """Runs the whole sequence. Everything that it starts or opens is closed by `stack`."""
     check_request(training, cluster)
+    storage, history = cluster.storage(training.run_dir), history_of(training.run_dir)
+    reporter.folder = events_dir = stack.enter_context(history.folder())
     secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
     patience = stack.enter_context(contextlib.ExitStack())
-    if cluster.etcd:
-        patience.enter_context(awaiting_etcd(cluster.etcd, reporter.note))
+    patience.enter_context(storage.awaited(reporter.note))
     _check_etcd_name(training, cluster, claims=False)
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
@@ -135,7 +134,9 @@ def _launch(
         addresses = cluster.coordinators or (rpc.Address(cluster.listen.host, listener.getsockname()[1]),)
         machine = dataclasses.replace(cluster, coordinators=addresses, workers=workers)
         return own_agent.enter_context(
-            start_agent(training.run_dir, machine, secret, training.engine, admitted, source, training.request_hash)
+            start_agent(
+                training.run_dir, events_dir, machine, secret, training.engine, admitted, source, training.request_hash
+            )
         )
 
     agent = start_own_agent()
@@ -143,8 +144,8 @@ def _launch(
 
     try:
         # A standby that the run's end overtakes is like any other: the copies were counted while this command ran.
-        may_be_repeat = not (cluster.etcd and cluster.has_standbys) or _is_done(
-            training, open_run_log(training, cluster)
+        may_be_repeat = (
+            storage.is_shared or not cluster.has_standbys or _is_done(training, open_run_log(training, cluster))
         )
         prepared = _check(training, cluster, source, secret, reporter)
     except Interrupted:
@@ -156,15 +157,16 @@ def _launch(
         own_agent.close()
         agent = start_own_agent()
     _check_etcd_name(training, cluster, claims=True)
-    stack.enter_context(checkpoint.lock_run(training.run_dir, shared=cluster.has_standbys))
+    stack.enter_context(storage.lock(shared=cluster.has_standbys))
     os.ftruncate(admitted.fd, 1)
     prepared, log = _record(training, cluster, source, prepared, reporter)
+    stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
     bundle = prepared.program.bundle
     reporter.compiled(bundle)
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)
-    if latest and is_done and not cluster.etcd:
+    if latest and is_done and storage.is_shared:
         damage = _confirm_last_commit(training, cluster, log)
         # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
         if not cluster.needs_other_machines(training):
@@ -177,11 +179,10 @@ def _launch(
                 return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
-    stack.enter_context(keeping_summary(training.run_dir, log.run_id))
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
-    setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path)
-    verifies = is_done and may_be_repeat and bool(cluster.etcd)
+    setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
+    verifies = is_done and may_be_repeat and not storage.is_shared
     config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     patience.close()  # From here on a signal no longer interrupts a wait.
@@ -192,12 +193,12 @@ def _launch(
     if outcome.error:
         if reporter.saw_damage:  # This names every lost shard, not just one worker's.
             log.refresh()
-            verify_commit(training, cluster, log.as_proposed().checkpoint())
+            storage.verify(log.as_proposed().checkpoint())
         raise MeshcutError(outcome.error)
     if outcome.unverified:
-        _verify_from_own_disk(training, log, outcome.unverified)
+        _verify_from_own_disk(storage, log, outcome.unverified)
         reporter.note(f"Only this disk's copy of the commit is verified, and it may be the last: {outcome.unverified}.")
-    if not cluster.etcd:
+    if storage.is_shared:
         confirm_outcome(training, log, outcome.committed_step)
     if outcome.unaudited == "no machines":
         from meshcut.runtime.launch.data_check import audit_alone
@@ -232,13 +233,13 @@ def _is_done(training: Training, log: checkpoint.CommitLog) -> bool:
     return latest is not None and latest.step >= training.steps
 
 
-def _verify_from_own_disk(training: Training, log: checkpoint.CommitLog, why: str) -> None:
+def _verify_from_own_disk(storage: checkpoint.Storage, log: checkpoint.CommitLog, why: str) -> None:
     """Reads the last commit without the other machines, since a run must not end well on one that may be lost."""
     log.refresh()
     last = log.checkpoint()
     assert last
     try:
-        with checkpoint.Shards(training.run_dir).reader(last) as reader:
+        with storage.shards().reader(last) as reader:
             reader.verify()
     except (checkpoint.Damaged, checkpoint.Unreachable):
         raise MeshcutError(
@@ -250,7 +251,7 @@ def _verify_from_own_disk(training: Training, log: checkpoint.CommitLog, why: st
 def _confirm_last_commit(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> str | None:
     """Reads the commit with which the command is to end, and returns why it cannot, or else goes back to it."""
     try:
-        verify_commit(training, cluster, log.as_proposed().checkpoint())
+        cluster.storage(training.run_dir).verify(log.as_proposed().checkpoint())
     except (checkpoint.Damaged, checkpoint.Unreachable) as error:
         return str(error)
     if training.from_step is not None:
@@ -309,8 +310,8 @@ def _check(
 
 
 def _check_etcd_name(training: Training, cluster: Cluster, claims: bool) -> None:
-    if cluster.etcd and cluster.has_standbys and cluster.has_default_etcd_name:
-        checkpoint.check_name(training.run_dir, cluster.etcd, cluster.machine, claims)
+    if cluster.has_standbys and cluster.has_default_etcd_name:
+        cluster.storage(training.run_dir).check_name(cluster.machine, claims)
 
 
 def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpoint.Identity) -> None:
@@ -321,7 +322,7 @@ def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpo
         raise BadInput(f"Another of the --coordinators keeps the commit log in {place}. {advice}")
     try:
         with contextlib.suppress(OSError, checkpoint.LogUnavailable):
-            ownership.check(checkpoint.Disk(), Path(training.run_dir), theirs)
+            cluster.storage(training.run_dir).shards().ownership.check(theirs)
     except checkpoint.WrongDirectory as problem:
         raise BadInput(f"Another of the --coordinators is running, and {problem}. {advice}") from None
 
@@ -334,8 +335,8 @@ def _record(
 
     while (log := record_run(training, cluster, prepared)) is None:
         prepared = prepare_run(training, cluster, source, reporter.note)
-    claim_directory(training, cluster, log)
-    keep_export_description(training, prepared, reporter.note)
+    (storage := cluster.storage(training.run_dir)).claim(log.identity)
+    keep_export_description(storage, prepared, reporter.note)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)

@@ -31,11 +31,13 @@ class DiskTimer:
 
         def timed(*arguments: Any, **keywords: Any) -> Any:
             thread = threading.get_native_id()
+            is_nested = thread in self._began_at  # Then it shows that the outer call is getting further.
             self._began_at[thread] = time.monotonic()
             try:
                 return method(*arguments, **keywords)
             finally:
-                del self._began_at[thread]
+                if not is_nested:
+                    del self._began_at[thread]
                 self.calls_finished += 1
 
         return timed

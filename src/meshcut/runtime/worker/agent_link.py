@@ -18,7 +18,7 @@ from typing import TypeVar
 
 from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
-from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.config import ChildSetup, events_dir_of
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
@@ -156,7 +156,7 @@ class AgentLink:
                         if not self.device.survives_abort:
                             self._restart_at = min(self._restart_at, time.monotonic() + RESTART_GRACE_S)
                     case Record(name, fields):
-                        append_lines(self._setup.run_dir, encode_event(name, fields), self._run_id)
+                        append_lines(events_dir_of(self._setup), encode_event(name, fields), self._run_id)
             if (lease := self.lease.current) is not before:
                 if lease and self.device:
                     self.device.extend_lease(max(lease.lease_until, lease.limit))

@@ -94,7 +94,7 @@ class Snapshot:
     def _write_forever(self) -> None:
         while True:
             rank, save, report = self._watchdog.take(self._jobs)
-            cpu_began_s = time.thread_time()
+            cpu_began_s = self._shards.cpu_s()
             try:
                 with self._recorder.span("write", save.step):
                     checksum = self._shards.write(self._schema, save, rank, self.blocks)
@@ -104,7 +104,7 @@ class Snapshot:
             except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
                 error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
                 report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
-            cost_s = report.cost_s + time.thread_time() - cpu_began_s
+            cost_s = report.cost_s + self._shards.cpu_s() - cpu_began_s
             report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
             self.in_use = False
             self._on_saved(Saved(save.generation, report))

@@ -62,12 +62,12 @@ class Worker:
         self._memory = MemoryGuard(bundle, self._refused_memory)
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
+        storage = checkpoint.storage_of(setup.run_dir, program.etcd)
         # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
-        agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
+        agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk() if storage.is_shared else checkpoint.Disk())
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._disk = timer.disk
-        self._shards = checkpoint.Shards(setup.run_dir, self._disk)
-        self._shards.is_shared = not program.etcd
+        self._shards = storage.shards(self._disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, watchdog)
 
     def serve(self) -> None:

@@ -48,6 +48,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The name of the machine that this coordinator runs on."""
     is_open: bool = True
     """Whether other machines can join."""
+    are_saves_dear: bool = False
+    """Whether the storage charges for each request, so that the default interval between commits is longer."""
     has_stages: bool = False
     """Whether the plan is a pipeline, whose machines load their links unequally."""
     links: ExpectedLinks | None = None

@@ -95,6 +95,16 @@ class CheckpointInterval:
         return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
 
 
+class BucketInterval(CheckpointInterval):
+    """The interval for a bucket, where a save also takes the machines' links and is billed by the request."""
+
+    LARGEST_SHARE = 0.005
+    SHORTEST_S = 5.0
+
+    def interval_s(self, now: float) -> float:
+        return max(super().interval_s(now), self.cost_s / self.LARGEST_SHARE)
+
+
 class StepWindow:
     """The steps and saves that have been granted in one generation.
 

@@ -18,7 +18,7 @@ class ShardStore(Protocol):
     def put(self, name: str, content: Iterable[Bytes]) -> None:
         """Durably creates or replaces an object. If `content` raises an error, nothing changes.
 
-        A part of the content may be of any size, and is valid only until the next is asked for.
+        A part of the content may be of any size, and must not change until this returns.
         """
 
     def mark(self, names: Iterable[str]) -> None:

@@ -1,0 +1,86 @@
+"""Exports a commit to a bucket. Safetensors are streamed, so they need no room on this machine's disk."""
+
+import contextlib
+import functools
+import math
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from meshcut.checkpoint.drafts import private_folder
+from meshcut.checkpoint.formats import huggingface
+from meshcut.checkpoint.formats.export import RUN_FILES, Content, safetensors_content
+from meshcut.checkpoint.formats.orbax import TREE_FILE, export_orbax
+from meshcut.checkpoint.formats.selection import WINDOW_BYTES, Selection
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Parts
+from meshcut.cloud.client import advice
+from meshcut.cloud.paths import ObjectPath
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.model_folder import ModelFolder
+
+
+class Upload:
+    """An export to a URL. The constructor refuses one that cannot be reached, or that is a part of any run."""
+
+    def __init__(self, url: str) -> None:
+        self._path, self._bucket = ObjectPath(url), Bucket(url)
+        with self._bucket.first_contact():
+            self._taken = self._bucket.walk() if self._path.name else self._bucket.names()
+            for entry in (self._path, *self._path.parents):
+                if entry.name in (*RUN_FILES, "leases", "events") and "000000" in Bucket(str(entry.parent)).names(
+                    "log"
+                ):
+                    raise BadInput(f"{entry} belongs to the run in {entry.parent}. Export to another place.")
+
+    def safetensors(self, selection: Selection) -> None:
+        """Writes one object, which appears only once every byte is verified."""
+        if self._taken or not self._path.name:
+            raise BadInput(f"{self._path} is a folder. Name a file, such as {self._path}/weights.safetensors.")
+        with self._writing(sum(leaf.itemsize * math.prod(leaf.shape) for leaf in selection.leaves)):
+            self._put("", safetensors_content(selection))
+
+    def huggingface(self, reader: Reader, folder: ModelFolder, dtype: str | None) -> None:
+        """Writes a folder, which a bucket cannot do at once. So each model's config goes first and comes back last."""
+        files = dict(huggingface.folder_files(reader, folder, dtype))
+        with self._writing(max(8 * math.prod(leaf.shape) for leaf in reader.schema.leaves)):
+            if not self._path.name or (self._path.exists() and not huggingface.is_replaceable(self._path, folder)):
+                raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
+            for name in sorted(self._taken, key=_turn, reverse=True):
+                self._bucket.delete(name)
+            for name in sorted(files, key=_turn):
+                self._put(name, files[name])
+
+    def orbax(self, selection: Selection) -> None:
+        """Has Orbax write to this machine's disk, and uploads that, with the files that mark it as whole last."""
+        if self._taken or not self._path.name:
+            raise BadInput(f"Cannot create the folder {self._path}. Name a new one.")
+        with private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700) as scratch:
+            export_orbax(selection, tree := scratch / self._path.name)
+            files = {path.relative_to(tree).as_posix(): path for path in tree.rglob("*") if path.is_file()}
+            with self._writing(max(path.stat().st_size for path in files.values())):
+                for name in sorted(files, key=_turn):
+                    self._put(name, functools.partial(_content_of, files[name]))
+
+    def _put(self, name: str, content: Content) -> None:
+        self._bucket.patience.outlast(lambda: self._bucket.put(name, content()))
+
+    @contextlib.contextmanager
+    def _writing(self, largest_bytes: int) -> Iterator[None]:
+        self._bucket.parts = Parts.of(largest_bytes)
+        try:
+            with self._bucket.patience.raised(READER_PATIENCE_S):
+                yield
+        except OSError as error:
+            raise MeshcutError(f"Cannot write {self._path}: {error.strerror}. {advice(self._bucket.url)}") from None
+
+
+def _turn(name: str) -> int:
+    """Orders a folder's files, so that those by which a reader knows it come after those that they describe."""
+    endings = ("commit_success.txt", "config.json", TREE_FILE, ".index.json")
+    return next((-at for at, ending in enumerate(endings) if name.endswith(ending)), -5 - name.endswith(".safetensors"))
+
+
+def _content_of(path: Path) -> Iterable[bytes]:
+    with open(path, "rb") as file:
+        yield from iter(lambda: file.read(WINDOW_BYTES), b"")

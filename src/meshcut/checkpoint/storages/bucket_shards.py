@@ -1,0 +1,73 @@
+"""A run's shards in a bucket. A worker streams its own from and to its snapshot, and waits out any outage."""
+
+import contextlib
+import functools
+import math
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+
+from meshcut.checkpoint.disk import Disk
+from meshcut.checkpoint.failures import SaveFailed
+from meshcut.checkpoint.log.entries import EntryStore
+from meshcut.checkpoint.ownership import Ownership
+from meshcut.checkpoint.records import Save
+from meshcut.checkpoint.shards.schema import Schema
+from meshcut.checkpoint.shards.shards import Shards
+from meshcut.checkpoint.storages.leases import Leases
+from meshcut.cloud.bucket import Bucket, Parts
+from meshcut.cloud.client import Outage
+
+T = TypeVar("T")
+
+
+class BucketShards(Shards):
+    """The objects under `URL/shards`. Each wait for them is a call of `disk`, so that a long one is reported."""
+
+    store: Bucket
+
+    def __init__(self, run: Bucket, entries: EntryStore, leases: Leases, disk: Disk) -> None:
+        super().__init__(run.url, disk, run / "shards")
+        self.ownership = Ownership(run.url, self.store, entries)
+        self.is_pinned = leases.is_pinned
+        self.store.on_progress = lambda: disk.read_through(lambda: None)
+
+    def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray], *more: Any) -> Any:
+        write = functools.partial(super().write, schema, save, rank, blocks, *more)
+        arrays = [array for _, array in schema.cut(rank, blocks)]
+        parts = Parts.of(sum(array.nbytes for array in arrays))
+        is_copied = sum(array.nbytes for array in arrays if not array.flags.c_contiguous) > parts.size
+        self.store.parts = parts._replace(at_once=1) if is_copied else parts
+
+        def attempt() -> Any:
+            try:
+                return write()
+            except SaveFailed as failure:
+                if not isinstance(outage := failure.__context__, Outage):
+                    raise
+                self.store.parts = parts._replace(at_once=1)  # The link or the store may be unable to take more.
+                raise outage from None
+
+        return self._patiently(lambda: self.store.patience.outlast(attempt))
+
+    def restore(self, *arguments: Any, **keywords: Any) -> Any:
+        try:
+            return self._patiently(functools.partial(super().restore, *arguments, **keywords))
+        finally:
+            self.store.drop_cache("")
+
+    def cpu_s(self) -> float:
+        """Adds the time of the client's threads, which sign and send what this one hands them."""
+        total_s = time.thread_time()
+        for thread in Path("/proc/self/task").iterdir():
+            with contextlib.suppress(OSError):
+                if (thread / "comm").read_text().startswith("tokio"):
+                    total_s += int((thread / "schedstat").read_text().split()[0]) / 1e9
+        return total_s
+
+    def _patiently(self, work: Callable[[], T]) -> T:
+        with self.store.patience.raised(math.inf):
+            return self._disk.read_through(work)

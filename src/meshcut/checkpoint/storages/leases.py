@@ -1,0 +1,149 @@
+"""Says who is using a run in a bucket, which has no locks. Each user keeps rewriting an object under `leases/`.
+
+    train-ID      a command that trains alone
+    standby-ID    one of several coordinators
+    pin-ID        a reader, with the saves that it needs
+
+No two machines' clocks are compared. As with locks, safety against a stale coordinator comes from the commit log, so a
+lease that is wrongly taken for dead costs no commit.
+"""
+
+import contextlib
+import os
+import secrets
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from meshcut.checkpoint.locks import in_use
+from meshcut.checkpoint.records import Save
+from meshcut.cloud.bucket import Bucket, Found, Patience
+
+RENEW_EVERY_S = 2.0
+WATCH_S = 6.0
+"""A command's lease is dead if it is not renewed while it is watched for this long."""
+PIN_LIFE_S = 300.0
+"""A pin is dead if it was last renewed this long before the newest lease was."""
+RELEASE_PATIENCE_S = 3.0
+
+
+class _Holder(msgspec.Struct):
+    """The content of a lease."""
+
+    pid: int = 0
+    pid_space: str = ""
+    renewals: int = 0
+    saves: tuple[Save, ...] | None = None
+    """The saves that a pin holds, or None for all."""
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether it is known to be gone, as it is at once on the machine where it ran."""
+        try:
+            return self.pid_space == _pid_space() and psutil.Process(self.pid).status() == psutil.STATUS_ZOMBIE
+        except (psutil.NoSuchProcess, ValueError):
+            return True
+
+
+class Lease:
+    """A lease of this process, which a thread renews until it is closed. It is also a `Pin`."""
+
+    def __init__(self, folder: Bucket, kind: str) -> None:
+        self.name = f"{kind}-{secrets.token_hex(8)}"
+        self.holds = False
+        self._folder = folder
+        self._holder = _Holder(os.getpid(), _pid_space())
+        self._is_closed = threading.Event()
+        self._thread = threading.Thread(target=self._keep, name="renew-lease", daemon=True)
+
+    def take(self) -> None:
+        """Writes the lease for the first time, or raises OSError."""
+        self._folder.write(self.name, msgspec.json.encode(self._holder))
+        self.holds = True
+        self._thread.start()
+
+    def narrow(self, saves: Iterable[Save]) -> None:
+        self._holder.saves = tuple(saves)
+
+    def close(self) -> None:
+        self._is_closed.set()
+        if self.holds:
+            self._thread.join(RELEASE_PATIENCE_S)
+
+    def _keep(self) -> None:
+        folder = Bucket(self._folder.url, Patience(0))
+        while not self._is_closed.wait(RENEW_EVERY_S):
+            self._holder.renewals += 1
+            with contextlib.suppress(OSError):
+                folder.write(self.name, msgspec.json.encode(self._holder))
+        with contextlib.suppress(OSError):
+            folder.delete(self.name)
+
+
+class Leases:
+    """All the leases of one run. Its methods may raise OSError."""
+
+    def __init__(self, folder: Bucket) -> None:
+        self._folder = folder
+        self._dead: dict[str, Found] = {}
+
+    @contextlib.contextmanager
+    def training(self, shared: bool) -> Iterator[None]:
+        """Holds a command's lease, or raises BadInput. It looks for rivals after writing, so no two both miss."""
+        with contextlib.closing(Lease(self._folder, "standby" if shared else "train")) as lease:
+            lease.take()
+            if self.is_any_live(("train",) if shared else ("train", "standby"), but=lease.name):
+                raise in_use(self._folder.url.rpartition("/")[0])
+            while self._dead:
+                self._folder.delete(self._dead.popitem()[0])
+            yield
+
+    def is_any_live(self, kinds: tuple[str, ...] = ("train", "standby"), but: str = "") -> bool:
+        """Returns whether any lease of these kinds is being renewed."""
+        listed = self._folder.walk().items() - self._dead.items()
+        watched = {name: found for name, found in listed if name.startswith(kinds) and name != but}
+        doubtful = {name for name in watched if not self._holder(name).has_ended}
+        deadline = time.monotonic() + WATCH_S
+        while doubtful and time.monotonic() < deadline:
+            time.sleep(RENEW_EVERY_S / 10)
+            now = self._folder.walk()
+            doubtful &= now.keys()
+            if any(now[name] != watched[name] for name in doubtful):
+                return True
+        self._dead |= watched
+        return False
+
+    def pin(self) -> Lease:
+        """Returns a reader's lease, which holds nothing if it cannot be written."""
+        lease = Lease(Bucket(self._folder.url), "pin")
+        with contextlib.suppress(OSError):
+            lease.take()
+        return lease
+
+    def is_pinned(self, save: Save) -> bool:
+        """Returns whether a reader holds the save. It deletes the pins that have expired."""
+        listed = self._folder.walk()
+        now = max((found.written_at for found in listed.values()), default=0.0)
+        for name in (name for name in listed if name.startswith("pin")):
+            if now - listed[name].written_at > PIN_LIFE_S or (holder := self._holder(name)).has_ended:
+                self._folder.delete(name)
+            elif holder.saves is None or save in holder.saves:
+                return True
+        return False
+
+    def _holder(self, name: str) -> _Holder:
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(self._folder.get(name)[0], type=_Holder)
+        return _Holder(saves=())
+
+
+def _pid_space() -> str:
+    """Returns what is the same for just those processes that can look each other up by their ids."""
+    with contextlib.suppress(OSError):
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        return f"{boot}/{os.uname().nodename}/{os.getuid()}/{os.stat('/proc/self/ns/pid').st_ino}"
+    return secrets.token_hex(8)
