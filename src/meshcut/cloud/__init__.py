@@ -3,6 +3,7 @@
 client.py    configures obstore, and turns its errors into ones that hold no credentials
 bucket.py    has the operations on objects, and repeats those that fail
 paths.py     lets code that reads files read objects too
+cache.py     keeps blocks of objects on this machine's disk
 
 Nothing imports this package until a URL is given.
 """

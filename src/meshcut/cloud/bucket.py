@@ -193,7 +193,7 @@ class Bucket:
         They are sent from where they lie, with no copy. The content can be read only once, so after an outage of more
         than a few seconds it is the caller who must try again.
         """
-        parts, pieces, first, size = self.parts, map(memoryview, content), [], 0
+        parts, pieces, first, size = self.parts, (memoryview(piece) for piece in content), [], 0
         while size < parts.size and (piece := next(pieces, None)) is not None:
             first.append(piece)
             size += len(piece)
@@ -213,7 +213,7 @@ class Bucket:
                 raise
 
         try:
-            with _translating():
+            with _translating(self.url):
                 store = client(self._root, UPLOAD_TIMEOUT_S)
                 store.put(self._key(name), sent(), chunk_size=parts.size, max_concurrency=parts.at_once)
         except OSError as error:
@@ -234,7 +234,7 @@ class Bucket:
         return sum(counts)
 
     def _read_in_order(self, name: str, offset: int, buffer: memoryview, version: Version | None) -> int:
-        """Reads on in the last download if it can. Like a kernel's read-ahead, ranges double while reads are in order."""
+        """Reads on in the last download if it can. As in a kernel, ranges double while reads are in order."""
         count = 0
 
         def read_some(store: ObjectStore) -> bool:
@@ -308,21 +308,30 @@ class Bucket:
 
     def _ask(self, request: Callable[[ObjectStore], T], timeout_s: float = TIMEOUT_S) -> T:
         def attempt() -> T:
-            with _translating():
+            with _translating(self.url):
                 return request(client(self._root, timeout_s))
 
         return self.patience.outlast(attempt)
 
 
 @contextlib.contextmanager
-def _translating() -> Iterator[None]:
+def _translating(url: str) -> Iterator[None]:
     try:
         yield
     except Outage:
         raise
     except (BaseError, OSError, NotImplementedError) as error:
-        raise translate(error) from None
+        translated = translate(error)
+        translated.filename = url
+        raise translated from None
 
 
 def _found(meta: Any) -> Found:
-    return Found(meta["size"], Version(meta["e_tag"] or "", meta["version"]), meta["last_modified"].timestamp())
+    return Found(
+        meta["size"], Version(_quoted(meta["e_tag"] or ""), meta["version"]), meta["last_modified"].timestamp()
+    )
+
+
+def _quoted(e_tag: str) -> str:
+    """Some stores leave out the quotes in a listing, and not in a header."""
+    return e_tag if e_tag.endswith('"') else f'"{e_tag}"'

@@ -1,7 +1,7 @@
 """Configures obstore from each store's usual variables, and translates its errors.
 
 obstore's messages quote the request's URL and the server's answer, and either may hold a key or a token. Errors end up
-in a run's events and its commit log. So a translated one quotes only the HTTP status and the store's name for the error.
+in a run's events and its commit log. So a translated one has only the HTTP status and the store's code for the error.
 """
 
 import errno
@@ -18,6 +18,8 @@ from meshcut.errors import BadInput
 
 THREADS = 4
 """How many threads carry a process's requests. By default obstore would start one for each core, in every worker."""
+RETRIES = 10
+"""How often obstore itself repeats a request, which spares an upload a new start after a brief fault."""
 
 _VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
 _ADVICE = {
@@ -54,22 +56,22 @@ def advice(url: str) -> str:
 def client(root: str, timeout_s: float) -> ObjectStore:
     """Returns this process's client for a bucket such as "s3://lab", which gives up on a request after this silence."""
     prefix = _VARIABLES[root.partition(":")[0]]
-    return _client(root, timeout_s, tuple(each for each in os.environ.items() if each[0].startswith(prefix)))
+    return _client(root, timeout_s, RETRIES, tuple(each for each in os.environ.items() if each[0].startswith(prefix)))
 
 
 @functools.lru_cache(maxsize=32)
-def _client(root: str, timeout_s: float, variables: tuple[tuple[str, str], ...]) -> ObjectStore:
+def _client(root: str, timeout_s: float, retries: int, variables: tuple[tuple[str, str], ...]) -> ObjectStore:
     os.environ.setdefault("TOKIO_WORKER_THREADS", str(THREADS))
     options: Any = {"read_timeout": timedelta(seconds=timeout_s), "timeout": timedelta(days=1)}
     if any(re.search("ENDPOINT|BASE_URL", name) and value.startswith("http://") for name, value in variables):
         options["allow_http"] = True
-    retries: Any = {
-        "max_retries": 10,
+    backoff: Any = {
+        "max_retries": retries,
         "retry_timeout": timedelta(seconds=timeout_s / 8),
         "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=1), "base": 2},
     }
     try:
-        return from_url(root, client_options=options, retry_config=retries)
+        return from_url(root, client_options=options, retry_config=backoff)
     except (exceptions.BaseError, ValueError, OSError):
         given = ", ".join(sorted(name for name, _ in variables)) or "none"
         raise BadInput(f"The variables for {root} are incomplete or malformed (set: {given}). {advice(root)}") from None

@@ -18,7 +18,17 @@ Content = Callable[[], Iterable[Bytes]]
 
 FOLDER_FILE = "model.msgpack"
 """The file in a run's directory that describes its Hugging Face folder."""
-RUN_FILES = {"log", "shards", "lock", "events.jsonl", "events.lock", "events.summary", "etcd.json", FOLDER_FILE}
+RUN_FILES = {
+    "log",
+    "shards",
+    "lock",
+    "events.jsonl",
+    "events.lock",
+    "events.summary",
+    "events.mirrored",
+    "etcd.json",
+    FOLDER_FILE,
+}
 
 
 def export_destination(out: Path) -> Path:

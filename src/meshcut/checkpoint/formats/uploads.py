@@ -28,9 +28,7 @@ class Upload:
         with self._bucket.first_contact():
             self._taken = self._bucket.walk() if self._path.name else self._bucket.names()
             for entry in (self._path, *self._path.parents):
-                if entry.name in (*RUN_FILES, "leases", "events") and "000000" in Bucket(str(entry.parent)).names(
-                    "log"
-                ):
+                if entry.name in (*RUN_FILES, "leases", "events") and _is_run(entry.parent):
                     raise BadInput(f"{entry} belongs to the run in {entry.parent}. Export to another place.")
 
     def safetensors(self, selection: Selection) -> None:
@@ -73,6 +71,10 @@ class Upload:
                 yield
         except OSError as error:
             raise MeshcutError(f"Cannot write {self._path}: {error.strerror}. {advice(self._bucket.url)}") from None
+
+
+def _is_run(folder: ObjectPath) -> bool:
+    return (folder / "log/000000").is_dir()
 
 
 def _turn(name: str) -> int:

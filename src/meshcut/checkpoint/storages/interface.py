@@ -14,7 +14,7 @@ from meshcut.checkpoint.log.log import CommitLog
 from meshcut.checkpoint.records import Checkpoint, Identity, LogExtent, Save
 from meshcut.checkpoint.shards.shards import Shards
 
-Say = Callable[[str], object]
+Say = Callable[[str], None]
 
 
 class Pin(Protocol):
