@@ -65,7 +65,7 @@ class FaultyProxy(http.server.ThreadingHTTPServer):
     slow                 the request and then its answer are each held for `delay_s`
     lose                 the server carries out the request, and its answer is lost
     cut                  only half of the answer's body arrives
-    ignore conditions    the server is not told of If-None-Match
+    ignore conditions    a write that fails its condition is reported as done
     read only            the answer is 403 AccessDenied
     """
 
@@ -123,15 +123,15 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     do_GET = do_PUT = do_POST = do_HEAD = do_DELETE = relay
 
     def forward(self, body: bytes, fault: Fault | None) -> None:
-        if fault == "ignore conditions":
-            del self.headers["if-none-match"]
         time.sleep(delay_s := self.server.delay_s * (fault == "slow"))
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.upstream_port)) as upstream:
             upstream.request(self.command, self.path, body or None, dict(self.headers))
             answer = upstream.getresponse()
             data = answer.read()
         time.sleep(delay_s)
-        if fault != "lose":
+        if fault == "ignore conditions" and answer.status == 412:
+            self.answer(200, [("etag", '"0"'), ("content-length", "0")], b"")
+        elif fault != "lose":
             self.answer(answer.status, answer.getheaders(), data[: len(data) // 2] if fault == "cut" else data)
 
     def answer(self, status: int, headers: list[tuple[str, str]], body: bytes) -> None:

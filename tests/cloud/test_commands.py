@@ -31,7 +31,7 @@ def test_a_run_outlasts_its_stores_faults_and_the_loss_of_every_machine(bucket, 
         (disk := tmp_path / f"machines-{number}").mkdir()
         monkeypatch.setenv("TMPDIR", str(disk))
         monkeypatch.setenv("XDG_CACHE_HOME", str(disk))
-        address, flags = f"127.0.0.1:{free_ports(1)[0]}", ("--secret-file", disk / "secret", "--workers", 2)
+        address, flags = f"127.0.0.1:{free_ports(1)}", ("--secret-file", disk / "secret", "--workers", 2)
         run = train(bucket, *request.getfixturevalue("slowly"), "--listen", address, *flags, "--machine", f"a{number}")
         eventually((disk / "secret").exists)
         return run, Command("agent", "--coordinators", address, *flags, "--machine", f"b{number}", run_dir=bucket)

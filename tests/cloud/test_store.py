@@ -5,7 +5,6 @@ import itertools
 import json
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -103,7 +102,8 @@ def test_a_replaced_leader_cannot_commit(bucket):
         save_step(old, shards, 2)
     save_step(new, shards, 3)
     assert [commit.step for commit in checkpoint.open_log(bucket).commits] == [1, 3]
-    assert [save.step for save in shards.saves()] == [1, 3]
+    save_step(new, shards, 4)
+    assert [save.step for save in shards.saves()] == [3, 4]
 
 
 @pytest.mark.parametrize("fault", ["lose", "down", "throttle"])
@@ -252,7 +252,7 @@ def test_the_history_has_each_line_once_whoever_adds_it(bucket, proxy, monkeypat
     assert len(Bucket(bucket).names("events")) >= 6
     assert BucketHistory(bucket).lines() == lines and BucketHistory(bucket).summary() == whole
     for _ in range(2):  # As from a leader and its successor.
-        BucketHistory(bucket).append([encode_event("commit", {"time": time.time(), "step": 60, "digest": "ab"})])
+        BucketHistory(bucket).append([encode_event("commit", {"step": 60, "digest": "ab", "entry": 3, "run": "cd"})])
     assert [event["event"] for event in read_events(bucket)] == ["step"] * 60 + ["commit"]
 
 

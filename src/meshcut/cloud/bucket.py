@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import itertools
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -202,9 +201,9 @@ class Bucket:
             return
         failures: list[BaseException] = []
 
-        def sent() -> Iterator[memoryview]:
-            try:
-                for piece in itertools.chain((first.pop(0) for _ in range(len(first))), pieces):
+        def sent(helper: ThreadPoolExecutor) -> Iterator[memoryview]:
+            try:  # The content may make requests itself, which obstore forbids on a thread that is inside one.
+                while (piece := first.pop(0) if first else helper.submit(next, pieces, None).result()) is not None:
                     for at in range(0, len(piece), parts.size):
                         yield piece[at : at + parts.size]
                         self.on_progress()
@@ -213,9 +212,9 @@ class Bucket:
                 raise
 
         try:
-            with _translating(self.url):
+            with _translating(self.url), ThreadPoolExecutor(1) as helper:
                 store = client(self._root, UPLOAD_TIMEOUT_S)
-                store.put(self._key(name), sent(), chunk_size=parts.size, max_concurrency=parts.at_once)
+                store.put(self._key(name), sent(helper), chunk_size=parts.size, max_concurrency=parts.at_once)
         except OSError as error:
             raise (failures[0] if failures else error) from None
 
