@@ -1,5 +1,6 @@
 #include "cost.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace meshcut::solver {
@@ -153,6 +154,15 @@ std::int64_t Network::num_shards(SubAxisSet sub_axes) const {
 double block_bytes(const Network& network, const ArrayType& type, const Sharding& sharding) {
   const Tiling tiling = tile(network, type, sharding);
   return tiling.widening * tiling.block_bytes;
+}
+
+bool needs_unusual_group(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to,
+                         const std::vector<SubAxisSet>& units) {
+  const Tiling source = tile(network, type, from), target = tile(network, type, to);
+  // Where sub-axes take each other's places, the path is a permute and a collective over whichever are left over.
+  if (fraction_held(network, source, target, ~SubAxisSet{0}) == 0) return true;
+  const SubAxisSet group = moved_sub_axes(source, target) | (source.partial & ~target.partial);
+  return std::ranges::any_of(units, [&](SubAxisSet unit) { return (unit & group) && (unit & ~group); });
 }
 
 double transfer_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to) {

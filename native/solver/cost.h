@@ -66,6 +66,10 @@ struct Sharding {
 
 double block_bytes(const Network& network, const ArrayType& type, const Sharding& sharding);
 
+// Returns whether a reshard needs a group of devices that has only some of the sub-axes of one of the `units`.
+bool needs_unusual_group(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to,
+                         const std::vector<SubAxisSet>& units);
+
 // Returns the time of one direct transfer.
 double transfer_seconds(const Network& network, const ArrayType& type, const Sharding& from, const Sharding& to);
 

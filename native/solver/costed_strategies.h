@@ -57,12 +57,16 @@ class Costs {
 
   // Returns the time of an edge's reshards between two of the arrays that CostedStrategy::arrays numbers.
   double reshard_seconds(const Edge& edge, int from, int to) {
-    return edge.trips * reshards_[static_cast<int>(edge.exposure)].get(from, to, [&] {
+    const ReshardCost cost = reshards_[static_cast<int>(edge.exposure)].get(from, to, [&] {
       const Sharding &source = arrays_[from].sharding, &destination = arrays_[to].sharding;
       const bool splits_rows = source.slots.sub_axes_in(0) | destination.slots.sub_axes_in(0);
-      return solver::reshard_seconds(model_.network_for(edge.exposure, splits_rows), *arrays_[from].type, source,
-                                     destination);
+      const Network& network = model_.network_for(edge.exposure, splits_rows);
+      const ArrayType& type = *arrays_[from].type;
+      const auto& [units, charge_s] = model_.group_charge;
+      const bool is_charged = charge_s > 0 && needs_unusual_group(network, type, source, destination, units);
+      return ReshardCost{solver::reshard_seconds(network, type, source, destination), is_charged ? charge_s : 0};
     });
+    return edge.trips * cost.each_trip_s + cost.once_s;
   }
 
   double reshard_seconds(int edge, const CostedStrategy& producer, const CostedStrategy& consumer);
@@ -73,6 +77,9 @@ class Costs {
     const ArrayType* type;
     Sharding sharding;
     double block_bytes;
+  };
+  struct ReshardCost {
+    double each_trip_s, once_s;
   };
   struct Hash {
     std::size_t operator()(const Assignment& strategy) const { return strategy.hash(); }
@@ -90,7 +97,7 @@ class Costs {
   std::pmr::vector<std::pmr::unordered_map<Assignment, const CostedStrategy*, Hash>> by_kind_;
   std::vector<Array> arrays_;
   std::pmr::map<ArrayType, std::pmr::unordered_map<Sharding, int, Hash>> array_numbers_;
-  FlatMap<double> reshards_[kExposures];  // Seconds, by the numbers of the two arrays.
+  FlatMap<ReshardCost> reshards_[kExposures];  // By the numbers of the two arrays.
   std::map<std::vector<int>, int> moves_;
   FlatMap<Options> options_;  // By the numbers of the strategy and the move.
   std::vector<const CostedStrategy*> latest_options_;

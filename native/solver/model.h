@@ -58,12 +58,19 @@ struct Edge {
   Exposure exposure;
 };
 
+// The charge for a reshard that needs an unusual group of devices. planner/groups.py explains it.
+struct GroupCharge {
+  std::vector<SubAxisSet> units;  // A usual group has all the sub-axes of each of these, or none.
+  double seconds = 0;
+};
+
 struct Model {
   Network network;
   Network bucketed, hidden;  // The same mesh, with only the part of each link's costs that such a reshard exposes.
   Slots axes;  // The sub-axes of each mesh axis.
   std::vector<Node> nodes;
   std::vector<Edge> edges;
+  GroupCharge group_charge;
 
   const Network& network_for(Exposure exposure, bool splits_rows) const {
     if (exposure == Exposure::kFull) return network;

@@ -70,6 +70,9 @@ class Measurement:
     port_bytes: list[float]
     copy_bytes: list[float]
 
+class GroupCharge:
+    def __init__(self, units: _Slots, seconds: float) -> None: ...
+
 class Solver:
     def __init__(
         self,
@@ -80,6 +83,7 @@ class Solver:
         nodes: Sequence[Node],
         edges: Sequence[Edge],
         most_tracked: int,
+        group_charge: GroupCharge,
     ) -> None: ...
     def solve(
         self, prices: Prices, starts: Sequence[Sequence[_Strategy]], effort: Effort

@@ -6,7 +6,9 @@ The three bodies of the latter (spmd/overlap/loop_pipelining.py) run one iterati
     iteration i       prefetch(i + 1) and drain(i - 1) communicate while main(i) computes
     after the loop    drain(last)
 
-No transfer is in flight between iterations, because XLA may copy what a loop carries.
+On CPUs no transfer is in flight between iterations, because XLA may copy what a loop carries. On GPUs a transfer in
+flight is only its arrays, so the loop carries the gathered weights as they arrived, and the gradients once they have
+been summed inside the machine.
 """
 
 from collections.abc import Callable, Sequence
@@ -18,6 +20,7 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.emit_streams import Iteration
+from meshcut.ir import Scan
 from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
 Block = jax.Array
@@ -51,14 +54,36 @@ class Emitter(Protocol):
         """Emits one instruction, and adds its results to `blocks`. Its transfers are needed only if `when` holds."""
 
 
+class _Cut:
+    """A position in a body, at which its emission can stop and later go on."""
+
+    def __init__(self, body: Body, position: int = 0) -> None:
+        self.body, self.position = body, position
+        later = body.instructions[position:]
+        # All the operands of an AsyncDone stand for the same handle, which must be carried only once.
+        read = (array for each in later for array in each.operands[: 1 if isinstance(each, AsyncDone) else None])
+        made = {result for each in later for result in each.results}
+        needed = [array for array in dict.fromkeys([*read, *body.results]) if array not in made]
+        self.live = needed if position else body.params
+
+
+def _finishes(body: Body) -> list[int]:
+    return [position for position, each in enumerate(body.instructions) if isinstance(each, AsyncDone)]
+
+
 class _PartialBody:
     """A body that is emitted a few instructions at a time. Its transfers are needed only if `when` holds."""
 
-    def __init__(self, emitter: Emitter, body: Body, operands: Sequence[Block], when: Block | bool = True):
-        self.emitter, self.body, self.when = emitter, body, when
-        self.blocks: dict[Array, Any] = dict(zip(body.params, operands, strict=True))
-        self.finishes = [position for position, each in enumerate(body.instructions) if isinstance(each, AsyncDone)]
-        self.position = 0
+    def __init__(self, emitter: Emitter, start: _Cut, live: Sequence[Any], when: Block | bool = True):
+        self.emitter, self.body, self.position, self.when = emitter, start.body, start.position, when
+        self.finishes = _finishes(self.body)
+        awaited = (array for position in self.finishes for array in self.body.instructions[position].operands)
+        self.blocks: dict[Array, Any] = dict.fromkeys(awaited) | dict(zip(start.live, live, strict=True))
+
+    def stop_at(self, cut: _Cut) -> list[Any]:
+        """Emits the instructions before a cut, and returns the blocks that those after it need."""
+        self.advance(cut.position)
+        return [self.blocks[array] for array in cut.live]
 
     def advance(self, stop: int) -> None:
         """Emits the instructions before position `stop` that have not been emitted yet."""
@@ -78,19 +103,26 @@ class _PartialBody:
 
 
 def emit_pipelined_scan(
-    loop: PipelinedScan, blocks: list[Block], token: Any, new_emitter: Callable[[Any], Emitter]
+    loop: PipelinedScan, blocks: list[Block], token: Any, new_emitter: Callable[[Any], Emitter], carries_transfers: bool
 ) -> tuple[Any, list[Block]]:
     """Emits the loop with its prologue and epilogue, and returns the token and the loop's results."""
     prefetch, main, drain = loop.bodies
     length, reverse = loop.op.length, loop.op.reverse
     consts, carries, stacks = loop.op.split_operands(blocks)
     num_kept = len(main.results) - len(drain.params)
+    # These are the places at which the two side bodies pass from one iteration to the next.
+    fetched = _Cut(prefetch, max(_finishes(prefetch) if carries_transfers else (), default=len(prefetch.instructions)))
+    sent = _Cut(drain, min(_finishes(drain) if carries_transfers else (), default=0))
 
     def row_of(iteration: Any) -> Block:
         return jnp.clip(length - 1 - iteration if reverse else iteration, 0, length - 1)
 
-    def inputs(iteration: Any) -> list[Block]:
-        return [*consts, *(lax.dynamic_index_in_dim(stack, row_of(iteration), keepdims=False) for stack in stacks)]
+    def fetch(emitter: Emitter, iteration: Any) -> _PartialBody:
+        rows = (lax.dynamic_index_in_dim(stack, row_of(iteration), keepdims=False) for stack in stacks)
+        return _PartialBody(emitter, _Cut(prefetch), [*consts, *rows], when=iteration < length)
+
+    def send(emitter: Emitter, to_drain: list[Block]) -> list[Any]:
+        return _PartialBody(emitter, _Cut(drain), to_drain).stop_at(sent)
 
     def written(outputs: list[Block], rows: list[Block], iteration: Any) -> list[Block]:
         return [
@@ -98,27 +130,58 @@ def emit_pipelined_scan(
         ]
 
     def one_iteration(state: Any, stacked: Any) -> tuple[Any, list[Block]]:
-        (token, carried, prefetched, to_drain, outputs), (iteration, rows) = state, stacked
-        emitter = new_emitter(token)
-        prefetching = _PartialBody(emitter, prefetch, inputs(iteration + 1), when=iteration + 1 < length)
-        draining = _PartialBody(emitter, drain, to_drain, when=iteration > 0)
-        results = _interleave(
-            _PartialBody(emitter, main, [*consts, *carried, *rows, *prefetched]), [prefetching, draining]
-        )
+        (token, carried, in_flight, outputs), (iteration, rows) = state, stacked
+        emitter, (arriving, leaving) = new_emitter(token), jax.tree.unflatten(structure, in_flight)
+        prefetched = _PartialBody(emitter, fetched, arriving).results()
+        prefetching, draining = fetch(emitter, iteration + 1), _PartialBody(emitter, sent, leaving, when=iteration > 0)
+        computing = _PartialBody(emitter, _Cut(main), [*consts, *carried, *rows, *prefetched])
+        if carries_transfers:  # The first instruction compares checksums, and must not wait for this iteration's.
+            computing.advance(1)
+        results = _interleave(computing, [prefetching, draining])
         # The first iteration has nothing to write. What it puts in the first layer is replaced by the second.
-        prefetched, outputs = prefetching.results(), written(outputs, draining.results(), iteration - 1)
+        arriving, outputs = prefetching.stop_at(fetched), written(outputs, draining.results(), iteration - 1)
+        in_flight = jax.tree.leaves((arriving, send(emitter, results[num_kept:])))
         carried, kept_rows = loop.op.split_results(results[:num_kept])
-        return (emitter.token, carried, prefetched, results[num_kept:], outputs), kept_rows
+        return (emitter.token, carried, in_flight, outputs), kept_rows
 
     emitter = new_emitter(token)
-    first_prefetched = _PartialBody(emitter, prefetch, inputs(0)).results()
-    start = (emitter.token, carries, first_prefetched, _zeros(drain.params), _zeros(loop.results[num_kept:]))
-    iterations = jnp.arange(length, dtype=jnp.int32)
-    stacked = (iterations[::-1] if reverse else iterations, stacks)
-    (token, carried, _, to_drain, outputs), kept = lax.scan(one_iteration, start, stacked, length, reverse)
-    emitter = new_emitter(token)
-    outputs = written(outputs, _PartialBody(emitter, drain, to_drain).results(), length - 1)
+    nothing = jax.eval_shape(lambda: send(new_emitter(token), _zeros(drain.params)))
+    first = fetch(emitter, 0).stop_at(fetched), jax.tree.map(lambda each: jnp.zeros(each.shape, each.dtype), nothing)
+    in_flight, structure = jax.tree.flatten(first)
+    start = (emitter.token, carries, in_flight, _zeros(loop.results[num_kept:]))
+    if carries_transfers:
+        state, kept = _scan_in_pairs(one_iteration, start, stacks, loop.results[len(carries) : num_kept], loop.op)
+    else:
+        iterations = jnp.arange(length, dtype=jnp.int32)
+        stacked = (iterations[::-1] if reverse else iterations, stacks)
+        state, kept = lax.scan(one_iteration, start, stacked, length, reverse)
+    token, carried, in_flight, outputs = state
+    emitter, (_, leaving) = new_emitter(token), jax.tree.unflatten(structure, in_flight)
+    outputs = written(outputs, _PartialBody(emitter, sent, leaving).results(), length - 1)
     return emitter.token, [*carried, *kept, *outputs]
+
+
+def _scan_in_pairs(
+    one_iteration: Callable[..., Any], start: Any, stacks: Sequence[Block], outputs: Sequence[Array], scan: Scan
+) -> tuple[Any, list[Block]]:
+    """Runs two iterations in each trip, which is double buffering.
+
+    An iteration receives the next weights while it reads its own, so it cannot leave them in the same buffer, and XLA
+    would copy them there. The second iteration of a pair can. The barrier tells XLA that the first has ended by then.
+    """
+
+    @jax.jit  # This traces the body only once.
+    def half(iteration: Block, state: Any, written: list[Block]) -> tuple[Block, Any, list[Block]]:
+        iteration, state, written = lax.optimization_barrier((iteration, state, written))
+        row = scan.length - 1 - iteration if scan.reverse else iteration
+        rows = [lax.dynamic_index_in_dim(each, row, keepdims=False, allow_negative_indices=False) for each in stacks]
+        state, made = one_iteration(state, (iteration, rows))
+        write = partial(lax.dynamic_update_index_in_dim, index=row, axis=0, allow_negative_indices=False)
+        return iteration + 1, state, list(map(write, written, made))
+
+    begun = jnp.int32(0), start, _zeros(outputs)
+    ended, _ = lax.scan(lambda carried, _: (half(*half(*carried)), None), begun, length=scan.length // 2)
+    return (half(*ended) if scan.length % 2 else ended)[1:]
 
 
 def _interleave(main: _PartialBody, sides: list[_PartialBody]) -> list[Block]:

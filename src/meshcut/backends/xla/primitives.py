@@ -8,6 +8,8 @@ messages themselves stay as they are, and one small collective checks any number
 A float sum cannot be checked on its way, so checked sums are made from these collectives and local additions.
 """
 
+import functools
+import math
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -27,6 +29,10 @@ Collective = Callable[[jax.Array], jax.Array]
 
 _PRIME_1, _PRIME_2, _PRIME_3 = 0x9E3779B1, np.uint32(0x85EBCA77), np.uint32(0xC2B2AE3D)
 """Constants of the 32-bit xxHash."""
+MOST_UNROLLED_TERMS = 8
+"""Up to this many terms, as from the devices of a machine, are added one by one. More would be slow to compile."""
+ROW_WORDS = 1 << 12
+"""The most words that one row of a checksum has."""
 
 
 class Primitives:
@@ -56,6 +62,10 @@ class Primitives:
     def carry(self, move: Collective, block: jax.Array, piece: Sequence[int], copies: int = 1) -> jax.Array:
         """Runs any other collective, which cuts a block into pieces of this shape and delivers `copies` of each."""
         return move(block)
+
+    def add(self, terms: jax.Array) -> jax.Array:
+        """Sums a stack that has arrived. The terms of a sum of floats are at least float32 already."""
+        return _add_rows(terms)
 
     def materialize(self, block: jax.Array) -> jax.Array:
         """Makes XLA store a block, so that all its users see the same bits.
@@ -100,6 +110,10 @@ class CheckedPrimitives(Primitives):
     def carry(self, move: Collective, block: jax.Array, piece: Sequence[int], copies: int = 1) -> jax.Array:
         return self._summed(move, block, piece, np.uint32(copies), np.uint32(1))
 
+    def add(self, terms: jax.Array) -> jax.Array:
+        """The sum is stored, so that XLA makes it in the kernel that takes the checksum, and reads the terms once."""
+        return lax.optimization_barrier(_add_rows(terms))
+
     def _summed(self, move: Collective, block: jax.Array, piece: Sequence[int], sends: Any, receives: Any) -> jax.Array:
         """Moves a block, and counts its checksum `sends` times and that of the result `receives` times."""
         as_it_is = self._moves_as_it_is(block)
@@ -135,7 +149,22 @@ def _checksum(pieces: jax.Array, piece: Sequence[int]) -> jax.Array:
             mixed, stride = mixed + position * np.uint32(stride), stride * size % 2**32
     mixed = (mixed ^ (mixed >> 15)) * _PRIME_2
     mixed = (mixed ^ (mixed >> 13)) * _PRIME_3
-    return (mixed ^ (mixed >> 16)).sum(dtype=np.uint32)
+    return _add_words(mixed ^ (mixed >> 16))
+
+
+def _add_words(words: jax.Array) -> jax.Array:
+    """Sums a large stack in a form that XLA can fuse with `_add_rows` of the same stack: across it, then in rows."""
+    if words.ndim == 3 and words.shape[-1] > ROW_WORDS:
+        rows = _add_rows(words).reshape(-1, math.gcd(words.shape[-1], ROW_WORDS))
+        words = lax.optimization_barrier(rows.sum(1, dtype=np.uint32))
+    return words.sum(dtype=np.uint32)
+
+
+def _add_rows(terms: jax.Array) -> jax.Array:
+    """Sums a stack along its first dimension."""
+    if len(terms) > MOST_UNROLLED_TERMS:
+        return terms.sum(0, promote_integers=False)
+    return functools.reduce(lax.add, (lax.index_in_dim(terms, row, keepdims=False) for row in range(len(terms))))
 
 
 def _to_unsigned(block: jax.Array) -> jax.Array:

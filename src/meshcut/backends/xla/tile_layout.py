@@ -27,6 +27,8 @@ class Stage(NamedTuple):
 
     group: SubAxes
     dim: int
+    follows: int | None = None
+    """The dimension of the stage that a scatter makes before this one, which has decided the block's layout."""
 
     @staticmethod
     def of(splits: Splits) -> "Stage | None":

@@ -8,31 +8,37 @@ For example, seven weights are gathered over 64 machines of 8 devices. Each devi
 message, and gathers that with its 63 counterparts on the other machines, so the ring's long latency is paid once.
 Seven gathers inside the machine then bring in the other 7/8 of the bytes, over the fast links.
 
+A scatter has its stages in the other order. `begin` makes the one inside the machine and `finish` the other, so a
+pipelined loop carries only an eighth of a layer's gradients into its next trip.
+
 With checksums, nothing is added on the way. A reduce-scatter is then an all-to-all, which sends the same bytes, and a
 local sum. The module fixes that sum's order, so its bits do not depend on how the machines are wired.
 """
 
-import functools
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import jax
 import jax.numpy as jnp
+import numpy as np
 from jax import lax
 
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.collectives import beyond
+from meshcut.backends.xla.messages import JOIN_BYTES, Packing, Stages, pack, split_columns
 from meshcut.backends.xla.primitives import Primitives
 from meshcut.backends.xla.tile_layout import Stage, from_tiles, in_mesh_order, to_tiles
-from meshcut.backends.xla.transfers import SPARE_ELEMENTS, ShardMapCollectives, is_mostly_padding
+from meshcut.backends.xla.transfers import SPARE_ELEMENTS, InFlight, ShardMapCollectives, Token, is_mostly_padding
 from meshcut.sharding import Kind, Mesh, ReduceOp, SubAxes, Transfer, num_shards
 from meshcut.target import Target
 
 _Move = tuple[Transfer, jax.Array]
+_Way = Callable[[Primitives, list[_Move]], InFlight]
 
 
 class _Stages(NamedTuple):
@@ -56,110 +62,149 @@ class TiledCollectives(ShardMapCollectives):
         # It also fuses some with their neighbours, and then finds that it cannot do so for a group of odd size.
         self._refuses_odd_groups = target.platform == "tpu"
         # Flattening a block undoes a TPU's tiles, which costs memory and compile time, and slices are few hops apart.
-        self._joins_buckets = target.platform != "tpu"
+        self._packs_blocks = self.carries_transfers = target.platform != "tpu"
 
-    def _move_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
-        """Sorts the moves into those that can share their stage between machines, and carries out each set."""
-        moved: dict[int, jax.Array] = {}
-        alike: dict[tuple[Kind, object], list[int]] = defaultdict(list)
+    def finish(self, token: Token, pending: InFlight, after: Sequence[jax.Array]) -> tuple[Token, list[jax.Array]]:
+        return self._traced(token, jax.tree.map(partial(self.ordering.gate, token.ready), pending).finish)
+
+    def _depart(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
+        """Sorts the moves into those that can share messages, and starts each set."""
+        alike: dict[tuple[_Way, object], list[int]] = defaultdict(list)
         for position, (transfer, block) in enumerate(moves):
             kind, is_sum = transfer.kind, _adds_on_the_way(transfer, block)
-            if (kind is Kind.ALL_GATHER or (kind is Kind.REDUCE_SCATTER and is_sum)) and _suits_tiles(transfer):
-                _, between = self._stages(transfer)
-                shared = (between and between.group, block.dtype) if self._joins_buckets else position
-                alike[kind, shared].append(position)
+            if kind is Kind.ALL_GATHER and _suits_tiles(transfer):
+                alike[self._gather_all, block.dtype].append(position)
+            elif kind is Kind.REDUCE_SCATTER and is_sum and _suits_tiles(transfer):
+                alike[self._scatter_all, block.dtype].append(position)
             elif kind is Kind.ALL_REDUCE and is_sum and block.size and primitives.is_checked:
-                alike[kind, (in_mesh_order(transfer.reduced), block.dtype)].append(position)
+                alike[self._sum_all, (in_mesh_order(transfer.reduced), block.dtype)].append(position)
             else:
-                moved[position] = self._move(primitives, transfer, block)
-        ways = {
-            Kind.ALL_GATHER: self._gather_all,
-            Kind.REDUCE_SCATTER: self._scatter_all,
-            Kind.ALL_REDUCE: self._sum_all,
-        }
-        for (kind, _), positions in alike.items():
-            chosen = [moves[position] for position in positions]
-            moved.update(zip(positions, ways[kind](primitives, chosen), strict=True))
-        return [moved[position] for position in range(len(moves))]
+                alike[super()._depart, None].append(position)
+        flights = [way(primitives, [moves[each] for each in positions]) for (way, _), positions in alike.items()]
+        arrivals, order = [each.arrive for each in flights], np.argsort(list(itertools.chain(*alike.values())))
+
+        def arrive(primitives: Primitives, arrays: Any) -> list[jax.Array]:
+            blocks = [block for way, each in zip(arrivals, arrays, strict=True) for block in way(primitives, each)]
+            return [blocks[place] for place in order]
+
+        return InFlight([each.arrays for each in flights], arrive)
 
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if transfer.kind is Kind.ALL_TO_ALL and _suits_tiles(transfer):
             return _all_to_all(primitives, transfer, block)
         if transfer.reduced and block.size and _adds_on_the_way(transfer, block):
             if primitives.is_checked:
-                (block,) = self._sum_all(primitives, [(transfer, block)])
+                (block,) = self._sum_all(primitives, [(transfer, block)]).finish(primitives)
             else:
                 block = lax.psum(block, axes.names(in_mesh_order(transfer.reduced)))
             rest = replace(transfer, source=replace(transfer.source, partial=transfer.destination.partial))
-            return block if transfer.kind is Kind.ALL_REDUCE else self._move_all(primitives, [(rest, block)])[0]
+            if transfer.kind is not Kind.ALL_REDUCE:
+                (block,) = self._depart(primitives, [(rest, block)]).finish(primitives)
+            return block
         return super()._move(primitives, transfer, block)
 
-    def _stages(self, transfer: Transfer) -> _Stages:
+    def _stages_for(self, splits: list[SubAxes]) -> _Stages:
         """Inside a machine each dimension has a stage of its own, so that the large block is not transposed.
 
         The largest group goes next to the large block, and so carries nearly all the bytes.
         """
-        splits = _splits(transfer)
         inside = [in_mesh_order(each for each in sub_axes if each in self._inside) for sub_axes in splits]
         between = [tuple(each for each in sub_axes if each not in self._inside) for sub_axes in splits]
         stages = [Stage(group, dim) for dim, group in enumerate(inside) if group]
-        return _Stages(sorted(stages, key=lambda stage: -num_shards(stage.group)), Stage.of(between))
+        stages.sort(key=lambda stage: -num_shards(stage.group))
+        crossing = Stage.of(between)
+        return _Stages(stages, crossing._replace(follows=stages[-1].dim) if crossing and stages else crossing)
 
-    def _gather_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
+    def _gather_all(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
         transfers, blocks = zip(*moves, strict=True)
-        stages = list(map(self._stages, transfers))
-        crossing = [between for _, between in stages if between]
-        crossed = _gather_together(primitives, blocks, crossing) if crossing else blocks
-        gathered = []
-        for transfer, block, (inside, between) in zip(transfers, crossed, stages, strict=True):
-            tiles = functools.reduce(partial(_gather, primitives), reversed(inside), block)
-            gathered.append(from_tiles(tiles, transfer, _splits(transfer), [*inside, between]))
-        return gathered
+        stages = [self._stages_for(_splits(transfer)) for transfer in transfers]
 
-    def _scatter_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
-        blocks, crossing = [], []
-        for transfer, block in moves:
-            inside, between = self._stages(transfer)
-            tiles = to_tiles(block, transfer, _splits(transfer), [*inside, between])
-            blocks.append(functools.reduce(partial(self._scatter, primitives), inside, tiles))
-            crossing += [between] if between else []
-        return self._scatter_together(primitives, blocks, crossing) if crossing else blocks
+        def untiled(arrived: list[jax.Array]) -> list[jax.Array]:
+            return [
+                from_tiles(tiles, transfer, _splits(transfer), [*inside, between])
+                for tiles, transfer, (inside, between) in zip(arrived, transfers, stages, strict=True)
+            ]
 
-    def _scatter_together(
-        self, primitives: Primitives, blocks: Sequence[jax.Array], stages: Sequence[Stage]
-    ) -> list[jax.Array]:
-        """Reduce-scatters blocks over one group, as a matrix with a row for each member."""
-        if len(blocks) == 1:
-            return [self._scatter(primitives, blocks[0], stages[0])]
-        group = stages[0].group
-        stacks = [_unjoined(block, stage.dim, num_shards(group)) for block, stage in zip(blocks, stages, strict=True)]
-        rows = jnp.concatenate([stack.reshape(len(stack), -1) for stack in stacks], axis=1)
-        own = _columns(self._scatter(primitives, rows, Stage(group, 0)), [stack[0].size for stack in stacks])
-        return [piece.reshape(stack.shape[1:]) for piece, stack in zip(own, stacks, strict=True)]
+        return self._gather_in_stages(primitives, blocks, stages).then(untiled)
+
+    def _scatter_all(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
+        stages = [self._stages_for(_splits(transfer)) for transfer, _ in moves]
+        tiles = [
+            to_tiles(block, transfer, _splits(transfer), [*inside, between])
+            for (transfer, block), (inside, between) in zip(moves, stages, strict=True)
+        ]
+        return self._scatter_in_stages(primitives, tiles, stages)
+
+    def _gather_in_stages(self, primitives: Primitives, blocks: Sequence[jax.Array], stages: list[_Stages]) -> InFlight:
+        """Makes every stage, and leaves only the unpacking of the last. XLA itself joins gathers without a copy."""
+        flight = InFlight(blocks)
+        for level in reversed(_levels(stages)):
+            is_inside = any(stage and stage.group[0] in self._inside for stage in level)
+            messages, packing = self._pack(flight.finish(primitives), level, False, 0 if is_inside else JOIN_BYTES)
+            flight = InFlight(_send(_gather, primitives, messages, packing.stages)).then(packing.unpack)
+        return flight
+
+    def _scatter_in_stages(self, primitives: Primitives, blocks: list[jax.Array], stages: list[_Stages]) -> InFlight:
+        """Makes the stages inside the machine, and packs the messages of the one between machines."""
+
+        def arrive(packing: Packing, primitives: Primitives, messages: list[jax.Array]) -> list[jax.Array]:
+            return packing.unpack(_send(self._scatter, primitives, messages, packing.stages))
+
+        flight = InFlight(blocks)
+        for level in _levels(stages):
+            messages, packing = self._pack(flight.finish(primitives), level, True, JOIN_BYTES)
+            flight = InFlight(messages, partial(arrive, packing))
+        return flight
+
+    def _pack(
+        self, blocks: list[jax.Array], stages: Stages, scatters: bool, join_bytes: int
+    ) -> tuple[list[jax.Array], Packing]:
+        return pack(blocks, stages, scatters, join_bytes) if self._packs_blocks else (blocks, Packing(stages))
 
     def _scatter(self, primitives: Primitives, tiles: jax.Array, stage: Stage) -> jax.Array:
         """Gloo's own reduce-scatter is never used, since it overwrites data that it is sending (JAX issue 40830)."""
         is_refused = self._refuses_odd_groups and num_shards(stage.group) % 2
         if self._adds_locally or is_refused:
-            return _add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
+            return primitives.add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
         if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
         return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
 
-    def _sum_all(self, primitives: Primitives, moves: list[_Move]) -> list[jax.Array]:
+    def _sum_all(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
         """All-reduces blocks over one group with checksums: by a gather if they are small, or else a scatter first."""
-        group, blocks = in_mesh_order(moves[0][0].reduced), [block for _, block in moves]
-        joined, count = jnp.concatenate([block.ravel() for block in blocks]), num_shards(group)
+        group, shapes = in_mesh_order(moves[0][0].reduced), [block.shape for _, block in moves]
+        joined, count = jnp.concatenate([block.ravel() for _, block in moves]), num_shards(group)
+        sizes = list(map(math.prod, shapes))
+
+        def unjoined(totals: list[jax.Array]) -> list[jax.Array]:
+            return list(map(jnp.reshape, split_columns(totals[0][: sum(sizes)], sizes), shapes))
+
         if count == 2 or count * joined.size <= SPARE_ELEMENTS:
-            total = _add(primitives.all_gather(joined, group))
-        else:
-            levels = (tuple(each for each in group if (each in self._inside) == inside) for inside in (True, False))
-            stages = [Stage(level, 0) for level in levels if level]
-            padded = jnp.pad(joined, (0, -joined.size % count))
-            share = functools.reduce(partial(self._scatter, primitives), stages, padded)
-            total = functools.reduce(partial(_gather, primitives), reversed(stages), share)[: joined.size]
-        totals = _columns(total[None], [block.size for block in blocks])
-        return [each.reshape(block.shape) for each, block in zip(totals, blocks, strict=True)]
+            return InFlight(joined, lambda later, terms: [later.add(later.all_gather(terms, group))]).then(unjoined)
+        stages = [self._stages_for([group])]
+        scatter = self._scatter_in_stages(primitives, [jnp.pad(joined, (0, -joined.size % count))], stages)
+        scattered = scatter.arrive
+
+        def arrive(primitives: Primitives, messages: list[jax.Array]) -> list[jax.Array]:
+            return self._gather_in_stages(primitives, scattered(primitives, messages), stages).finish(primitives)
+
+        return InFlight(scatter.arrays, arrive).then(unjoined)
+
+
+def _levels(stages: Sequence[_Stages]) -> list[Stages]:
+    """Returns the stages that several blocks can make together, in the order of a scatter."""
+    levels = [*itertools.zip_longest(*(each.inside for each in stages)), tuple(each.between for each in stages)]
+    return [level for level in levels if any(level)]
+
+
+def _send(
+    collective: Callable[[Primitives, jax.Array, Stage], jax.Array],
+    primitives: Primitives,
+    messages: Sequence[jax.Array],
+    stages: Stages,
+) -> list[jax.Array]:
+    pairs = zip(messages, stages, strict=True)
+    return [collective(primitives, message, stage) if stage else message for message, stage in pairs]
 
 
 def _gather(primitives: Primitives, block: jax.Array, stage: Stage) -> jax.Array:
@@ -167,27 +212,9 @@ def _gather(primitives: Primitives, block: jax.Array, stage: Stage) -> jax.Array
     return primitives.carry(gather, block, block.shape, num_shards(stage.group))
 
 
-def _gather_together(
-    primitives: Primitives, blocks: Sequence[jax.Array], stages: Sequence[Stage]
-) -> Sequence[jax.Array]:
-    """Gathers blocks over one group, as a matrix with a row for each member."""
-    if len(blocks) == 1:
-        return [_gather(primitives, blocks[0], stages[0])]
-    own = jnp.concatenate([block.reshape(1, -1) for block in blocks], axis=1)
-    rows = _columns(_gather(primitives, own, Stage(stages[0].group, 0)), [block.size for block in blocks])
-    return [
-        lax.collapse(jnp.moveaxis(pieces.reshape(-1, *block.shape), 0, stage.dim), stage.dim, stage.dim + 2)
-        for pieces, block, stage in zip(rows, blocks, stages, strict=True)
-    ]
-
-
 def _unjoined(block: jax.Array, dim: int, count: int) -> jax.Array:
     """Cuts one dimension of a block into `count` pieces, and returns them as a stack."""
     return jnp.moveaxis(block.reshape(*block.shape[:dim], count, -1, *block.shape[dim + 1 :]), dim, 0)
-
-
-def _columns(matrix: jax.Array, widths: list[int]) -> list[jax.Array]:
-    return jnp.split(matrix, list(itertools.accumulate(widths[:-1])), axis=1)
 
 
 def _all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
@@ -199,11 +226,6 @@ def _all_to_all(primitives: Primitives, transfer: Transfer, block: jax.Array) ->
     names = axes.names(split.group)
     tiles = primitives.carry(lambda sent: lax.all_to_all(sent, names, split.dim, join.dim, tiled=True), tiles, piece)
     return from_tiles(tiles, transfer, removed, [join])
-
-
-def _add(terms: jax.Array) -> jax.Array:
-    """Sums a stack. The terms of a sum of floats are at least float32 already."""
-    return terms.sum(0, promote_integers=False)
 
 
 def _splits(transfer: Transfer) -> list[SubAxes]:

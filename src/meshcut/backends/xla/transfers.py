@@ -4,8 +4,8 @@ import functools
 import itertools
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
-from typing import NamedTuple
+from dataclasses import dataclass, field, replace
+from typing import Any, NamedTuple, TypeVar
 
 import jax
 import jax.numpy as jnp
@@ -18,6 +18,8 @@ from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.ordering import available_after, ordering_for
 from meshcut.backends.xla.primitives import CheckedPrimitives, Collective, Primitives
 from meshcut.sharding import Kind, Mesh, Transfer
+
+T = TypeVar("T")
 
 SPARE_ELEMENTS = 1 << 12
 """The padding that any collective may carry. Up to this much, one collective is cheaper than many exact messages."""
@@ -38,11 +40,32 @@ class Token(NamedTuple):
     """The words of a `Status`."""
 
 
+@jax.tree_util.register_dataclass
+@dataclass(frozen=True)
+class InFlight:
+    """Transfers that have begun. It is a pytree of their arrays, so a loop can carry those into its next trip."""
+
+    arrays: Any
+    arrive: Callable[[Primitives, Any], list[jax.Array]] = field(
+        default=lambda _, blocks: list(blocks), metadata={"static": True}
+    )
+    """Turns the arrays into the destination blocks, with any collectives that are left. It closes over no array."""
+
+    def finish(self, primitives: Primitives) -> list[jax.Array]:
+        return self.arrive(primitives, self.arrays)
+
+    def then(self, rearrange: Callable[[list[jax.Array]], list[jax.Array]]) -> "InFlight":
+        """Returns the same transfers, with some local work added to their end."""
+        arrive = self.arrive
+        return InFlight(self.arrays, lambda primitives, arrays: rearrange(arrive(primitives, arrays)))
+
+
 class ShardMapCollectives:
     """Traces transfers as JAX collectives. It must be used inside `axes.on_stacks`."""
 
     streams = None
     rejoin = None
+    carries_transfers = False
     reports: Reporting | None = None
 
     def __init__(self, mesh: Mesh, platform_name: str = "cpu", checksums: bool = False) -> None:
@@ -77,22 +100,33 @@ class ShardMapCollectives:
         after: Sequence[jax.Array] = (),
         when: jax.Array | bool = True,
     ) -> tuple[Token, list[jax.Array]]:
-        ready = functools.reduce(self.ordering.after, after, token.ready)
+        return self.finish(*self.begin(token, moves, after), ())
+
+    def begin(
+        self,
+        token: Token,
+        moves: Sequence[tuple[Transfer, jax.Array]],
+        after: Sequence[jax.Array] = (),
+        when: jax.Array | bool = True,
+    ) -> tuple[Token, InFlight]:
+        """Ordinary collectives serve, because XLA is free to run them beside arithmetic that does not use them."""
+        token = token._replace(ready=functools.reduce(self.ordering.after, after, token.ready))
+        gated = [(transfer, self.ordering.gate(token.ready, block)) for transfer, block in moves]
+        token, flight = self._traced(token, lambda primitives: self._depart(primitives, gated))
+        return token._replace(path=(token.path ^ next(self._sites)) * PATH_MULTIPLIER), flight
+
+    def finish(self, token: Token, pending: InFlight, after: Sequence[jax.Array]) -> tuple[Token, list[jax.Array]]:
+        return token, pending.arrays
+
+    def _traced(self, token: Token, send: Callable[[Primitives], T]) -> tuple[Token, T]:
+        """Traces some collectives, and returns a token that has their checksums and follows the arrays they return."""
         waits = self._waits(token)
         kind = CheckedPrimitives if self._has_checksums else Primitives
         primitives = kind(self.mesh, self._platform_name, waits.run)
-        moved = self._move_all(primitives, [(transfer, self.ordering.gate(ready, block)) for transfer, block in moves])
-        path = (token.path ^ next(self._sites)) * PATH_MULTIPLIER
+        sent = send(primitives)
         balance = token.balance + primitives.balance if self._has_checksums else token.balance
-        return Token(functools.reduce(self.ordering.after, moved, ready), path, balance, waits.status), moved
-
-    begin = transfer
-    """An ordinary transfer serves, because XLA is already free to run it beside arithmetic that does not use it."""
-
-    def finish(
-        self, token: Token, pending: list[jax.Array], after: Sequence[jax.Array]
-    ) -> tuple[Token, list[jax.Array]]:
-        return token, pending
+        ready = functools.reduce(self.ordering.after, jax.tree.leaves(sent), token.ready)
+        return Token(ready, token.path, balance, waits.status), sent
 
     def compare(self, token: Token) -> Token:
         """Notes in the status whether all devices have issued the same collectives, and all their messages were intact.
@@ -129,8 +163,8 @@ class ShardMapCollectives:
     def _waits(self, token: Token) -> "_ReportedWaits":
         return _ReportedWaits(token.status, is_enabled=self.reports is not None and self._platform_name == "cpu")
 
-    def _move_all(self, primitives: Primitives, moves: list[tuple[Transfer, jax.Array]]) -> list[jax.Array]:
-        return [self._move(primitives, transfer, block) for transfer, block in moves]
+    def _depart(self, primitives: Primitives, moves: list[tuple[Transfer, jax.Array]]) -> InFlight:
+        return InFlight([self._move(primitives, transfer, block) for transfer, block in moves])
 
     def _move(self, primitives: Primitives, transfer: Transfer, block: jax.Array) -> jax.Array:
         if 0 in transfer.shape or 0 in transfer.destination_shape:

@@ -28,6 +28,15 @@ class Estimates:
         # AsyncStart is a subclass of Reshard, and is overlapped already.
         return type(instruction) is Reshard and self.costs.lane(instruction.transfers) is Lane.BETWEEN
 
+    def is_pipelined(self, instruction: Instruction) -> bool:
+        """Returns whether a pipelined loop runs a reshard a trip apart, if it can.
+
+        On GPUs those inside a machine go too. XLA would otherwise join this layer's gathers with the next layer's,
+        and wait for both.
+        """
+        is_on_gpus = self.costs.target.platform == "cuda"
+        return self.is_slow(instruction) or (is_on_gpus and type(instruction) is Reshard and not instruction.is_local)
+
     def bulk_s(self, reshard: Reshard) -> float:
         """Returns the time that a reshard's bytes take, leaving out latency."""
         return max(block_bytes(reshard.operands), block_bytes(reshard.results)) / self.costs.target.between.bytes_per_s

@@ -85,7 +85,7 @@ def _early(body: Body, inputs: list[Array], estimates: Estimates) -> dict[Instru
     needed: set[Array] = set()
     chosen = []
     for instruction in reversed(free):
-        if estimates.is_slow(instruction) or needed.intersection(instruction.results):
+        if estimates.is_pipelined(instruction) or needed.intersection(instruction.results):
             needed.update(instruction.operands)
             chosen.append(instruction)
     return dict.fromkeys(reversed(chosen))
@@ -104,7 +104,7 @@ def _late(
     delayed: set[Array] = set()
     chosen = []
     for instruction in reversed(free):
-        if estimates.is_slow(instruction) or delayed.intersection(instruction.operands):
+        if estimates.is_pipelined(instruction) or delayed.intersection(instruction.operands):
             delayed.update(instruction.results)
             chosen.append(instruction)
     return dict.fromkeys(chosen)
@@ -127,7 +127,7 @@ def _side_body(
         for instruction in waiting:
             if not made.issuperset(instruction.operands):
                 blocked.append(instruction)
-            elif isinstance(instruction, Reshard) and estimates.is_slow(instruction):
+            elif isinstance(instruction, Reshard) and estimates.is_pipelined(instruction):
                 bucket.append(instruction)
             else:
                 ordered.append(instruction)
