@@ -138,7 +138,7 @@ class TiledCollectives(ShardMapCollectives):
     def _gather_in_stages(self, primitives: Primitives, blocks: Sequence[jax.Array], stages: list[_Stages]) -> InFlight:
         """Makes every stage, and leaves only the unpacking of the last. XLA itself joins gathers without a copy."""
         flight = InFlight(blocks)
-        for level in reversed(_levels(stages)):
+        for level in filter(any, reversed(_levels(stages))):
             is_inside = any(stage and stage.group[0] in self._inside for stage in level)
             messages, packing = self._pack(flight.finish(primitives), level, False, 0 if is_inside else JOIN_BYTES)
             flight = InFlight(_send(_gather, primitives, messages, packing.stages)).then(packing.unpack)
@@ -193,8 +193,7 @@ class TiledCollectives(ShardMapCollectives):
 
 def _levels(stages: Sequence[_Stages]) -> list[Stages]:
     """Returns the stages that several blocks can make together, in the order of a scatter."""
-    levels = [*itertools.zip_longest(*(each.inside for each in stages)), tuple(each.between for each in stages)]
-    return [level for level in levels if any(level)]
+    return [*itertools.zip_longest(*(each.inside for each in stages)), tuple(each.between for each in stages)]
 
 
 def _send(
