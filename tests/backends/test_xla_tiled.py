@@ -21,6 +21,7 @@ from tests.support.transfers import all_shardings, assert_delivered, draw_terms,
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
 X, Y, Z = MESH.sub_axes
+WHOLE = Sharding.replicated(2)
 ONE_MACHINE, TWO_MACHINES = (replace(TARGETS["h100"], devices_per_machine=count) for count in (12, 6))
 
 
@@ -107,7 +108,9 @@ def test_a_bucket_crosses_between_machines_in_one_collective():
 
 
 def test_a_gather_in_mesh_order_moves_nothing_locally():
-    module = exported(Transfer((8, 12), Sharding(((), (X, Y))), Sharding(((), ()))), jnp.bfloat16)
+    by_rows, by_columns = (Transfer((12, 12), Sharding(dims), WHOLE) for dims in (((X, Y), ()), ((), (X, Y))))
+    assert not mlir.operations(exported(by_rows, jnp.bfloat16), "stablehlo.transpose")
+    module = exported(by_columns, jnp.bfloat16, target=TARGETS["tpu-v4"])
     assert "all_gather_dim = 1" in str(module) and not mlir.operations(module, "stablehlo.transpose")
 
 

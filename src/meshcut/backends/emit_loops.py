@@ -13,7 +13,7 @@ been summed inside the machine.
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import jax
 import jax.numpy as jnp
@@ -24,6 +24,7 @@ from meshcut.ir import Scan
 from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
 Block = jax.Array
+T = TypeVar("T")
 
 
 def emit_skippable_scan(loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration) -> tuple[Any, list[Any]]:
@@ -96,6 +97,21 @@ class _PartialBody:
         if self.finishes:
             self.advance(self.finishes[min(int(fraction_done * len(self.finishes)), len(self.finishes) - 1)])
 
+    def await_halfway(self, arrays: T) -> T:
+        """Emits half of the work, and makes the other half wait for some arrays.
+
+        XLA runs one collective at a time, as late as it can. It would put those of the side bodies at the very end,
+        behind the sums of this iteration's own gradients, where no arithmetic is left to hide them.
+        """
+        work = _work(self.body)
+        for position, instruction in enumerate(self.body.instructions):
+            if work[position] and position >= self.position and sum(work[:position]) >= sum(work) / 2:
+                self.advance(position)
+                arrays, held = lax.optimization_barrier((arrays, [self.blocks[each] for each in instruction.operands]))
+                self.blocks.update(zip(instruction.operands, held, strict=True))
+                break
+        return arrays
+
     def results(self) -> list[Block]:
         """Emits the rest of the body, and returns its results."""
         self.advance(len(self.body.instructions))
@@ -135,11 +151,15 @@ def emit_pipelined_scan(
         prefetched = _PartialBody(emitter, fetched, arriving).results()
         prefetching, draining = fetch(emitter, iteration + 1), _PartialBody(emitter, sent, leaving, when=iteration > 0)
         computing = _PartialBody(emitter, _Cut(main), [*consts, *carried, *rows, *prefetched])
-        if carries_transfers:  # The first instruction compares checksums, and must not wait for this iteration's.
-            computing.advance(1)
-        results = _interleave(computing, [prefetching, draining])
+        if carries_transfers:
+            computing.advance(1)  # That instruction compares checksums, and must not wait for this iteration's.
+        else:
+            _interleave(computing, [prefetching, draining])
+        arriving, drained = prefetching.stop_at(fetched), draining.results()
+        if carries_transfers and drained:
+            emitter.token, arriving, drained = computing.await_halfway((emitter.token, arriving, drained))
         # The first iteration has nothing to write. What it puts in the first layer is replaced by the second.
-        arriving, outputs = prefetching.stop_at(fetched), written(outputs, draining.results(), iteration - 1)
+        results, outputs = computing.results(), written(outputs, drained, iteration - 1)
         in_flight = jax.tree.leaves((arriving, send(emitter, results[num_kept:])))
         carried, kept_rows = loop.op.split_results(results[:num_kept])
         return (emitter.token, carried, in_flight, outputs), kept_rows
@@ -184,16 +204,19 @@ def _scan_in_pairs(
     return (half(*ended) if scan.length % 2 else ended)[1:]
 
 
-def _interleave(main: _PartialBody, sides: list[_PartialBody]) -> list[Block]:
-    """Emits the main body with the side bodies spread evenly over its work, and returns the main body's results."""
-    work = [each.work_s if isinstance(each, Compute) else 0 for each in main.body.instructions]
+def _work(body: Body) -> list[float]:
+    return [each.work_s if isinstance(each, Compute) else 0 for each in body.instructions]
+
+
+def _interleave(main: _PartialBody, sides: list[_PartialBody]) -> None:
+    """Emits the main body with the side bodies spread evenly over its work."""
+    work = _work(main.body)
     total, done = sum(work) or 1.0, 0.0
     for position, work_s in enumerate(work):
         for side in sides:
             side.keep_pace(done / total)
         main.advance(position + 1)
         done += work_s
-    return main.results()
 
 
 def _zeros(arrays: Sequence[Array]) -> list[Block]:
