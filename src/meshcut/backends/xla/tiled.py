@@ -165,7 +165,8 @@ class TiledCollectives(ShardMapCollectives):
         """Gloo's own reduce-scatter is never used, since it overwrites data that it is sending (JAX issue 40830)."""
         is_refused = self._refuses_odd_groups and num_shards(stage.group) % 2
         if self._adds_locally or is_refused:
-            return primitives.add(primitives.all_to_all(_unjoined(tiles, stage.dim, num_shards(stage.group)), stage.group))
+            pieces = _unjoined(tiles, stage.dim, num_shards(stage.group))
+            return primitives.add(primitives.all_to_all(pieces, stage.group))
         if self._scatters_stacks and tiles.ndim <= 2:
             return lax.psum_scatter(_unjoined(tiles, stage.dim, num_shards(stage.group)), axes.names(stage.group))
         return lax.psum_scatter(tiles, axes.names(stage.group), scatter_dimension=stage.dim, tiled=True)
