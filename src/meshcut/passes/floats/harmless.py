@@ -121,9 +121,24 @@ class Harmless:
 
     def is_variance(self, value: Value) -> bool:
         """Returns whether a value is a small statistic of squares, to which a fair epsilon has been added."""
-        makers = self._makers(self.flow.made_from(value, lambda op: op.results[0] in self.small))
-        has_squares = any(name_of(op) == "reduce_sum" and self.needs_no_guard(op) for op in makers)
-        return value in self.small and has_squares and self._has_epsilon(value)
+        return value in self.small and value in self._after_squares and self._has_epsilon(value)
+
+    @cached_property
+    def _after_squares(self) -> set[Value]:
+        """The floats that a sum of squares leads to through small operations."""
+        flow, readers = self.flow, dict[Value, list[Value]]()
+        for value in {*flow.producers, *flow.links}:
+            op = flow.producers.get(value)
+            for source in flow.links[value] if op is None else op.operands if op.results[0] in self.small else ():
+                readers.setdefault(source, []).append(value)
+        sums = (value for value, op in flow.producers.items() if name_of(op) == "reduce_sum")
+        found, waiting = set[Value](), [value for value in sums if self.needs_no_guard(flow.producers[value])]
+        while waiting:
+            value = waiting.pop()
+            if value not in found and value.constant is None and value not in flow.whole and is_float(value):
+                found.add(value)
+                waiting += readers.get(value, ())
+        return found
 
     def is_mean_of_many(self, op: Op) -> bool:
         """Returns whether an operation divides a sum by a constant number of terms."""
