@@ -31,8 +31,8 @@ _PRIME_1, _PRIME_2, _PRIME_3 = 0x9E3779B1, np.uint32(0x85EBCA77), np.uint32(0xC2
 """Constants of the 32-bit xxHash."""
 MOST_UNROLLED_TERMS = 8
 """Up to this many terms, as from the devices of a machine, are added one by one. More would be slow to compile."""
-ROW_WORDS = 1 << 12
-"""The most words that one row of a checksum has."""
+SHORTEST_ROW, LONGEST_ROW = 32, 4096
+"""The words in one row of a checksum. Each row's sum is stored, and a GPU gives each row one block of threads."""
 
 
 class Primitives:
@@ -153,10 +153,10 @@ def _checksum(pieces: jax.Array, piece: Sequence[int]) -> jax.Array:
 
 
 def _add_words(words: jax.Array) -> jax.Array:
-    """Sums a large stack in a form that XLA can fuse with `_add_rows` of the same stack: across it, then in rows."""
-    if words.ndim == 3 and words.shape[-1] > ROW_WORDS:
-        rows = _add_rows(words).reshape(-1, math.gcd(words.shape[-1], ROW_WORDS))
-        words = lax.optimization_barrier(rows.sum(1, dtype=np.uint32))
+    """Sums all the words. A scatter's message is summed across its stack first, so XLA fuses that with `add`."""
+    is_stack = words.ndim == 3 and words.shape[1] == 1
+    if is_stack and words.size and (length := math.gcd(words.shape[-1], LONGEST_ROW)) >= SHORTEST_ROW:
+        words = lax.optimization_barrier(_add_rows(words).reshape(-1, length).sum(1, dtype=np.uint32))
     return words.sum(dtype=np.uint32)
 
 

@@ -1,0 +1,83 @@
+"""FSDP's loop over layers as GPUs run it: two layers a trip, with packed messages in flight between the trips."""
+
+from dataclasses import replace
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from jax import lax
+from jax.sharding import PartitionSpec as P
+
+from meshcut.backends import blocks
+from meshcut.backends.xla import axes, tiled
+from meshcut.backends.xla.primitives import CheckedPrimitives
+from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
+from meshcut.hardware import TARGETS
+from meshcut.spmd import PipelinedScan, overlap
+from meshcut.target import Link
+from tests.support.partitioned import QUICK_COMPILE, assert_all_close, planned_program, problem_of, run_on_one_device
+
+MESH = {"data": 2, "model": 3}
+TARGET = replace(TARGETS["h100"], devices_per_machine=3, flops_per_s=1e9, inside=Link(1e9, 0), between=Link(1e8, 0))
+WEIGHTS = [P(None, "data", "model"), P(None, "model", "data"), P(None, "data", "model")]
+
+
+def loss(weights, x):
+    def layer(x, weights):
+        up, down, mix = (lax.with_sharding_constraint(each, P()) for each in weights)
+        return lax.with_sharding_constraint(jnp.tanh(jnp.tanh(x @ up) @ down) @ mix, P(("data", "model"))), None
+
+    return jnp.square(lax.scan(jax.checkpoint(layer), x, weights)[0]).sum()
+
+
+def gradients(x, *weights):
+    with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh(tuple(MESH.values()), tuple(MESH))):
+        return jax.grad(loss)(weights, x)
+
+
+def pipelined(monkeypatch, layers, width, hidden):
+    """Returns the gradients' program on virtual devices, and its arguments."""
+    monkeypatch.setattr(overlap, "MEMORY_FRACTION", 10)
+    shapes = (1200, width), (layers, width, hidden), (layers, hidden, width), (layers, width, width)
+    arguments = [np.random.default_rng(0).normal(0, width**-0.5, shape).astype(np.float32) for shape in shapes]
+    problem = problem_of(gradients, arguments, MESH, [P(("data", "model")), *WEIGHTS], WEIGHTS)
+    program = planned_program(problem, TARGET, overlaps=True)
+    loops = [each.bodies for each in program.main.walk() if isinstance(each, PipelinedScan)]
+    assert loops[0][0].instructions and loops[-1][2].instructions, "Weights must be prefetched, and gradients drained."
+    return VirtualMesh(program, poison_padding, QUICK_COMPILE, TARGET), arguments
+
+
+def is_intact(virtual, arguments):
+    """Returns each device's verdict on the checksums. The function must have been called already."""
+    program = virtual.program
+    stacks = [blocks.split(a, p.sharding, program.mesh) for a, p in zip(arguments, program.main.params, strict=True)]
+    return np.asarray(virtual.function(*jax.device_put(stacks, virtual.sharding))[-1])
+
+
+@pytest.mark.parametrize(("layers", "width", "hidden", "join_bytes"), [(4, 96, 192, 50_000), (5, 67, 70, 1 << 20)])
+def test_the_gradients_are_those_of_one_device(monkeypatch, layers, width, hidden, join_bytes):
+    """The first case has messages of both kinds. The second has padding, and a layer that is left over."""
+    monkeypatch.setattr(tiled, "JOIN_BYTES", join_bytes)
+    virtual, arguments = pipelined(monkeypatch, layers, width, hidden)
+    assert_all_close(virtual(*arguments), run_on_one_device(gradients, arguments), None, "")
+    assert is_intact(virtual, arguments).all()
+
+
+@pytest.mark.parametrize("members", [2, 3], ids=["between machines", "inside a machine"])
+@pytest.mark.parametrize("rank", [2, 3], ids=["weights", "gradients"])
+def test_a_flipped_bit_in_any_stage_is_found(monkeypatch, members, rank):
+    def damaging(self, move, *rest, carry=CheckedPrimitives.carry):
+        def move_with_damage(sent):
+            arrived = move(sent)
+            is_hit = (lax.axis_index(axes.all_names(self.mesh)) == 4) & (
+                (len(arrived), arrived.ndim) == (members, rank)
+            )
+            return arrived.at[(-1,) * arrived.ndim].set(arrived.ravel()[-1] ^ is_hit)
+
+        return carry(self, move_with_damage, *rest)
+
+    monkeypatch.setattr(CheckedPrimitives, "carry", damaging)
+    virtual, arguments = pipelined(monkeypatch, 4, 96, 192)
+    virtual(*arguments)
+    assert not is_intact(virtual, arguments).any()
