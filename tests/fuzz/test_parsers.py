@@ -274,7 +274,7 @@ def orbax_directory(tmp_path_factory):
 @settings(fuzz, max_examples=12)
 @given(CHOICES)
 def test_an_orbax_checkpoint_with_any_description_gives_its_weights_or_bad_input(orbax_directory, choices):
-    path, mesh = orbax_directory / orbax._TREE_FILE, Mesh.of({"a": 1})
+    path, mesh = orbax_directory / orbax.TREE_FILE, Mesh.of({"a": 1})
     intact, out = path.read_bytes(), np.zeros(6)
     path.write_bytes(garbled_json(choices, intact))
     try:
