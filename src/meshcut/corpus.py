@@ -20,8 +20,10 @@ import xxhash
 
 from meshcut import places
 from meshcut.errors import BadInput
+from meshcut.files import any_path
 from meshcut.ir.keys import to_stored
 from meshcut.permissions import make_own_directory
+from meshcut.storage import bucket_url
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -95,6 +97,8 @@ def hash_corpora(sources: Iterable[Source]) -> set[int]:
 
 def stamp_of(path: str) -> Stamp:
     """Returns numbers that change whenever a file is written to or replaced."""
+    if bucket_url(path) and not isinstance(file := any_path(path), Path):
+        return xxhash.xxh3_64_intdigest(file.found.version.e_tag.encode()), file.found.size, 0, 0
     status = os.stat(path)
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
@@ -116,7 +120,7 @@ def remembered(path: str, kind: str, compute: Callable[[str], str]) -> str:
     """Returns 32 characters that are computed from a whole file, and caches them while the file is untouched."""
     _, size, _, changed_at_ns = stamp = stamp_of(path)
     cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", f"file-{kind}")
-    entry = cache / xxhash.xxh3_128_hexdigest(repr((os.path.realpath(path), stamp)).encode())
+    entry = cache / xxhash.xxh3_128_hexdigest(repr((bucket_url(path) or os.path.realpath(path), stamp)).encode())
     is_cached = size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S
     try:
         if is_cached:

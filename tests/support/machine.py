@@ -32,6 +32,10 @@ PACKAGES = {
 }
 """The Debian package that provides each program which a test runs."""
 
+CONDA_PACKAGES = {"minio": "minio-server"}
+"""The same for the programs that Debian lacks. They come from conda-forge, and go into `CONDA_PREFIX`."""
+CONDA_PREFIX = Path(__file__).parents[2] / ".venv" / "servers"
+
 SERVICES = {"etcd-server": "etcd", "munge": "munge", "slurmctld": "slurmctld", "slurmd": "slurmd"}
 """Debian starts these when their package is installed. The tests start their own, on loopback."""
 
@@ -49,7 +53,7 @@ GIB = 1 << 30
 
 def missing_packages(programs: Iterable[str]) -> list[str]:
     """Returns the packages that must be installed for these programs to be found."""
-    return sorted({PACKAGES[program] for program in programs if not shutil.which(program)})
+    return sorted({(PACKAGES | CONDA_PACKAGES)[program] for program in programs if not shutil.which(program)})
 
 
 @functools.cache
@@ -87,6 +91,27 @@ def install() -> None:
         print(f"Could not install {' '.join(still_missing)}. The tests that need them will be left out.")
 
 
+def use_conda_programs() -> None:
+    """Puts them on the path of this process and its children."""
+    os.environ["PATH"] += f":{CONDA_PREFIX / 'bin'}"
+
+
+def install_from_conda() -> None:
+    """Installs the missing ones with whichever client of conda there is. That needs no root."""
+    use_conda_programs()
+    if not (packages := missing_packages(CONDA_PACKAGES)):
+        return
+    if client := next(filter(shutil.which, ("micromamba", "mamba", "conda")), None):
+        print(f"Installing {' '.join(packages)} in {CONDA_PREFIX}", flush=True)
+        shutil.rmtree(CONDA_PREFIX, ignore_errors=True)
+        channel = "--override-channels", "-c", "conda-forge"
+        command = [client, "create", "-y", "-q", "-p", CONDA_PREFIX, *channel, *CONDA_PACKAGES.values()]
+        subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    if missing_packages(CONDA_PACKAGES):
+        why = f"{client} failed" if client else "there is no micromamba, mamba or conda"
+        print(f"Could not install {' '.join(packages)}, because {why}. The tests that need it will be left out.")
+
+
 def _apt_get(*arguments: str) -> bool:
     command = ["apt-get", "-y", "-qq", "--no-install-recommends", *arguments]
     environment = os.environ | {"DEBIAN_FRONTEND": "noninteractive"}
@@ -120,5 +145,6 @@ def usable_cores_and_memory(cgroups: Path = Path("/sys/fs/cgroup")) -> tuple[int
 if __name__ == "__main__":
     if sys.argv[1:] == ["install"]:
         install()
+        install_from_conda()
     else:
         print(*jobs(*usable_cores_and_memory()))

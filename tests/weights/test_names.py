@@ -157,4 +157,4 @@ def test_a_file_of_another_kind_is_refused_with_the_cause(tmp_path, content, cau
 
 def test_a_url_is_not_taken_for_a_path():
     with pytest.raises(BadInput, match="URL"):
-        start_of(random_job("a"), "params=s3://bucket/model")
+        start_of(random_job("a"), "params=https://bucket/model")
