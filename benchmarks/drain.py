@@ -7,22 +7,14 @@ plain copy and sync of the bytes that the machines which leave hold.
 """
 
 import argparse
-import contextlib
 import os
-import random
 import shutil
-import socket
-import subprocess
-import sys
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
 
+from local_disks import LocalDisks, wait_until
 from safetensors.numpy import load_file
-
-from meshcut import rpc
-from meshcut.runtime import read_events
 
 JOB = """
 import os, time, jax.numpy as jnp, numpy as np, meshcut
@@ -38,20 +30,6 @@ def build(mesh):
 """
 
 
-def free_address() -> str:
-    """Returns an address whose port is free, as is the next, which etcd uses too. No connection draws these ports."""
-    while True:
-        port = random.randrange(10000, 30000, 2)
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            socket.create_server(("127.0.0.1", port + 1)).close()
-            return f"127.0.0.1:{port}"
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    while not condition():
-        time.sleep(0.05)
-
-
 def plain_copy_s(directories: list[Path], to: Path) -> tuple[float, int]:
     """Returns how long it takes to copy and sync these directories' shards one by one, and their bytes."""
     files, began_at = [file for each in directories for file in each.glob("shards/*/rank-*")], time.monotonic()
@@ -63,26 +41,10 @@ def plain_copy_s(directories: list[Path], to: Path) -> tuple[float, int]:
 
 def measure(folder: Path, megabytes: float, commits: int, leaving: int) -> None:
     (folder / "job.py").write_text(JOB.format(commits=commits, columns=int(megabytes * 1e6 / 12)))
-    rpc.Secret.generate().write(folder / "secret")
-    etcd, leader = free_address(), free_address()
-
-    def start(*words: object) -> subprocess.Popen:
-        command = [sys.executable, "-m", "meshcut.cli", *map(str, words), "--secret-file=secret", "--rehearsal"]
-        process = subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        stack.callback(lambda: (process.kill(), process.wait()))
-        return process
-
-    def agent(name: str) -> subprocess.Popen:
-        return start("agent", "--coordinators", leader, "--run-dir", name, "--machine", name, "--workers", 1)
-
-    def times(event: str) -> list[float]:
-        return [each["time"] for each in read_events(folder / "leader") if each["event"] == event]
-
-    with contextlib.ExitStack() as stack:
-        start("etcd", "etcd", "--members", etcd, "--me", etcd, "--new")
+    with LocalDisks(folder) as host:
+        start, agent, times = host.start, host.agent, host.times
         agents = {name: agent(name) for name in ("old0", "old1", "old2")}
-        flags = ["--mesh=data=3", "--workers=0", "--steps=1000000", "--commit-every=1", "--keep=0"]
-        start("train", "job.py", *flags, "--run-dir=leader", "--listen", leader, "--etcd", f"https://{etcd}")
+        host.train("job.py", "--mesh=data=3", "--steps=1000000", "--commit-every=1", "--keep=0")
         wait_until(lambda: times("commit"))
         for number in range(3):
             agent(f"new{number}")

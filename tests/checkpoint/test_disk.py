@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from meshcut.checkpoint.disk import UncachedDisk, publish
+from meshcut.checkpoint.disk import CopyingDisk, UncachedDisk, publish
 
 BUFFER = UncachedDisk.BUFFER_BYTES
 
@@ -39,3 +39,21 @@ def test_a_failed_file_leaves_nothing_in_the_next(tmp_path):
         publish(disk, tmp_path / "first", failing(), replace=True)
     publish(disk, tmp_path / "second", [b"fresh"], replace=True)
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"second": b"fresh"}
+
+
+def test_an_agents_disk_writes_files_side_by_side_and_reads_any_range(tmp_path, monkeypatch):
+    monkeypatch.setattr(CopyingDisk, "BUFFER_BYTES", 1 << 14)
+    monkeypatch.setattr(CopyingDisk, "CACHED_BYTES", 1 << 15)
+    disk, rng = CopyingDisk(), random.Random(0)
+    data = rng.randbytes(200_001)
+
+    def interrupted():
+        yield data[:70_001]
+        publish(disk, tmp_path / "inner", [data[::-1]], replace=True)
+        yield data[70_001:]
+
+    publish(disk, tmp_path / "outer", interrupted(), replace=True)
+    assert (tmp_path / "inner").read_bytes() == data[::-1]
+    for _ in range(200):
+        offset, buffer = rng.randrange(210_000), memoryview(bytearray(rng.randrange(60_000)))
+        assert buffer[: disk.read_into(tmp_path / "outer", offset, buffer)] == data[offset : offset + len(buffer)]

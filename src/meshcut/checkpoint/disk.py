@@ -3,10 +3,12 @@
 import contextlib
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import secrets
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -105,33 +107,43 @@ class Disk:
             os.close(file)
 
 
-class UncachedDisk(Disk):
-    """A `Disk` that writes with O_DIRECT, which takes a third of the processor time of the page cache.
+@dataclass
+class _Draft:
+    """A file that an `UncachedDisk` is writing."""
 
-    It copies through one aligned buffer, so it can write only one file at a time.
+    buffer: memoryview
+    filled: int = 0
+    written: int = 0
+
+
+class UncachedDisk(Disk):
+    """A `Disk` that writes with O_DIRECT, which takes a fraction of the processor time of the page cache.
+
+    It copies through one aligned buffer for each open file. With `is_read_again`, the start of each file does go
+    through the cache, so that a small shard is copied to other machines without being read from the disk.
     """
 
     BUFFER_BYTES = 1 << 19
+    CACHED_BYTES = 1 << 25
 
-    def __init__(self) -> None:
-        self._buffer = memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))  # O_DIRECT needs alignment.
-        self._filled = 0
+    def __init__(self, is_read_again: bool = False) -> None:
+        self._cached_bytes = self.CACHED_BYTES if is_read_again else 0
+        self._drafts: dict[int, _Draft] = {}
+        self._idle_buffers: list[memoryview] = []
 
     def create(self, path: Path) -> int:
-        """Creates the file, and turns on O_DIRECT if the file system supports it."""
-        file, self._filled = super().create(path), 0
-        with contextlib.suppress(OSError):  # Not every file system supports it.
-            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        file = super().create(path)
+        self._drafts[file] = _Draft(self._take_buffer())
         return file
 
     def append(self, file: int, data: Bytes) -> None:
         """Copies `data` into the buffer, and writes the buffer each time it fills."""
-        rest = memoryview(data)
+        draft, rest = self._drafts[file], memoryview(data)
         while rest:
-            count = min(len(rest), self.BUFFER_BYTES - self._filled)
-            self._buffer[self._filled : self._filled + count] = rest[:count]
-            rest, self._filled = rest[count:], self._filled + count
-            if self._filled == self.BUFFER_BYTES:
+            count = min(len(rest), self.BUFFER_BYTES - draft.filled)
+            draft.buffer[draft.filled : draft.filled + count] = rest[:count]
+            rest, draft.filled = rest[count:], draft.filled + count
+            if draft.filled == self.BUFFER_BYTES:
                 self._drain(file)
 
     def sync(self, file: int) -> None:
@@ -139,9 +151,24 @@ class UncachedDisk(Disk):
         self._drain(file)
         super().sync(file)
 
+    def close(self, file: int) -> None:
+        self._idle_buffers.append(self._drafts.pop(file).buffer)
+        super().close(file)
+
+    def _take_buffer(self) -> memoryview:
+        """Returns a buffer that is aligned as O_DIRECT needs."""
+        with contextlib.suppress(IndexError):
+            return self._idle_buffers.pop()
+        return memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))
+
     def _drain(self, file: int) -> None:
         """Writes the buffer. O_DIRECT takes only whole blocks, so a ragged end goes through the page cache."""
-        rest, self._filled = self._buffer[: self._filled], 0
+        draft = self._drafts[file]
+        if draft.written == self._cached_bytes:
+            with contextlib.suppress(OSError):  # Not every file system supports it.
+                fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        rest = draft.buffer[: draft.filled]
+        draft.filled, draft.written = 0, draft.written + len(rest)
         try:
             rest = rest[os.write(file, rest) :]
         except OSError as error:
@@ -150,6 +177,48 @@ class UncachedDisk(Disk):
         if rest:  # The data is not a whole number of blocks, as at the end of most files.
             fcntl.fcntl(file, fcntl.F_SETFL, 0)
             super().append(file, rest)
+
+
+class CopyingDisk(UncachedDisk):
+    """The disk of an agent that copies shards. It has no memory bound to keep, and makes large reads with O_DIRECT too.
+
+    Those are of files that are read once from end to end. Workers that restore ask for smaller ranges, and often for
+    the same ones.
+    """
+
+    BUFFER_BYTES = 1 << 22
+    _BLOCK_BYTES = 1 << 12
+
+    def __init__(self) -> None:
+        super().__init__(is_read_again=True)
+
+    def read_into(self, path: Path, offset: int, buffer: memoryview) -> int:
+        count = 0
+        if len(buffer) > self.BUFFER_BYTES // 2 and offset >= self.CACHED_BYTES:
+            with contextlib.suppress(OSError):  # An error that is not about O_DIRECT comes again below.
+                count = self._read_directly(path, offset, buffer)
+        return count if count == len(buffer) else count + super().read_into(path, offset + count, buffer[count:])
+
+    def _read_directly(self, path: Path, offset: int, buffer: memoryview) -> int:
+        file, aligned, count = os.open(path, os.O_RDONLY | os.O_DIRECT), self._take_buffer(), 0
+        try:
+            while rest := buffer[count:]:
+                skipped = (offset + count) % self._BLOCK_BYTES
+                wanted = skipped + len(rest)
+                blocks = aligned[: wanted + -wanted % self._BLOCK_BYTES]
+                if not (data := blocks[skipped : min(os.preadv(file, [blocks], offset + count - skipped), wanted)]):
+                    break
+                rest[: len(data)] = data
+                count += len(data)
+        finally:
+            self._idle_buffers.append(aligned)
+            os.close(file)
+        return count
+
+
+def rotating_buffers(size: int) -> Iterator[memoryview]:
+    """Yields two buffers in turn for ever, so that one can be filled while the other is in use."""
+    return itertools.cycle(memoryview(bytearray(size)) for _ in range(2))
 
 
 def read_whole(disk: Disk, path: Path) -> bytes:

@@ -52,6 +52,13 @@ class BlockingChannel:
             self._socket.shutdown(socket.SHUT_RDWR)  # Wakes a thread that is receiving.
         self._socket.close()
 
+    def detach(self) -> socket.socket:
+        """Ends the channel without a word to the peer, and returns its connection (see bulk.py)."""
+        timeout_s = self._socket.gettimeout()
+        connection = socket.socket(fileno=self._socket.detach())
+        connection.settimeout(timeout_s)
+        return connection
+
     def _read(self, size: int) -> bytearray:
         data, filled = bytearray(min(size, GROWTH_BYTES)), 0
         while filled < size:

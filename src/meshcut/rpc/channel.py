@@ -85,6 +85,15 @@ class Channel:
             self._writer.close()
             self._loop.call_later(LINGER_S, _drop_unsent, self._socket)
 
+    def detach(self) -> socket.socket:
+        """Ends the channel without a word to the peer, and returns its connection (see bulk.py)."""
+        try:
+            connection: socket.socket = self._socket.dup()
+        except OSError as error:
+            raise ChannelClosed(str(error)) from None
+        self._writer.transport.abort()
+        return connection
+
     def __aiter__(self) -> "Channel":
         return self
 

@@ -6,6 +6,7 @@ worker whose snapshot still holds the latest commit restores it without reading 
 """
 
 import contextlib
+import ctypes
 import itertools
 import mmap
 import queue
@@ -26,6 +27,8 @@ from meshcut.runtime.telemetry.timeline import Recorder
 from meshcut.threads import start_helper
 
 _ALIGNMENT_BYTES = 64
+_POPULATE_BYTES = 1 << 24
+_MADV_POPULATE_WRITE = 23
 
 
 def _untouched_blocks(schema: Schema) -> list[np.ndarray]:
@@ -41,6 +44,15 @@ def _untouched_blocks(schema: Schema) -> list[np.ndarray]:
         memory.madvise(mmap.MADV_HUGEPAGE)
     places = zip(schema.leaves, offsets, strict=True)
     return [np.ndarray(leaf.block_shape, leaf.dtype, memory, offset) for leaf, offset in places]
+
+
+def _populate(blocks: Iterable[np.ndarray]) -> None:
+    """Has the kernel provide the blocks' memory, without changing a byte of it. Before Linux 5.14 it does nothing."""
+    madvise = ctypes.CDLL(None).madvise  # Python's own would hold the GIL.
+    for block in blocks:
+        first, stop = block.ctypes.data - block.ctypes.data % mmap.PAGESIZE, block.ctypes.data + block.nbytes
+        for start in range(first, stop, _POPULATE_BYTES):  # A long call would hold up other threads' allocations.
+            madvise(ctypes.c_void_p(start), ctypes.c_size_t(min(_POPULATE_BYTES, stop - start)), _MADV_POPULATE_WRITE)
 
 
 class Snapshot:
@@ -63,8 +75,15 @@ class Snapshot:
         self._on_saved = on_saved
         self._watchdog = watchdog
         self._holds: tuple[int, Save] | None = None
-        self._jobs: queue.SimpleQueue[tuple[int, Save, SaveReport]] = queue.SimpleQueue()
-        start_helper("save", self._write_forever)
+        self._jobs: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._is_prepared = sum(block.nbytes for block in self.blocks) < _POPULATE_BYTES
+        start_helper("save", self._work_forever)
+
+    def prepare(self) -> None:
+        """Takes the snapshot's memory in the background, so that the first save does not wait for its page faults."""
+        if not self._is_prepared:
+            self._is_prepared = True
+            self._jobs.put(lambda: _populate(self.blocks))
 
     def holds(self, rank: int, save: Save) -> bool:
         """Returns whether the blocks are this rank's part of this save."""
@@ -83,7 +102,7 @@ class Snapshot:
         self._holds, self.in_use = (rank, save), True
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
-        self._jobs.put((rank, save, report))
+        self._jobs.put(lambda: self._write(rank, save, report))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
         """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
@@ -91,20 +110,22 @@ class Snapshot:
         self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
         self._holds = rank, checkpoint.commit.save
 
-    def _write_forever(self) -> None:
+    def _work_forever(self) -> None:
         while True:
-            rank, save, report = self._watchdog.take(self._jobs)
-            cpu_began_s = time.thread_time()
-            try:
-                with self._recorder.span("write", save.step):
-                    checksum = self._shards.write(self._schema, save, rank, self.blocks)
-                    share = digest.partial_digest(self._schema, rank, self.blocks)
-                    held = replicas.hash_replicated(self._schema, rank, self.blocks)
-                report = replace(report, checksums={rank: checksum}, partial_digest=share, replicas={rank: held})
-            except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
-                error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
-                report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
-            cost_s = report.cost_s + time.thread_time() - cpu_began_s
-            report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
-            self.in_use = False
-            self._on_saved(Saved(save.generation, report))
+            self._watchdog.take(self._jobs)()
+
+    def _write(self, rank: int, save: Save, report: SaveReport) -> None:
+        cpu_began_s = time.thread_time()
+        try:
+            with self._recorder.span("write", save.step):
+                checksum = self._shards.write(self._schema, save, rank, self.blocks)
+                share = digest.partial_digest(self._schema, rank, self.blocks)
+                held = replicas.hash_replicated(self._schema, rank, self.blocks)
+            report = replace(report, checksums={rank: checksum}, partial_digest=share, replicas={rank: held})
+        except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
+            error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
+            report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
+        cost_s = report.cost_s + time.thread_time() - cpu_began_s
+        report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
+        self.in_use = False
+        self._on_saved(Saved(save.generation, report))

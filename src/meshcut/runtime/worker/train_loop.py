@@ -62,8 +62,7 @@ class Worker:
         self._memory = MemoryGuard(bundle, self._refused_memory)
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
-        # With local disks a shard is read again at once, to be copied, so only then is the page cache of use.
-        agent_link.disk_timer = timer = DiskTimer(checkpoint.Disk() if program.etcd else checkpoint.UncachedDisk())
+        agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=bool(program.etcd)))
         agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._disk = timer.disk
         self._shards = checkpoint.Shards(setup.run_dir, self._disk)
@@ -113,6 +112,7 @@ class Worker:
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
         self._agent_link.tell(m.HasState(generation))
+        self._snapshot.prepare()
         step = start.step
         while True:
             with span("wait", step + 1):
