@@ -7,7 +7,8 @@ import functools
 import hashlib
 import itertools
 import struct
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -63,6 +64,8 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     """The NaNs that training has added to this state, so that a resume does not report them as new."""
     data: DataRecord | None = None
     """Hashes of the corpus, of batch(0), and of the batches up to this step, by which a resume notices other data."""
+    bases: tuple["Commit", ...] = ()
+    """The earlier saves that hold its unchanged pieces, newest first, with the checksums of just the shards that do."""
 
     @staticmethod
     def of(
@@ -79,13 +82,38 @@ class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "e
     @property
     def saves(self) -> tuple[Save, ...]:
         """The saves whose files a reader of this commit needs."""
-        return (self.save,)
+        return self.save, *(base.save for base in self.bases)
+
+    @property
+    def parts(self) -> tuple["Commit", ...]:
+        """The shards that it needs of each of those saves, in the form of a commit that has no bases."""
+        return (msgspec.structs.replace(self, bases=()) if self.bases else self), *self.bases
+
+    @property
+    def by_rank(self) -> tuple[int, ...]:
+        """The checksum of every rank, in order."""
+        return tuple(checksum for (checksum,) in _CHECKSUM.iter_unpack(self.checksums))
 
     @property
     def shards(self) -> dict[int, int]:
         """The checksum of each shard by rank, leaving out the ranks that had nothing to save."""
-        by_rank = enumerate(_CHECKSUM.iter_unpack(self.checksums))
-        return {rank: checksum for rank, (checksum,) in by_rank if checksum != NO_FILE}
+        return {rank: checksum for rank, checksum in enumerate(self.by_rank) if checksum != NO_FILE}
+
+
+class Reused(NamedTuple):
+    """A rank's file of an earlier save, which a later save uses in place of writing the same pieces again."""
+
+    save: Save
+    rank: int
+    checksum: int
+
+
+def bases_of(files: Iterable[Reused], ranks: int) -> tuple[Commit, ...]:
+    """Returns the `Commit.bases` of a save that uses these files."""
+    by_save: dict[Save, list[int]] = defaultdict(lambda: [NO_FILE] * ranks)
+    for file in files:
+        by_save[file.save][file.rank] = file.checksum
+    return tuple(Commit.of(save, by_save[save]) for save in sorted(by_save, reverse=True))
 
 
 class SlurmAllocation(NamedTuple):
@@ -194,6 +222,11 @@ class Checkpoint(msgspec.Struct, frozen=True):
     former: tuple[Machine, ...] = ()
     """The machines that have had ranks or been heirs since the commit. They may have its only copies."""
 
+    @property
+    def parts(self) -> list["Checkpoint"]:
+        """The `Commit.parts`, each of which is copied and healed as if it were a commit."""
+        return [msgspec.structs.replace(self, commit=part) for part in self.commit.parts]
+
 
 class LogExtent(msgspec.Struct, frozen=True):
     """How far a commit log has come. Neither number ever falls, so a log that is behind an earlier extent is damaged.
@@ -238,10 +271,12 @@ class Retained(msgspec.Struct, frozen=True):
     extent: LogExtent = LogExtent()
     """How far the log has come. Collectors note it on disk, so that a truncated log is noticed."""
     protected: tuple[Save, ...] = ()
-    """Commits that are kept although they are older than `oldest`, such as the last before a NaN."""
+    """Saves that are kept although they are older than `oldest`, such as the last before a NaN, or a commit's base."""
     identity: Identity | None = None
     """The log that this summary is of, as of its last entry."""
     milestones: tuple[Milestones, ...] = ()
+    new_base: Save | None = None
+    """The save that the next may add to its bases. It is `latest`, unless that has as many as a commit may have."""
 
     def is_garbage(self, save: Save) -> bool:
         """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""

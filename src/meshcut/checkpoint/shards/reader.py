@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.checkpoint.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
-from meshcut.checkpoint.records import Checkpoint
+from meshcut.checkpoint.records import Checkpoint, Save
 from meshcut.checkpoint.retries import RETRY_DELAYS_S
 from meshcut.checkpoint.shards.schema import LeafLike, Piece, SavedLeaf
 from meshcut.checkpoint.shards.shard_file import ShardFile, Source
@@ -33,7 +33,7 @@ class _Request(NamedTuple):
 
 
 class Reader:
-    """Reads from the shards of one commit. `sources(rank)` gives the copies of a shard, in the order to try them.
+    """Reads from the shards of one commit. `sources(save, rank)` gives the copies of a shard, in the order to try them.
 
     A read raises Damaged if no copy of a shard is intact, and Unreachable if one might be but cannot be read now. The
     caller's buffers then hold nothing of use.
@@ -42,13 +42,13 @@ class Reader:
     uses that many, and keeps every shard open.
     """
 
-    def __init__(self, checkpoint: Checkpoint, sources: Callable[[int], Iterable[Source]], threads: int = 0) -> None:
+    def __init__(self, checkpoint: Checkpoint, sources: Callable[[Save, int], Iterable[Source]], threads: int = 0) -> None:
         self.commit = checkpoint.commit
         self.schema = checkpoint.schema
-        self._checksums = checkpoint.commit.shards
+        self._checksums = {part.save: part.shards for part in checkpoint.commit.parts}
         self._sources = sources
         self._threads = threads
-        self._open: dict[int, ShardFile] = {}
+        self._open: dict[tuple[Save, int], ShardFile] = {}
 
     def read(self, name: str, box: Box, out: np.ndarray) -> None:
         """Reads a box of the leaf `name` into the front of `out`."""
@@ -80,7 +80,8 @@ class Reader:
 
     def verify(self) -> None:
         """Checks that every shard has a copy that is intact to the last byte."""
-        self._use_shards(self._checksums, lambda _, shard: shard.verify())
+        for save, checksums in self._checksums.items():
+            self._use_shards(save, checksums, lambda _, shard: shard.verify())
 
     def _leaf(self, name: str) -> SavedLeaf:
         if name not in self.schema.by_name:
@@ -97,11 +98,16 @@ class Reader:
 
         def fill(rank: int, shard: ShardFile) -> None:
             for piece, request in work[rank]:
-                shard.read(piece, request.box, request.out)
+                if shard.has(piece):
+                    shard.read(piece, request.box, request.out)
+            work[rank] = [each for each in work[rank] if not shard.has(each[0])]
 
-        self._use_shards(work, fill)
+        for save, checksums in self._checksums.items():  # The newest file that has a piece counts (see reuse.py).
+            self._use_shards(save, [rank for rank, wanted in work.items() if wanted and rank in checksums], fill)
+        if lacking := [f"shard {rank} lacks {wanted[0][0].name}" for rank, wanted in work.items() if wanted]:
+            raise Damaged(explain_damage(self.commit.step, lacking[:_SHARDS_NAMED]))
 
-    def _use_shards(self, ranks: Collection[int], use: Callable[[int, ShardFile], None]) -> None:
+    def _use_shards(self, save: Save, ranks: Collection[int], use: Callable[[int, ShardFile], None]) -> None:
         """Calls `use` on a good copy of each shard. It goes on past a lost shard, so that all of them are named.
 
         Every copy is tried before any waiting. A shard is read a second time before it is called damaged, since a bit
@@ -109,7 +115,8 @@ class Reader:
         """
 
         def in_turn(ranks: Iterable[int]) -> dict[int, dict[str, Exception]]:
-            return {rank: faults for rank in ranks if (faults := self._use_a_copy(rank, functools.partial(use, rank)))}
+            tried = ((rank, self._use_a_copy(save, rank, functools.partial(use, rank))) for rank in ranks)
+            return {rank: faults for rank, faults in tried if faults}
 
         def attempt(ranks: Collection[int]) -> dict[int, dict[str, Exception]]:
             if min(self._threads, len(ranks)) < 2:
@@ -128,25 +135,25 @@ class Reader:
         if lost:
             raise _error_for(self.commit.step, lost)
 
-    def _use_a_copy(self, rank: int, use: Callable[[ShardFile], None]) -> dict[str, Exception]:
+    def _use_a_copy(self, save: Save, rank: int, use: Callable[[ShardFile], None]) -> dict[str, Exception]:
         """Calls `use` on each copy until one works. If none does, it returns the fault of each by its place."""
-        if rank in self._open:
+        if (save, rank) in self._open:
             try:
-                use(self._open[rank])
+                use(self._open[save, rank])
                 return {}
             except (BadCopy, ChannelClosed):
-                del self._open[rank]
+                del self._open[save, rank]
         faults: dict[str, Exception] = {}
-        for source in self._sources(rank):
+        for source in self._sources(save, rank):
             try:
-                shard = ShardFile(source, self._checksums[rank])
+                shard = ShardFile(source, self._checksums[save][rank])
                 use(shard)
             except (BadCopy, ChannelClosed) as fault:
                 faults[source.place] = fault
                 continue
             if len(self._open) >= OPEN_SHARDS and not self._threads:
                 del self._open[next(iter(self._open))]
-            self._open[rank] = shard
+            self._open[save, rank] = shard
             return {}
         return faults
 

@@ -21,7 +21,8 @@ class Holders:
         later = [*(current.machines if current else ()), *(latest.former if latest else ())]
         self._heirs = [name for name in dict.fromkeys(one.name for one in later) if name not in self._writers]
         """The machines that have had ranks since the commit. They may have fetched copies, or be writing the next."""
-        shards = [written.holders(rank) for rank in latest.commit.shards] if latest and written else []
+        ranks = {rank for part in latest.commit.parts for rank in part.shards} if latest else set()
+        shards = [written.holders(rank) for rank in sorted(ranks)] if written else []
         named = ([machine.name for machine in machines if machine.name in cluster] for machines in shards)
         self._by_shard = [names for names in named if names]
         """The holders of each shard. A machine that is not Slurm's can only be left to the run to look for."""

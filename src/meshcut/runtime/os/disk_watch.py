@@ -12,6 +12,7 @@ from meshcut.runtime.os import processes
 
 T = TypeVar("T")
 
+POLL_S = 0.01
 MIN_PROGRESS_CPU_S = 0.002
 """A thread that only wakes to go back to sleep uses less processor time than this between two heartbeats."""
 
@@ -75,6 +76,12 @@ class WriterWatchdog:
             self._ticks += 1
             with contextlib.suppress(queue.Empty):
                 return jobs.get(timeout=self._heartbeat_s / 2)
+
+    def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Lets the watched thread wait for other machines, which is no hang of its own."""
+        while not condition():
+            self._ticks += 1
+            time.sleep(POLL_S)
 
     def hung_s(self) -> float:
         """Returns a lower bound on how long the thread has been hung. Another thread calls this with each heartbeat."""

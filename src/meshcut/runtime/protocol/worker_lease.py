@@ -19,6 +19,7 @@ A worker that has aborted never regains a lease in the same generation.
 
 from msgspec.structs import replace
 
+from meshcut.checkpoint import Save
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, StepDone, Timing
 
@@ -62,6 +63,14 @@ class WorkerLease:
         if lease is None or step not in lease.saves:
             return False
         return self._last_save != (lease.generation, step, lease.save_retries)
+
+    def awaits_commit(self, save: Save) -> bool:
+        """Returns whether a save of the current generation has been neither committed nor given up."""
+        return self.current is not None and self.holds(save.generation) and save.step in self.current.saves
+
+    def may_be_base(self, save: Save) -> bool:
+        """Returns whether a save is committed, and the next may leave out what that one holds."""
+        return self.current is not None and self.current.new_base == save
 
     def handle(self, now: float, event: LeaseEvent) -> list[Effect]:
         """Applies one event or message, and returns the effects that the caller must carry out in order."""

@@ -14,7 +14,7 @@ import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
@@ -143,6 +143,10 @@ class AgentLink:
             if had_backlog and not self.has_backlog:
                 self._changed.notify_all()
 
+    def record(self, event: str, fields: dict[str, Any]) -> None:
+        """Adds an event to this machine's history."""
+        append_lines(self._setup.run_dir, encode_event(event, fields), self._run_id)
+
     def apply(self, event: LeaseEvent) -> None:
         """Passes an event to the lease's state machine, and carries out the effects."""
         with self._changed:
@@ -156,7 +160,7 @@ class AgentLink:
                         if not self.device.survives_abort:
                             self._restart_at = min(self._restart_at, time.monotonic() + RESTART_GRACE_S)
                     case Record(name, fields):
-                        append_lines(self._setup.run_dir, encode_event(name, fields), self._run_id)
+                        self.record(name, fields)
             if (lease := self.lease.current) is not before:
                 if lease and self.device:
                     self.device.extend_lease(max(lease.lease_until, lease.limit))

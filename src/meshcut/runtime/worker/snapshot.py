@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
 from meshcut.checkpoint.failures import DiskFull
 from meshcut.checkpoint.shards import digest, replicas
+from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.rpc import Secret
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import WriterWatchdog
@@ -93,16 +94,16 @@ class Snapshot:
         """Marks the blocks as holding no save. Call it before using them as a buffer for something else."""
         self._holds = None
 
-    def save(self, rank: int, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float) -> None:
+    def save(self, writer: ShardWriter, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float) -> None:
         """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
-        began_at = time.monotonic()
+        rank, began_at = writer.rank, time.monotonic()
         self.forget()
         for block, source in zip(self.blocks, state, strict=True):
             np.copyto(block, source)
         self._holds, self.in_use = (rank, save), True
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
-        self._jobs.put(lambda: self._write(rank, save, report))
+        self._jobs.put(lambda: self._write(writer, save, report))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
         """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
@@ -114,14 +115,14 @@ class Snapshot:
         while True:
             self._watchdog.take(self._jobs)()
 
-    def _write(self, rank: int, save: Save, report: SaveReport) -> None:
-        cpu_began_s = time.thread_time()
+    def _write(self, writer: ShardWriter, save: Save, report: SaveReport) -> None:
+        rank, cpu_began_s = writer.rank, time.thread_time()
         try:
             with self._recorder.span("write", save.step):
-                checksum = self._shards.write(self._schema, save, rank, self.blocks)
+                checksum, reused = writer.write(save, self.blocks)
                 share = digest.partial_digest(self._schema, rank, self.blocks)
                 held = replicas.hash_replicated(self._schema, rank, self.blocks)
-            report = replace(report, checksums={rank: checksum}, partial_digest=share, replicas={rank: held})
+            report = replace(report, checksums={rank: checksum}, reused=reused, partial_digest=share, replicas={rank: held})
         except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
             error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))

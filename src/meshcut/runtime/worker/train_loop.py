@@ -23,6 +23,7 @@ import numpy as np
 from meshcut import checkpoint
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import Block, Device
+from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.errors import BadInput, MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
 from meshcut.runtime.input.ring import BatchReader, BatchRing
@@ -63,11 +64,11 @@ class Worker:
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
         agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=bool(program.etcd)))
-        agent_link.saver = watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
+        agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._disk = timer.disk
         self._shards = checkpoint.Shards(setup.run_dir, self._disk)
         self._shards.is_shared = not program.etcd
-        self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, watchdog)
+        self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
 
     def serve(self) -> None:
         """Takes part in one generation after another. It never returns."""
@@ -113,6 +114,7 @@ class Worker:
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
         self._agent_link.tell(m.HasState(generation))
         self._snapshot.prepare()
+        writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
         step = start.step
         while True:
             with span("wait", step + 1):
@@ -120,7 +122,8 @@ class Worker:
             if turn == "save":
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
-                    self._snapshot.save(rank, checkpoint.Save(generation, step), views, self._sent_bytes, self._busy_s)
+                    save = checkpoint.Save(generation, step)
+                    self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s)
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
@@ -241,6 +244,16 @@ class Worker:
         if lease := self._agent_link.lease.current:
             self._agent_link.apply(m.Failed(lease.generation, msgspec.structs.replace(fault, suspect=self._rank)))
         self._agent_link.tell(m.NeedsRestart())
+
+    def _may_be_base(self, save: checkpoint.Save) -> bool:
+        """Waits, on the thread that saves, to hear what has become of an earlier save."""
+        lease = self._agent_link.lease
+        self._watchdog.wait_until(lambda: not lease.awaits_commit(save))
+        return lease.may_be_base(save)
+
+    def _report_damage(self, save: checkpoint.Save, reason: str) -> None:
+        if self._shards.is_shared:  # With local disks the agent fetches the file again, or has yet to fetch it.
+            self._agent_link.record("damaged", {"step": save.step, "reason": reason})
 
     def _saved(self, saved: m.Saved) -> None:
         self._check_memory(saved.generation, saved.report.process_bytes)

@@ -1,0 +1,157 @@
+"""Leaves out of a shard the pieces that have not changed, such as frozen weights.
+
+A commit then names the earlier saves that hold those pieces, its bases. A reader takes each piece from the newest of a
+rank's files that has it:
+
+    save of step 100    frozen  adapter      the commit names no base
+    save of step 200            adapter      the commit names step 100
+    save of step 300            adapter      the commit names step 100
+
+A save may use only the latest commit's own files and bases. So a file that no kept commit uses is never used again,
+and a collector whose view is out of date still does no harm.
+
+Sameness is measured and never assumed: it takes an equal 128-bit hash, under a random seed, of all of a piece's bytes.
+Each save also checks its bases, and writes afresh what a damaged one held.
+"""
+
+import secrets
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
+from meshcut.checkpoint.records import Checkpoint, Reused, Save
+from meshcut.checkpoint.shards import shard_file
+from meshcut.checkpoint.shards.schema import Piece, Schema
+from meshcut.checkpoint.shards.shard_file import ShardFile
+from meshcut.checkpoint.shards.shards import Shards
+
+MIN_BYTES, MIN_SHARE = 1 << 16, 1 / 8
+"""A file is kept whole for as long as it is used, so it is used only for this much, and for this share of its size."""
+SCRUB_BYTES, SCRUB_SHARE = 1 << 24, 1 / 16
+"""Each save reads the next part of every base, by the larger of these, since decay leaves a file's version as it is."""
+
+
+class Written(NamedTuple):
+    """What a rank has saved."""
+
+    checksum: int
+    reused: tuple[Reused, ...]
+    """The files that hold its other pieces."""
+
+
+@dataclass
+class _File:
+    """One of the rank's files, which may serve as a base."""
+
+    save: Save
+    checksum: int
+    hashes: dict[str, int] | None = None
+    """The hash of each piece by name, as of when the file had `version`. It is None until the file has been read."""
+    version: str | None = None
+    scrubbed_bytes: int = 0
+
+
+class ShardWriter:
+    """Writes one rank's shards in one generation, which began with the commit `resumed`.
+
+    `may_be_base(save)` waits until an earlier save is committed or has failed, and returns whether it may be used.
+    `on_damage` is told of a base that is damaged.
+    """
+
+    def __init__(
+        self,
+        shards: Shards,
+        schema: Schema,
+        rank: int,
+        resumed: Checkpoint | None,
+        may_be_base: Callable[[Save], bool],
+        on_damage: Callable[[Save, str], None],
+    ) -> None:
+        self.rank = rank
+        self._shards = shards
+        self._schema = schema
+        self._may_be_base = may_be_base
+        self._on_damage = on_damage
+        self._seed = secrets.randbits(64)
+        self._last_save = resumed.commit.save if resumed else None
+        self._own: _File | None = None
+        self._bases: list[_File] = []
+        self._unchanged: set[str] = set()
+        """The last save's own file, its bases with the newest first, and the names of the pieces that it left out."""
+        for part in resumed.commit.parts if resumed and resumed.schema == schema else ():
+            if checksum := part.shards.get(rank):
+                self._bases.append(_File(part.save, checksum))
+        if self._bases and self._bases[0].save == self._last_save:
+            self._own = self._bases.pop(0)
+
+    def write(self, save: Save, blocks: Sequence[np.ndarray]) -> Written:
+        """Durably saves those of the rank's pieces that no base holds, or raises SaveFailed."""
+        pieces = list(self._schema.cut(self.rank, blocks))
+        if sum(array.nbytes for _, array in pieces) < MIN_BYTES:
+            return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
+        hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
+        if save != self._last_save:  # Another try must write the same bytes, since either's report may be committed.
+            self._bases, self._unchanged = self._choose_bases(pieces, hashes)
+            self._last_save, self._own = save, None
+        checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
+        if checksum != shard_file.NO_FILE:
+            written = {name: value for name, value in hashes.items() if name not in self._unchanged}
+            self._own = _File(save, checksum, written, self._shards.local_copy(save, self.rank).version())
+        return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
+
+    def _choose_bases(
+        self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
+    ) -> tuple[list[_File], set[str]]:
+        """Returns the files to use, and the names of the pieces that a reader will find in them."""
+        bases, unchanged = [], set()
+        for file in filter(None, (self._own, *self._bases)):
+            try:
+                same = self._worth_using(file, pieces, hashes)
+            except UnreadableCopy:
+                continue
+            except BadCopy as fault:
+                self._on_damage(file.save, f"{self._shards.local_copy(file.save, self.rank).place} {fault}")
+                continue
+            if same and file.hashes:
+                bases.append(file)
+                unchanged |= same
+                pieces = [each for each in pieces if each[0].name not in file.hashes]  # A reader would stop here.
+        return bases, unchanged
+
+    def _worth_using(self, file: _File, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> set[str]:
+        """Returns the pieces that a file holds unchanged, if they are enough. It raises BadCopy if it is not intact."""
+
+        def unchanged() -> dict[str, int]:
+            known = file.hashes or {}
+            return {piece.name: array.nbytes for piece, array in pieces if known.get(piece.name) == hashes[piece.name]}
+
+        if file.hashes is not None and sum(unchanged().values()) < MIN_BYTES:
+            return set()
+        if file is self._own and not self._may_be_base(file.save):
+            return set()
+        copy = self._shards.local_copy(file.save, self.rank)
+        version = copy.version()  # It is taken first, so that it cannot hide a change during the check.
+        shard = ShardFile(copy, file.checksum)
+        if file.hashes is None:
+            likely_bytes = sum(array.nbytes for piece, array in pieces if shard.seems_to_hold(piece, array))
+        else:
+            likely_bytes = sum(unchanged().values())
+        if likely_bytes < max(MIN_BYTES, MIN_SHARE * shard.size):
+            return set()
+        copy.drop_cache()
+        if version is None or version != file.version:
+            file.hashes, file.version = shard.hash_pieces(self._seed), version
+        else:
+            length = max(SCRUB_BYTES, int(SCRUB_SHARE * shard.size))
+            file.scrubbed_bytes = shard.verify_from(file.scrubbed_bytes, length) % shard.size
+        return set(unchanged())
+
+    def _hash(self, piece: Piece, array: np.ndarray) -> int:
+        running = xxhash.xxh3_128(seed=self._seed)
+        for part in shard_file.bytes_of(piece, array):
+            running.update(part)
+        return running.intdigest()
