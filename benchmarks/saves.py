@@ -91,9 +91,7 @@ def large(folder: Path, args: argparse.Namespace) -> None:
     print(f"the disk takes {disk_rate:.0f} MB/s, synced; the export ran at {total_mb / export_s:.0f} MB/s and is right")
     print(f"longest step during a save: {longest_s / median_s:.1f} times the median of {median_s:.3f} s")
     each, rate = ", ".join(f"{rate:.0f}" for rate in rates), statistics.median(rates)
-    print(
-        f"commit of {total_mb / 1000:.1f} GB: {rate:.0f} MB/s, {rate / disk_rate:.0%} of the disk's (each: {each})"
-    )
+    print(f"commit of {total_mb / 1000:.1f} GB: {rate:.0f} MB/s, {rate / disk_rate:.0%} of the disk's (each: {each})")
 
 
 def adapter(folder: Path, args: argparse.Namespace) -> None:

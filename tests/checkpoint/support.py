@@ -165,6 +165,9 @@ class FragileDisk(checkpoint.Disk):
     def size(self, path):
         return len(self._node(path).now)
 
+    def version(self, path):
+        return str(hash(bytes(self._node(path).now)))
+
     def link(self, old, new):
         self._change()
         self._add(new, self._node(old))

@@ -25,9 +25,11 @@ from tests.simulation.schedules import (
     draw,
     draw_crowded,
     draw_drains,
+    draw_frozen,
     draw_lasting,
     play_crowded_seed,
     play_drain_seed,
+    play_frozen_seed,
     play_lasting_seed,
     play_seed,
     play_stall_seed,
@@ -39,6 +41,7 @@ KINDS = {
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
     "lasting": (draw_lasting, play_lasting_seed),
     "crowded": (draw_crowded, play_crowded_seed),
+    "frozen": (draw_frozen, play_frozen_seed),
     "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
@@ -121,6 +124,7 @@ if __name__ == "__main__":
     parser.set_defaults(kind="usual")
     additions = {"stalls": "stuck disks and hung saving threads", "lasting": "faults that are never undone"}
     additions |= {"drains": "drains, rolling replacements and lost racks", "crowded": "machines, up to 32"}
+    additions |= {"frozen": "leaves that seldom change, so that commits use earlier saves"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

@@ -9,9 +9,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from meshcut import checkpoint
-from meshcut.checkpoint.shards import shard_file
+from meshcut.checkpoint.shards import reuse, shard_file
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import leaf
+
+SLOW_WORDS = reuse.MIN_BYTES // 4
 
 
 def initial(rank: int) -> int:
@@ -25,10 +27,16 @@ def advance(own: int, total: int) -> int:
 
 
 @functools.cache
-def schema(ranks: int) -> checkpoint.Schema:
+def schema(ranks: int, periods: tuple[int, ...] = ()) -> checkpoint.Schema:
     """Returns the schema with which the state is saved."""
     mesh = Mesh.of({"data": ranks})
-    return checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data")])
+    slow = (leaf(mesh, f"slow{index}", (ranks, SLOW_WORDS), "uint32", "data") for index in range(len(periods)))
+    return checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data"), *slow])
+
+
+def slow_blocks(periods: tuple[int, ...], rank: int, step: int) -> list[np.ndarray]:
+    """Returns a rank's blocks of the leaves that seldom change. Ranks change at different steps, and change back."""
+    return [np.full((1, SLOW_WORDS), (step + rank) // period % 2 + 2 * rank, np.uint32) for period in periods]
 
 
 @functools.cache

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
 from meshcut.checkpoint.failures import DiskFull
+from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -237,12 +238,15 @@ class WorkerProcess(ChildProcess):
         self._all_reduce(generation, -1, 0)  # Connecting.
         state = self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
         self.tell(m.HasState(generation))
+        writer = ShardWriter(
+            self._shards, self.world.schema, rank, start.checkpoint, self._may_be_base, lambda *_: None
+        )
         step = start.step
         while True:
             if self._await_turn(generation, step) == "save":
                 self._snapshot[0], self._snapshot_of = state, (rank, Save(generation, step))
                 self._saving = True
-                self.start_thread(self._write, rank, Save(generation, step))
+                self.start_thread(self._write, writer, Save(generation, step))
                 continue
             step += 1
             if step == self.world.raises_at:
@@ -289,23 +293,31 @@ class WorkerProcess(ChildProcess):
             self._wait(lambda: not self._saving, generation)
             self._snapshot_of = None
             peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
-            reader = Reader(checkpoint, lambda shard: self._shards.sources(checkpoint, peers, shard))
-            reader.read_blocks(self.world.schema.leaves, rank, [self._snapshot])
+            reader = Reader(checkpoint, lambda *shard: self._shards.sources(checkpoint, peers, *shard))
+            slow = [np.empty(leaf.block_shape, leaf.dtype) for leaf in self.world.schema.leaves[1:]]
+            reader.read_blocks(self.world.schema.leaves, rank, [self._snapshot, *slow])
+            self.world.oracle.read_slow(rank, checkpoint.commit.step, slow)
             self._snapshot_of = rank, checkpoint.commit.save
         return int(self._snapshot[0])
 
     # The saving thread.
 
-    def _write(self, rank: int, save: Save) -> None:
+    def _may_be_base(self, save: Save) -> bool:
+        while self.lease.awaits_commit(save):
+            sleep(0.1)
+        return self.lease.may_be_base(save)
+
+    def _write(self, writer: ShardWriter, save: Save) -> None:
         while self.saver_hangs:
             sleep(self.world.timing.wakeup_s)
-        checksums, error, is_full = {}, None, False
+        rank, checksums, reused, error, is_full = writer.rank, {}, (), None, False
+        slow = arithmetic.slow_blocks(self.world.setup.periods, rank, save.step)
         try:
-            checksums[rank] = self._shards.write(self.world.schema, save, rank, [self._snapshot])
+            checksums[rank], reused = writer.write(save, [self._snapshot, *slow])
         except SaveFailed as failure:
             error, is_full = str(failure), isinstance(failure, DiskFull)
-        share = digest.partial_digest(self.world.schema, rank, [self._snapshot])
+        share = digest.partial_digest(arithmetic.schema(self.world.setup.ranks), rank, [self._snapshot])
         self._saving = False
         report = m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share, is_disk_full=is_full)
-        self.tell(m.Saved(save.generation, report))
+        self.tell(m.Saved(save.generation, replace(report, reused=reused)))
         self.thread.unpark()

@@ -4,7 +4,9 @@ import math
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshcut.checkpoint import Commit, Reader, Save, Shards
+import numpy as np
+
+from meshcut.checkpoint import Commit, Damaged, Reader, Save, Shards
 from meshcut.checkpoint.log import entries
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -26,6 +28,10 @@ class Violation(AssertionError):
     def __init__(self, promise: str, detail: str) -> None:
         super().__init__(f"{promise}: {detail}")
         self.promise = promise
+
+
+def _paths(shards: Shards, parts: tuple[Commit, ...]) -> list[Path]:
+    return [shards.path(part.save, rank) for part in parts for rank in part.shards]
 
 
 class Oracle:
@@ -52,6 +58,10 @@ class Oracle:
         if state != arithmetic.undisturbed(self.world.setup.ranks, step)[rank]:
             raise Violation("same bits", f"rank {rank} has the wrong state after step {step}")
 
+    def read_slow(self, rank: int, step: int, blocks: list[np.ndarray]) -> None:
+        if not np.array_equal(blocks, arithmetic.slow_blocks(self.world.setup.periods, rank, step)):
+            raise Violation("same bits", f"rank {rank} has a leaf of another step than {step}")
+
     # Fencing.
 
     def log_answered(self, answer: s.GenerationBegun | s.Committed) -> None:
@@ -68,7 +78,8 @@ class Oracle:
             elif (entry.head.generation, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
             body, ranks = entry.body, self.world.setup.ranks
-            if isinstance(body, Commit) and body.shards != arithmetic.shards(ranks, body.step):
+            is_predictable = isinstance(body, Commit) and not self.world.setup.periods
+            if is_predictable and body.shards != arithmetic.shards(ranks, body.step):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
             if isinstance(body, Commit):
                 if self._kept and self.reported_step < self._kept[-1].step < body.step:
@@ -107,13 +118,14 @@ class Oracle:
         index = backend.last()
         while not world.setup.copies and not world.shared_disk.is_durable(Path(backend.place(index))):
             index -= 1
-        latest = entries.decode(backend.read(index), index).head.latest
+        head = entries.decode(backend.read(index), index).head
+        latest = head.latest
         if latest is None or latest.step < self.reported_step:
             raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
         shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
         holders = world.machines.values()
-        for rank in range(world.setup.ranks):
-            path = shards.path(latest, rank)
+        bases = entries.decode(backend.read(head.latest_at), head.latest_at).body.bases
+        for path in (*(shards.path(latest, rank) for rank in range(world.setup.ranks)), *_paths(shards, bases)):
             if len({each.failure_domain for each in holders if each.disk.is_durable(path)}) < needed:
                 raise Violation("durability", f"{path} is synced in fewer than {needed} domains")
 
@@ -122,7 +134,7 @@ class Oracle:
         world, shards = self.world, Shards(self.world.run_dir)
         others = [other for other in world.machines.values() if other is not machine]
         for commit in world.open_log().commits:
-            for path in filter(machine.disk.is_durable, (shards.path(commit.save, rank) for rank in commit.shards)):
+            for path in filter(machine.disk.is_durable, _paths(shards, commit.parts)):
                 domains = {other.failure_domain for other in others if other.disk.is_durable(path)}
                 if len(domains) < world.setup.copies - self.disks_lost:
                     raise Violation("durability", f"{machine.name} has left, and {path} is in {len(domains)} domains")
@@ -133,9 +145,21 @@ class Oracle:
         self.committed(outcome.committed_step, outcome.state_digest)
         checkpoint = world.open_log().checkpoint()
         shards = [Shards(world.run_dir, disk) for disk in world.disks]
-        reader = Reader(checkpoint, lambda rank: (on.local_copy(checkpoint.commit.save, rank) for on in shards))
+
+        def sources(save: Save, rank: int) -> list:
+            return [on.local_copy(save, rank) for on in shards]
+
+        reader = Reader(checkpoint, sources)
         if reader.read_whole("state").tolist() != arithmetic.undisturbed(world.setup.ranks, world.setup.last_step):
             raise Violation("same bits", "the last commit is not the undisturbed run's")
+        for commit in world.open_log().commits if world.setup.periods else ():
+            reader = Reader(world.open_log().checkpoint(commit.step), sources)
+            try:
+                slow = [reader.read_whole(leaf.name) for leaf in world.schema.leaves[1:]]
+            except Damaged as error:
+                raise Violation("durability", str(error)) from None
+            for rank in range(world.setup.ranks):
+                self.read_slow(rank, commit.step, [leaf[rank : rank + 1] for leaf in slow])
 
     # Every running worker aborts in time.
 

@@ -351,6 +351,19 @@ def play_drain_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(*draw_drains(seed), seed, history)
 
 
+def draw_frozen(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw` and `draw_drains` in turn, with leaves that seldom or never change, so that commits have bases."""
+    (setup, schedule), random = (draw, draw_drains)[seed % 2](seed), Random(f"frozen {seed}")
+    periods = tuple(random.choices((2, 3, 5, 8, 1000, 1000), k=random.randint(1, 3)))
+    keep, keep_every = random.choice((1, 2, "auto", None)), random.choice((None, None, 3, 4))
+    return replace(setup, periods=periods, keep=keep, keep_every=keep_every, last_step=setup.last_step + 3), schedule
+
+
+def play_frozen_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_frozen` draws."""
+    return play(*draw_frozen(seed), seed, history)
+
+
 def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Like `play_seed`, with a slow machine and a spare. The faults begin as the machine is reported or gives way."""
     setup, (first, *others) = draw(seed)

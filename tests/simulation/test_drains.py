@@ -45,7 +45,7 @@ class Drained(Racks):
             saved = log.checkpoint(commit.step)
             named = (*saved.current.machines, *saved.written.machines, *saved.former)
             disks = [Shards(self.run_dir, self.machines[machine.name].disk) for machine in named]
-            reader = Reader(saved, lambda rank, at=commit.save, on=disks: (one.local_copy(at, rank) for one in on))
+            reader = Reader(saved, lambda at, rank, on=disks: (one.local_copy(at, rank) for one in on))
             assert reader.read_whole("state").tolist() == arithmetic.undisturbed(self.setup.ranks, commit.step)
 
 

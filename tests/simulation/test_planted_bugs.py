@@ -8,6 +8,7 @@ import pytest
 
 from meshcut.checkpoint import CommitLog, CopyService, Retained
 from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.checkpoint.shards.store import FileStore
 from meshcut.runtime.protocol import Coordinator, WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
@@ -18,7 +19,13 @@ from meshcut.runtime.protocol.coordinator.training import Training
 from tests.simulation import coordinator, faults
 from tests.simulation.copies import Copies, SimulatedPeers
 from tests.simulation.oracle import Violation
-from tests.simulation.schedules import play_at_every_write, play_drain_seed, play_flags_seed, play_seed
+from tests.simulation.schedules import (
+    play_at_every_write,
+    play_drain_seed,
+    play_flags_seed,
+    play_frozen_seed,
+    play_seed,
+)
 
 MOST_SEEDS = 2000
 """As many as CI plays."""
@@ -106,9 +113,7 @@ def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatc
 
 
 def test_the_simulator_catches_a_leader_that_keeps_fewer_commits_than_the_log_says(monkeypatch):
-    plant(
-        monkeypatch, CommitLog, "commit", "self._oldest_after(commit.save, keep)", "self._oldest_after(commit.save, 2)"
-    )
+    plant(monkeypatch, CommitLog, "commit", "self._oldest_after(commit, keep)", "self._oldest_after(commit, 2)")
     with pytest.raises(Violation, match="retires"):
         for seed in range(MOST_SEEDS):
             play_flags_seed(seed)
@@ -138,3 +143,20 @@ def test_the_simulator_catches_among_drains_and_lost_racks(name, monkeypatch):
     with pytest.raises(Violation, match="durability"):
         for seed in range(MOST_SEEDS):
             play_drain_seed(seed)
+
+
+REUSE_BUGS = {
+    "the base of a recent commit is collected": (CommitLog, "_with_bases", "set(oldest.saves[1:])", "set()"),
+    "the base of an older commit is collected": (CommitLog, "_with_bases", "Commit).saves[1:]", "Commit).saves[:0]"),
+    "the base of a milestone is collected": (CommitLog, "commit", "*commit.saves[1:]", ""),
+    "a save that has failed is used": (WorkerLease, "may_be_base", "self.current.new_base == save", "True"),
+    "an older base is used behind a newer one": (ShardWriter, "_choose_bases", "not in file.hashes", "not in same"),
+}
+
+
+@pytest.mark.parametrize("name", REUSE_BUGS)
+def test_the_simulator_catches_among_leaves_that_seldom_change(name, monkeypatch):
+    plant(monkeypatch, *REUSE_BUGS[name])
+    with pytest.raises((Violation, ValueError), match=r"durability|same bits|progress|latest commit does not"):
+        for seed in range(MOST_SEEDS):
+            play_frozen_seed(seed)

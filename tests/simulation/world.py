@@ -66,6 +66,8 @@ class Setup:
     drain_s: float = 0.0
     """The agents' --drain-wait. Unless a machine is to be replaced, a user who stops its agent starts it again."""
     links: ExpectedLinks | None = None
+    periods: tuple[int, ...] = ()
+    """The state has one more leaf for each of these, which changes only once in that many steps."""
     is_metered: bool = False
     """Whether the coordinators' work takes time, as work.py counts it."""
     attended: bool = True
@@ -169,7 +171,7 @@ class World:
         self.pids = itertools.count(1)
         self.network = Network(self.random, setup.latency_s)
         self.data_plane = arithmetic.DataPlane(setup.ranks)
-        self.schema = arithmetic.schema(setup.ranks)
+        self.schema = arithmetic.schema(setup.ranks, setup.periods)
         self.oracle = Oracle(self)
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()

@@ -18,7 +18,7 @@ from meshcut.runtime.telemetry.events import Event
 
 BAR_WIDTH = 36
 LEVELS = "▁▂▃▄▅▆▇█"
-STYLES = {"failure": "red", "save_failed": "red", "waiting": "yellow", "slow": "yellow"}
+STYLES = {"failure": "red", "save_failed": "red", "damaged": "red", "waiting": "yellow", "slow": "yellow"}
 
 
 class Sparkline:

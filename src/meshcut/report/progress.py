@@ -67,6 +67,8 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"Checking the earlier batches in the background: {checked:,} of {count:,}."
         case "retired":
             return f"The older commit of step {event['step']} was given up, to make room on a full disk."
+        case "damaged":
+            return f"{event['reason']}. The commits from step {event['step']} on may need that file. New ones will not."
         case "save_failed":
             return f"Step {event['step']} was not saved: {event['reason']}"
     return None

@@ -16,6 +16,9 @@ RECENT_COMMITS = 2
 OLDER_COMMITS = 4
 """By default a run keeps this many of each."""
 
+MAX_BASES = 4
+"""A commit may use this many earlier saves (see shards/reuse.py). Each keeps a whole save on disk."""
+
 Located = tuple[int, Save]
 """The index of a commit's entry, and its save."""
 

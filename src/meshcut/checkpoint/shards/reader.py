@@ -42,7 +42,9 @@ class Reader:
     uses that many, and keeps every shard open.
     """
 
-    def __init__(self, checkpoint: Checkpoint, sources: Callable[[Save, int], Iterable[Source]], threads: int = 0) -> None:
+    def __init__(
+        self, checkpoint: Checkpoint, sources: Callable[[Save, int], Iterable[Source]], threads: int = 0
+    ) -> None:
         self.commit = checkpoint.commit
         self.schema = checkpoint.schema
         self._checksums = {part.save: part.shards for part in checkpoint.commit.parts}

@@ -95,6 +95,9 @@ class LogKeeper:
         if missing := self._shards.find_missing(save, request.checksums):
             rank, reason = missing
             return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}")
+        for base in request.bases:
+            if missing := self._shards.find_missing(base.save, base.by_rank):
+                return s.ShardMissing(*missing)
         return None
 
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:

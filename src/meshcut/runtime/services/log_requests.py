@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterable
 
 from meshcut.checkpoint import (
+    Commit,
     CommitLog,
     LogUnavailable,
     Placement,
@@ -62,10 +63,10 @@ def answer(
         case s.RecordHeirs(heirs):
             log.record_heirs(heirs.placement.machines)
             return s.HeirsRecorded(heirs)
-        case s.WriteCommit(step, checksums, digest, nans, data, room):
+        case s.WriteCommit(step, checksums, digest, nans, data, room, bases):
             policy = Policy.of(log.run)
             recent, older = policy.kept_commits
-            log.commit(step, checksums, recent, digest, nans, data, older, policy.keep_every, room)
+            log.commit(step, checksums, recent, digest, nans, data, older, policy.keep_every, room, bases)
             return s.Committed(_state_of(log))
         case s.BeginAudit(asked):
             task = take_up_audit(log, asked)
@@ -107,12 +108,13 @@ def check_copies(
     log.await_store()
     placement = log.placement
     assert placement
-    question = ShowCopies(Save(log.generation, request.step), request.checksums, log.run_id)
-    shortfall = recount(placement, question, ask(placement, question) if is_running() else ())
-    if not is_running():
-        return s.CopiesUnconfirmed(0, "the generation has failed")
-    if shortfall:
-        return (s.ShardMissing if shortfall.is_certain else s.CopiesUnconfirmed)(shortfall.rank, shortfall.reason)
+    for part in (*request.bases, Commit.of(Save(log.generation, request.step), request.checksums)):
+        question = ShowCopies(part.save, part.by_rank, log.run_id)
+        shortfall = recount(placement, question, ask(placement, question) if is_running() else ())
+        if not is_running():
+            return s.CopiesUnconfirmed(0, "the generation has failed")
+        if shortfall:
+            return (s.ShardMissing if shortfall.is_certain else s.CopiesUnconfirmed)(shortfall.rank, shortfall.reason)
     return None
 
 

@@ -94,7 +94,9 @@ class Snapshot:
         """Marks the blocks as holding no save. Call it before using them as a buffer for something else."""
         self._holds = None
 
-    def save(self, writer: ShardWriter, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float) -> None:
+    def save(
+        self, writer: ShardWriter, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float
+    ) -> None:
         """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
         rank, began_at = writer.rank, time.monotonic()
         self.forget()
@@ -122,7 +124,9 @@ class Snapshot:
                 checksum, reused = writer.write(save, self.blocks)
                 share = digest.partial_digest(self._schema, rank, self.blocks)
                 held = replicas.hash_replicated(self._schema, rank, self.blocks)
-            report = replace(report, checksums={rank: checksum}, reused=reused, partial_digest=share, replicas={rank: held})
+            report = replace(
+                report, checksums={rank: checksum}, reused=reused, partial_digest=share, replicas={rank: held}
+            )
         except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
             error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))

@@ -9,6 +9,7 @@ generation ended, so a commit from an earlier generation is reported only once t
 
 from meshcut.checkpoint import Save
 from meshcut.checkpoint.log.retention import least_room
+from meshcut.checkpoint.records import bases_of
 from meshcut.checkpoint.shards import digest
 from meshcut.places import Places
 from meshcut.runtime.protocol import events as s
@@ -63,7 +64,9 @@ class Commits:
         text, data = digest.to_text(report.partial_digest), self.batches.to_commit(report.step)
         room = least_room(report.room, 1 if self._frugal_commits else None)
         self._frugal_commits = max(self._frugal_commits - 1, 0)
-        self._log_queue.ask(s.WriteCommit(report.step, checksums, text, nans, data, room))
+        self._log_queue.ask(
+            s.WriteCommit(report.step, checksums, text, nans, data, room, bases_of(report.reused, ranks))
+        )
 
     def landed(self, log: s.LogState) -> None:
         """Takes the log after a commit whose copies have just been counted."""
