@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import xxhash
 
-from meshcut.checkpoint import Damaged, Save, SaveFailed, Schema, Shards, open_log, read_saved
+from meshcut.checkpoint import Damaged, Save, SaveFailed, Schema, Shards, locks, open_log, read_saved
 from meshcut.checkpoint.log.retention import MAX_BASES
 from meshcut.checkpoint.records import bases_of
 from meshcut.checkpoint.shards import reuse
@@ -126,6 +126,7 @@ def test_layers_that_are_frozen_one_by_one_give_a_commit_only_a_few_bases(run):
 
 
 def test_a_running_export_keeps_the_bases_of_its_commit(run):
+    locks.allow_pins(run.dir)
     run.commit()
     run.commit()
     with read_saved(run.dir) as reader:
