@@ -1,9 +1,9 @@
 // The FFI handlers through which XLA calls the kernel of gemm.h.
 #pragma once
 
-#include <string>
-#include <vector>
+#include <optional>
 
+#include "gemm.h"
 #include "xla/ffi/api/ffi.h"
 
 namespace meshcut {
@@ -13,8 +13,7 @@ XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutRaggedContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutTranspose);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
 
-// Returns the instruction sets that this machine can run, slowest first. The last is used unless another is chosen.
-std::vector<std::string> instruction_sets();
-void use_instruction_set(const std::string& name);
+// Returns the kernels' name for one of XLA's types.
+std::optional<Element> element_of(xla::ffi::DataType type);
 
 }  // namespace meshcut
