@@ -169,7 +169,6 @@ def test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack(c
     assert log_end(cluster.data_dir(1)) > max(log_end(cluster.data_dir(index)) for index in (0, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="The log in etcd is never compacted.")
 def test_the_entries_of_retired_commits_leave_etcd(cluster, tmp_path):
     log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
     for step in range(1, 101):

@@ -23,10 +23,12 @@ from dataclasses import dataclass, field
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
+    draw_compacted,
     draw_crowded,
     draw_drains,
     draw_frozen,
     draw_lasting,
+    play_compacted_seed,
     play_crowded_seed,
     play_drain_seed,
     play_frozen_seed,
@@ -41,6 +43,7 @@ KINDS = {
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
     "lasting": (draw_lasting, play_lasting_seed),
     "crowded": (draw_crowded, play_crowded_seed),
+    "compacted": (draw_compacted, play_compacted_seed),
     "frozen": (draw_frozen, play_frozen_seed),
     "drains": (draw_drains, play_drain_seed),
 }
@@ -125,6 +128,7 @@ if __name__ == "__main__":
     additions = {"stalls": "stuck disks and hung saving threads", "lasting": "faults that are never undone"}
     additions |= {"drains": "drains, rolling replacements and lost racks", "crowded": "machines, up to 32"}
     additions |= {"frozen": "leaves that seldom change, so that commits use earlier saves"}
+    additions |= {"compacted": "a log in etcd that is compacted at every commit"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

@@ -102,7 +102,7 @@ class _Channel:
 
 class _Entries:
     def __init__(self, entries: dict[int, bytes]) -> None:
-        self.read, self.last = entries.get, lambda: len(entries) - 1
+        self.read, self.last = entries.get, lambda: max(entries, default=-1)
 
 
 class Copies(CopyService):

@@ -30,6 +30,10 @@ class Violation(AssertionError):
         self.promise = promise
 
 
+def _entry(backend, index: int) -> entries.Entry:
+    return entries.decode(backend.read(index) or backend.whole[index], index)
+
+
 def _paths(shards: Shards, parts: tuple[Commit, ...]) -> list[Path]:
     return [shards.path(part.save, rank) for part in parts for rank in part.shards]
 
@@ -71,7 +75,7 @@ class Oracle:
             self._reported_before[answer.generation] = self.reported_step
         backend = self.world.backend()
         for index in range(self._entries_checked, backend.last() + 1):
-            entry = entries.decode(backend.read(index), index)
+            entry = _entry(backend, index)
             self._entries_checked = index + 1
             if isinstance(entry.body, entries.NewGeneration) and entry.head.generation > self._writer[0]:
                 self._writer = entry.head.generation, entry.writer
@@ -118,13 +122,13 @@ class Oracle:
         index = backend.last()
         while not world.setup.copies and not world.shared_disk.is_durable(Path(backend.place(index))):
             index -= 1
-        head = entries.decode(backend.read(index), index).head
+        head = _entry(backend, index).head
         latest = head.latest
         if latest is None or latest.step < self.reported_step:
             raise Violation("durability", f"a power cut would leave the log at {latest}, before step {step}")
         shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
         holders = world.machines.values()
-        bases = entries.decode(backend.read(head.latest_at), head.latest_at).body.bases
+        bases = _entry(backend, head.latest_at).body.bases if world.setup.periods else ()
         for path in (*(shards.path(latest, rank) for rank in range(world.setup.ranks)), *_paths(shards, bases)):
             if len({each.failure_domain for each in holders if each.disk.is_durable(path)}) < needed:
                 raise Violation("durability", f"{path} is synced in fewer than {needed} domains")

@@ -7,6 +7,7 @@ from random import Random
 from unittest import mock
 
 from meshcut.checkpoint import retries
+from meshcut.checkpoint.log import compaction
 from meshcut.checkpoint.shards import reader
 from tests.simulation import faults, kernel, lasting_faults
 from tests.simulation.agent import AgentProcess
@@ -362,6 +363,20 @@ def draw_frozen(seed: int) -> tuple[Setup, list[Fault]]:
 def play_frozen_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Plays what `draw_frozen` draws."""
     return play(*draw_frozen(seed), seed, history)
+
+
+def draw_compacted(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw_frozen`, with a standby and the log in etcd. A coordinator first sleeps while the other goes on."""
+    (setup, schedule), random = draw_frozen(seed), Random(f"compacted {seed}")
+    setup = replace(setup, copies=setup.copies or 1, compacts=True, num_coordinators=2, commit_every=1, step_s=0.6)
+    first = Fault(faults.pause, (CoordinatorProcess,), random.uniform(8, 14), 2.0, at_write=random.randrange(1, 60))
+    return replace(setup, last_step=16, periods=setup.periods[:1]), [first, *schedule[1:]]
+
+
+def play_compacted_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_compacted` draws. The log is compacted at every commit, up to the entry before it."""
+    with mock.patch.multiple(compaction, TAIL_ENTRIES=1, SWEPT_ENTRIES=12):
+        return play(*draw_compacted(seed), seed, history)
 
 
 def play_move_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -9,6 +9,7 @@ import greenlet
 from meshcut import checkpoint
 from tests.checkpoint.support import FragileDisk, Node
 from tests.simulation.kernel import Process, current_process, sleep
+from tests.simulation.oracle import Violation
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -144,7 +145,7 @@ class SimulatedEtcd:
             self._land(index, data)
         if before_write(world):
             raise checkpoint.LogUnavailable("etcd's answer was lost")
-        return self.entries[index] is data
+        return self.entries.get(index) is data
 
     def read(self, index: int) -> bytes | None:
         self._reach()
@@ -168,3 +169,47 @@ class SimulatedEtcd:
             if process.kernel.now >= deadline:
                 raise checkpoint.LogUnavailable("etcd does not answer")
             sleep(1.0)
+
+
+class CompactedEtcd(SimulatedEtcd):
+    """The same with compaction. A deletion may land at any later time. `whole` keeps every entry, for the oracle."""
+
+    def __init__(self, world: "World") -> None:
+        super().__init__(world)
+        self.whole: dict[int, bytes] = {}
+        self._floor = 0
+
+    def create(self, index: int, data: bytes) -> bool:
+        super().create(index, data)
+        return self.whole.get(index) is data
+
+    def last(self) -> int:
+        self._reach()
+        return max(self.entries, default=-1)
+
+    def floor(self) -> int:
+        self._reach()
+        return self._floor
+
+    def scan(self, start: int, stop: int, most: int) -> list[tuple[int, bytes]]:
+        self._reach()
+        return [(index, self.entries[index]) for index in sorted(self.entries) if start <= index < stop][:most]
+
+    def compact(self, floor: int, unneeded: list[int]) -> None:
+        fails = before_write(self._world)
+        self._reach()
+        if fails or self.slow_s:
+            self._world.operator.later(self._world.random.uniform(0, 10), self._delete, floor, unneeded)
+            raise checkpoint.LogUnavailable("etcd does not answer")
+        self._delete(floor, unneeded)
+
+    def _delete(self, floor: int, unneeded: list[int]) -> None:
+        self._floor = max(self._floor, floor)
+        for index in unneeded:
+            self.entries.pop(index, None)
+
+    def _land(self, index: int, data: bytes) -> None:
+        if index >= self._floor and index not in self.entries:
+            if index in self.whole:
+                raise Violation("fencing", f"entry {index} was created again")
+            self.entries[index] = self.whole[index] = data

@@ -19,6 +19,7 @@ from tests.simulation.schedules import (
     LOST_DISK_MENU,
     MENU,
     play_at_every_write,
+    play_compacted_seed,
     play_crowded_seed,
     play_disk_seed,
     play_drain_seed,
@@ -69,6 +70,11 @@ def test_drains_and_lost_racks_among_other_faults_break_no_promise():
 def test_no_schedule_loses_a_file_that_a_later_commit_uses():
     for seed in range(150):
         play_frozen_seed(seed)
+
+
+def test_no_schedule_breaks_a_promise_while_the_log_is_compacted():
+    for seed in range(40):
+        play_compacted_seed(seed)
 
 
 def test_no_schedule_with_a_standby_that_has_other_flags_breaks_a_promise():

@@ -27,7 +27,7 @@ from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.kernel import Clock, Kernel, Process
 from tests.simulation.network import Network
 from tests.simulation.oracle import Oracle, Violation
-from tests.simulation.storage import RUN_DIR, SimulatedDisk, SimulatedEtcd
+from tests.simulation.storage import RUN_DIR, CompactedEtcd, SimulatedDisk, SimulatedEtcd
 
 RERUN_AFTER_S = 1.0
 
@@ -68,6 +68,7 @@ class Setup:
     links: ExpectedLinks | None = None
     periods: tuple[int, ...] = ()
     """The state has one more leaf for each of these, which changes only once in that many steps."""
+    compacts: bool = False
     is_metered: bool = False
     """Whether the coordinators' work takes time, as work.py counts it."""
     attended: bool = True
@@ -193,7 +194,7 @@ class World:
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
         """A write's number, and the fault that strikes just before that write."""
-        self.etcd = SimulatedEtcd(self)
+        self.etcd = (CompactedEtcd if setup.compacts else SimulatedEtcd)(self)
         self.shared_disk = None if setup.copies else SimulatedDisk(self)
         self.machines = {machine.name: machine for machine in self._machines()}
         self.coordinator_hosts = [

@@ -35,6 +35,10 @@ class Fenced(MeshcutError):
     """Another coordinator has begun a later generation, so this one may not write to the log again."""
 
 
+class Compacted(Fenced):
+    """The log has gone on so far since this process last looked that the entries which it knows have been deleted."""
+
+
 class LogUnavailable(MeshcutError):
     """The commit log could not be reached. A write may or may not have landed, and the next write finds out."""
 

@@ -1,0 +1,30 @@
+"""What follows from the state of the log alone. Everything here is a pure function of a `Head`."""
+
+from msgspec.structs import replace
+
+from meshcut.checkpoint.log.entries import Head
+from meshcut.checkpoint.records import Retained, Save
+
+
+def retained(head: Head) -> Retained:
+    """Returns the summary that tells which saves are garbage."""
+    return Retained(
+        head.generation if head.skipped_at is None else 0,  # Any later save may have been committed.
+        head.oldest,
+        head.latest,
+        protected=(*(save for _, save in set_aside(head)), *head.bases, *head.milestone_bases),
+        milestones=head.milestones,
+        new_base=None if head.is_out_of_bases else head.latest,
+    )
+
+
+def set_aside(head: Head) -> list[tuple[int, Save]]:
+    """Returns the entry and the save of each commit that is kept however old it is, oldest first."""
+    return sorted({*head.protected, *head.older, *(head.audit.held if head.audit else ())})
+
+
+def after_rollback(head: Head) -> Head:
+    """Returns the head with its proposed rollback done, or as it is if it has none."""
+    if head.proposed is None:
+        return head
+    return replace(head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at)
