@@ -34,7 +34,7 @@ class LocalDisks(contextlib.ExitStack):
         super().__init__()
         self.folder, self.etcd, self._leader = folder, free_address(), free_address()
         rpc.Secret.generate().write(folder / "secret")
-        self.start("etcd", "etcd", "--members", self.etcd, "--me", self.etcd, "--new")
+        self.member = self.start("etcd", "etcd", "--members", self.etcd, "--me", self.etcd, "--new")
 
     def start(self, *words: object) -> subprocess.Popen:
         command = [sys.executable, "-m", "meshcut.cli", *map(str, words), "--secret-file=secret", "--rehearsal"]

@@ -2,6 +2,7 @@
 
 python benchmarks/saves.py DIR large      # 4.3 GB: a commit's rate, and the longest step during one. It needs 26 GB
 python benchmarks/saves.py DIR adapter    # what each commit of a small adapter on frozen weights writes
+    python benchmarks/saves.py DIR log        # what etcd holds as 100,000 commits of 512 ranks go by
 """
 
 import argparse
@@ -16,8 +17,13 @@ from pathlib import Path
 import jax
 import large_state
 import numpy as np
+import storage
 from local_disks import LocalDisks
 from safetensors import safe_open
+
+from meshcut import checkpoint
+from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.threads import read_status
 
 WORKERS, COMMITS = 4, 3
 ADAPTER_JOB = """
@@ -108,14 +114,35 @@ def adapter(folder: Path, args: argparse.Namespace) -> None:
     print(f"MB written by each commit of a 0.26 MB adapter, both copies: {', '.join(sizes)}. The export is right.")
 
 
+def log(folder: Path, args: argparse.Namespace) -> None:
+    with LocalDisks(folder) as host:
+        etcd = checkpoint.Etcd.of([f"https://{host.etcd}"], "run", folder / "secret")
+        EtcdCluster(etcd, retry_for_s=60).call("/kv/range", {"key": "AA=="})
+        writer = storage.started_log(folder / "leader", storage.schema_of(512, 1), etcd)
+        (server,) = Path(f"/proc/{host.member.pid}/task/{host.member.pid}/children").read_text().split()
+        for step in range(1, args.commits + 1):
+            commit = writer.commit(step, np.random.default_rng(step).integers(1, 2**63, 512).tolist(), older=4)
+            if step % max(args.commits // 5, 1) == 0:
+                began_at = time.monotonic()
+                assert checkpoint.open_log(folder / "leader", etcd).commits[-1] == commit
+                open_ms = (time.monotonic() - began_at) * 1e3
+                sizes = {file.name: file.stat().st_size / 1e6 for file in (folder / "etcd").rglob("*")}
+                print(
+                    f"after {step} commits: database {sizes['db']:.1f} MB, disk {sum(sizes.values()):.0f} MB, memory "
+                    f"{read_status(f'/proc/{server}/status', 'VmRSS') / 1e3:.0f} MB; opened in {open_ms:.0f} ms",
+                    flush=True,
+                )
+
+
 if __name__ == "__main__":
-    rows = {"large": large, "adapter": adapter}
+    rows = {"large": large, "adapter": adapter, "log": log}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directory", type=Path)
     parser.add_argument("rows", nargs="+", choices=rows)
     parser.add_argument("--agents", type=int, default=4, choices=[2, 4])
     parser.add_argument("--megabytes", type=int, default=1075, help="of the large state, for each of four workers")
     parser.add_argument("--every", type=int, default=60, help="steps between commits of the large state")
+    parser.add_argument("--commits", type=int, default=100_000, help="for the log")
     args = parser.parse_args()
     for row in args.rows:
         with tempfile.TemporaryDirectory(dir=args.directory, ignore_cleanup_errors=True) as name:

@@ -348,17 +348,10 @@ def test_new_founds_nothing_while_the_only_member_with_data_is_down(cluster, tmp
             assert [steps(tmp_path, cluster.settings(index)) for index in range(3)] == [[1]] * 3
 
 
-def test_a_cluster_with_an_earlier_versions_runs_waits_for_a_member_that_has_never_run(cluster, tmp_path, monkeypatch):
-    """One that is only down, or in the middle of rejoining, holds up nothing."""
-    found_without_member_2(cluster)
-    with mock.patch.object(client.EtcdLog, "await_founding"):
-        commit_one(cluster, tmp_path)
+def test_a_member_that_is_down_or_rejoining_holds_up_no_later_run(cluster, tmp_path, monkeypatch):
+    commit_one(cluster, tmp_path)
     monkeypatch.setattr(client, "FOUNDING_PATIENCE_S", 0)
     log = client.EtcdLog(cluster.settings())
-    with pytest.raises(LogUnavailable, match="Start the rest"):
-        log.await_founding()
-    cluster.start(2)
-    cluster.wait_for(0, 1, 2)
     cluster.kill(2)
     cluster.wait_for(0, 1)
     log.await_founding()

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from meshcut.checkpoint.disk import Disk, publish
-from meshcut.deploy.etcd import wal
+from meshcut.deploy.etcd import snapshots, wal
 
 
 @dataclass(frozen=True)
@@ -35,19 +35,20 @@ class DataDir:
         """Returns what this member tells the others about its log."""
         end = wal.log_end(self.path)
         if end.exists:
-            voters, history, has_runs = wal.count_voters(self.path), wal.history_id(self.path), wal.has_runs(self.path)
+            voters, has_runs = wal.count_voters(self.path), wal.has_runs(self.path)
+            history = snapshots.history_id(self.path)
             lacks_runs = not (history or wal.has_snapshot(self.path))
             return end._replace(voters=voters, has_runs=has_runs, history=history, lacks_runs=lacks_runs)
         return wal.GIVEN_UP if self.is_rejoining() else wal.NO_LOG
 
     def set_database_aside(self) -> None:
-        """Makes etcd build its database again from the WAL, since only the WAL has checksums."""
+        """Makes etcd build its database again from what has checksums: the WAL, and after a snapshot a copy."""
         database, aside = self.path / "member" / "snap" / "db", self.path / "replaced-db"
-        if not database.exists() or wal.has_snapshot(self.path):
-            return
-        if aside.exists():
-            database.unlink()  # It comes from a start that never caught up.
-        else:
+        if wal.has_snapshot(self.path):
+            snapshots.restore_database(self.path, database)
+        elif aside.exists():
+            database.unlink(missing_ok=True)  # It comes from a start that never caught up.
+        elif database.exists():
             database.rename(aside)
 
     def begin_rejoin(self) -> None:
@@ -87,9 +88,12 @@ def _covers(data_dir: Path, other: Path) -> bool:
     """Returns whether the log in `data_dir` has every entry of the log in `other`, which can be read to its end.
 
     A cluster that was founded again at the same addresses has the same ID, and soon a higher term and a longer log. So
-    only the entries themselves can show that nothing would be lost.
+    only the entries themselves can show that nothing would be lost. A snapshot stands for those of its own history.
     """
     with contextlib.suppress(OSError):
         if wal.cluster_id(other) == wal.cluster_id(data_dir) and not wal.is_damaged(other):
-            return wal.entry_digests(other).items() <= wal.entry_digests(data_dir).items()
+            is_same_history = 0 != snapshots.history_id(other) == snapshots.history_id(data_dir)
+            ours, covered = wal.entry_digests(data_dir), wal.snapshot_end(data_dir).position if is_same_history else 0
+            theirs = wal.entry_digests(other).items()
+            return all(ours[at] == digest if at in ours else at <= covered for at, digest in theirs)
     return False

@@ -110,8 +110,7 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
 def ask_log_end(member: EtcdCluster) -> LogEnd | None:
     """Returns where another member's log ends, or None unless that member is waiting too."""
     try:
-        told = member.call(_LOG_END_PATH, {}).header  # An earlier version tells less.
-        return LogEnd(**{field: told[field] for field in LogEnd._fields if field in told})
+        return LogEnd(**member.call(_LOG_END_PATH, {}).header)
     except (LogUnavailable, TypeError):
         return None
 

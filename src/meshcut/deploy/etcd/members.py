@@ -50,9 +50,9 @@ from meshcut.rpc import Address
 from meshcut.rpc.trust import HOW_TO_TRUST
 
 QUOTA_BYTES = 8 << 30
-"""The limit on etcd's database, which is enough for over a million commits of 512 ranks."""
-ENTRIES_PER_SNAPSHOT = 1 << 40
-"""This is never reached, so each database is built from log entries, which have checksums, and not from a snapshot."""
+"""The limit on etcd's database, which is enough for over a million kept commits of 512 ranks."""
+ENTRIES_PER_SNAPSHOT = 5000
+"""etcd holds up to this many entries in memory, and 5,000 more for members that lag (see snapshots.py)."""
 
 _PROBE_KEY = base64.b64encode(b"meshcut-probe").decode()
 _NO_DATA = (
@@ -62,7 +62,7 @@ _NO_DATA = (
 _REBUILDS = "Too few members have data to form a majority. This one has every commit, and the others will join it."
 _LEFT_OUT = (
     "The others have founded a new cluster, which lacks this member's runs. This member keeps its log, and they will "
-    "stop and join it once every member is up. If they are of an earlier version, upgrade and restart them."
+    "stop and join it once every member is up."
 )
 _DIFFERENT_RUNS = (
     "The members' disks hold the runs of different clusters that were founded at these addresses. Those that most "
@@ -231,6 +231,7 @@ class Members:
             "initial-cluster": ",".join(f"{member_name(member)}={self._peer_url(member)}" for member in peers),
             "initial-cluster-state": "existing" if joins else "new",
             "snapshot-count": ENTRIES_PER_SNAPSHOT,
+            "max-wals": 2,
             "quota-backend-bytes": QUOTA_BYTES,
             "strict-reconfig-check": "false",  # It would add no member while another is down.
             "pre-vote": "true",

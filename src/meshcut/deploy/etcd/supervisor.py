@@ -15,7 +15,7 @@ from pathlib import Path
 
 from meshcut.checkpoint.etcd.client import holds_runs
 from meshcut.checkpoint.failures import LogUnavailable
-from meshcut.deploy.etcd import proxy, wal
+from meshcut.deploy.etcd import proxy, snapshots, wal
 from meshcut.deploy.etcd.data_dir import DataDir
 from meshcut.deploy.etcd.members import Members, has_majority, listen_address
 from meshcut.errors import BadInput, MeshcutError
@@ -47,7 +47,7 @@ def run_member(cluster: Members, me: Address, data_dir: Path, new: bool, say: Ca
                 command = cluster.prepare(me, data_dir, new, say, has_log)
                 new = False  # From here on it may vote, so an empty directory means a lost disk.
                 code = _run(command, cluster, me, DataDir(data_dir), say)
-                is_damaged = code > 0 and wal.is_damaged(data_dir)
+                is_damaged = code > 0 and (wal.is_damaged(data_dir) or snapshots.is_damaged(data_dir))
                 if is_damaged and len(cluster.addresses) == 1:
                     raise MeshcutError(f"etcd's data in {data_dir} is damaged. Restore it from a backup.")
                 has_log = code != 0 and not is_damaged
@@ -107,6 +107,7 @@ def _run(command: list[str], cluster: Members, me: Address, data: DataDir, say: 
                     if cluster.needs_rebuilding(me, data) and not has_majority(client):
                         etcd.kill()
                 elif not has_caught_up:  # A member answers a linearizable read only once it has caught up.
+                    snapshots.keep_up(client, data.path)
                     cluster.finish_rejoining(me)
                     for kept in data.finish_catching_up():
                         say(f"{kept} may hold data that the cluster lacks. Delete it if no run misses a commit.")
@@ -115,6 +116,8 @@ def _run(command: list[str], cluster: Members, me: Address, data: DataDir, say: 
                     is_founding = not holds_runs(client) and cluster.log_end(data).is_founding
                     if is_founding and cluster.hears_of_runs(me):
                         etcd.kill()
+                else:
+                    snapshots.keep_up(client, data.path)
 
 
 @contextlib.contextmanager

@@ -30,6 +30,10 @@ _CHANGE_ACTION, _CHANGE_MEMBER, _CHANGE_DETAILS = 2, 3, 4
 _ACTION_ADD, _ACTION_REMOVE = 0, 1
 _STATE_TERM, _STATE_COMMIT = 1, 3
 _METADATA_MEMBER, _METADATA_CLUSTER = 1, 2
+# And these are from snappb.Snapshot, and raftpb.Snapshot and SnapshotMetadata.
+_FILE_CHECKSUM, _FILE_DATA = 1, 2
+_SNAPSHOT_STORE, _SNAPSHOT_METADATA = 1, 2
+_SNAPSHOT_INDEX, _SNAPSHOT_TERM = 2, 3
 _SECTOR_BYTES = 512
 _FRAME = struct.Struct("<Q")
 _ATTRIBUTES = re.compile(rb"/0/members/([0-9a-f]+)/attributes")
@@ -53,7 +57,7 @@ class LogEnd(NamedTuple):
     history: int = 0
     """What `history_id` says of the log."""
     lacks_runs: bool = False
-    """Whether it is known to have no committed run. A member of an earlier version tells neither this nor `has_runs`.
+    """Whether it is known to have no committed run.
 
     Each entry brings the mark that those before it are committed, so such a log has at most a run's first entry.
     """
@@ -84,30 +88,37 @@ def files(data_dir: Path) -> list[Path]:
     return sorted((data_dir / "member" / "wal").glob("*.wal"))
 
 
+def snapshot_files(data_dir: Path) -> list[Path]:
+    """Returns a member's snapshots, oldest first. Each holds only the membership, and the database has the rest."""
+    return sorted((data_dir / "member" / "snap").glob("*.snap"))
+
+
 def has_snapshot(data_dir: Path) -> bool:
-    """Returns whether the WAL continues from a snapshot, and so is of no use without the database."""
-    return any((data_dir / "member" / "snap").glob("*.snap"))
+    """Returns whether the WAL continues from a snapshot, and so is of no use without a database."""
+    return bool(snapshot_files(data_dir))
+
+
+def snapshot_end(data_dir: Path) -> LogEnd:
+    """Returns the last entry that the newest intact snapshot stands for, or `NO_LOG`."""
+    metadata = _fields(_snapshot(data_dir).get(_SNAPSHOT_METADATA, b""))
+    return LogEnd(metadata[_SNAPSHOT_TERM], metadata[_SNAPSHOT_INDEX]) if metadata else NO_LOG
 
 
 def log_end(data_dir: Path) -> LogEnd:
-    """Returns the end of the log in a member's data directory.
-
-    Snapshots are ignored, because they hold only entries that a majority of the other members had.
-    """
+    """Returns the end of the log in a member's data directory."""
     for file in reversed(files(data_dir)):
         if entries := [record for record in _intact_records(file.read_bytes()) if record.kind == _KIND_ENTRY]:
             last = _fields(entries[-1].data)  # The last one counts, since a new leader can overwrite a higher one.
-            return LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0))
+            end, snapshot = LogEnd(last.get(_ENTRY_TERM, 0), last.get(_ENTRY_INDEX, 0)), snapshot_end(data_dir)
+            return max(end, snapshot)  # A member that lagged may just have been sent a snapshot.
     return NO_LOG
 
 
 def count_voters(data_dir: Path) -> int:
     """Returns how many voters etcd would believe the cluster to have, if it started from this log.
 
-    It returns 0 if the member is not yet among them, or if a snapshot has replaced the start of the log.
+    It returns 0 if the member is not yet among them.
     """
-    if has_snapshot(data_dir):
-        return 0
     me, changes = _membership(data_dir)
     voters: dict[int, list[str]] = {}
     for change in changes:
@@ -150,13 +161,13 @@ def history_id(data_dir: Path) -> int:
 
     Clusters that were founded at the same addresses have the same ID, and this tells them apart.
     """
-    if has_snapshot(data_dir):
-        return 0
-    first, digest = 0, 0
+    first = digest = position = 0
     for file in files(data_dir):
         for record in _intact_records(file.read_bytes()):
             if record.kind == _KIND_ENTRY:
-                position = _fields(record.data).get(_ENTRY_INDEX, 0)
+                previous, position = position, _fields(record.data).get(_ENTRY_INDEX, 0)
+                if position > previous + 1:
+                    return 0  # A snapshot has replaced some entries.
                 if not first or position <= first:  # A new leader may overwrite it.
                     first = position if _KEY_OF_A_RUN.search(record.data) else 0
                     digest = xxhash.xxh3_64_intdigest(record.data) >> 12
@@ -194,19 +205,21 @@ def is_unreadable(data_dir: Path) -> bool:
 
 def is_damaged(data_dir: Path) -> bool:
     """Returns whether the data can be the reason why etcd has just failed. etcd itself mends a torn last record."""
-    if has_snapshot(data_dir):
-        return True  # The log then rests on the database, which cannot be checked.
-    checksum = position = 0
+    checksum, position, covered = None, 0, snapshot_end(data_dir).position
     for file in files(data_dir):
         content = file.read_bytes()
         records = list(_intact_records(content))
-        if not records or records[0].checksum != checksum or not _was_never_written(content, records[-1].end):
+        if (
+            not records
+            or checksum not in (None, records[0].checksum)
+            or not _was_never_written(content, records[-1].end)
+        ):
             return True
         checksum = records[-1].checksum
         for record in records:
             if record.kind == _KIND_ENTRY:
                 previous, position = position, _fields(record.data).get(_ENTRY_INDEX, 0)
-                if position > previous + 1:
+                if position > max(previous, covered) + 1:
                     return True
     return False
 
@@ -257,7 +270,28 @@ def _membership(data_dir: Path) -> tuple[int | None, list[dict[int, Any]]]:
                 entry = _fields(record.data)
                 is_change = entry.get(_ENTRY_TYPE) == _TYPE_MEMBERSHIP_CHANGE
                 entries[entry.get(_ENTRY_INDEX, 0)] = entry[_ENTRY_DATA] if is_change else None
-    return me, [_fields(data) for position, data in entries.items() if data and position <= committed]
+    covered = snapshot_end(data_dir).position
+    later = (_fields(data) for position, data in entries.items() if data and covered < position <= committed)
+    return me, [*_members_in_snapshot(data_dir), *later]
+
+
+def _members_in_snapshot(data_dir: Path) -> Iterator[dict[int, Any]]:
+    """Yields a change that adds each member. etcd lists them in a tree of JSON, under /0/members."""
+    if store := _snapshot(data_dir).get(_SNAPSHOT_STORE):
+        for member, node in json.loads(store)["Root"]["Children"]["0"]["Children"]["members"]["Children"].items():
+            if details := node["Children"].get("raftAttributes"):
+                yield {_CHANGE_MEMBER: int(member, 16), _CHANGE_DETAILS: details["Value"]}
+
+
+def _snapshot(data_dir: Path) -> dict[int, Any]:
+    """Returns the fields of the newest intact snapshot, which is the one that etcd starts from, or none."""
+    for file in reversed(snapshot_files(data_dir)):
+        with contextlib.suppress(DecodeError, FileNotFoundError):
+            stored = _fields(file.read_bytes())
+            data = stored.get(_FILE_DATA)
+            if isinstance(data, bytes) and google_crc32c.value(data) == stored.get(_FILE_CHECKSUM):
+                return _fields(data)
+    return {}
 
 
 def _intact_records(file: bytes) -> Iterator[_Record]:
