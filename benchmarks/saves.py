@@ -3,14 +3,18 @@
 python benchmarks/saves.py DIR large      # 4.3 GB: a commit's rate, and the longest step during one. It needs 26 GB
 python benchmarks/saves.py DIR adapter    # what each commit of a small adapter on frozen weights writes
     python benchmarks/saves.py DIR log        # what etcd holds as 100,000 commits of 512 ranks go by
+    python benchmarks/saves.py DIR shards     # processor time for each shard at 512 and at 4,096, without the commands
 """
 
 import argparse
+import asyncio
+import contextlib
 import mmap
 import os
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,8 +25,10 @@ import storage
 from local_disks import LocalDisks
 from safetensors import safe_open
 
-from meshcut import checkpoint
+from meshcut import checkpoint, rpc
 from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.checkpoint.replication.peers import Peers
+from meshcut.sharding import Mesh, Sharding, boxes
 from meshcut.threads import read_status
 
 WORKERS, COMMITS = 4, 3
@@ -134,8 +140,50 @@ def log(folder: Path, args: argparse.Namespace) -> None:
                 )
 
 
+def shards(folder: Path, _: argparse.Namespace) -> None:
+    for machines in (64, 512):
+        cpu_s = asyncio.run(time_many_shards(folder / str(machines), machines))
+        each = ", ".join(f"{name} {seconds / machines / 8 * 1e6:.0f}" for name, seconds in cpu_s.items())
+        print(f"{8 * machines} shards, microseconds for each: {each}. The export is right.", flush=True)
+
+
+async def time_many_shards(folder: Path, machines: int) -> dict[str, float]:
+    """One directory stands for all machines but the first, which has lost its disk."""
+    mesh, secret, cpu_s = Mesh.of({"data": machines, "model": 8}), rpc.Secret.generate(), {}
+    sharding = Sharding((mesh.sub_axes_of("data"), mesh.sub_axes_of("model")))
+    whole = np.arange(machines * 4 * 256, dtype=np.uint32).reshape(-1, 256)
+    leaves = [checkpoint.SavedLeaf(f"w{index}", whole.shape, "uint32", sharding) for index in range(8)]
+    schema, save, source = checkpoint.Schema.of(mesh, leaves), checkpoint.Save(1, 1), checkpoint.Shards(folder)
+    writer = storage.started_log(folder, schema)
+    blocks = (boxes.view(whole, boxes.whole(whole.shape), sharding.box(whole.shape, rank)) for rank in range(mesh.size))
+    checksums = [source.write(schema, save, rank, [block] * len(leaves)) for rank, block in enumerate(blocks)]
+    empty = checkpoint.Shards(folder / "empty")
+    healing, serving = [await checkpoint.CopyService.start(on, secret, "m0", rpc.Address()) for on in (empty, source)]
+    ranks = (tuple(range(8 * index, 8 * index + 8)) for index in range(machines))
+    placed = (checkpoint.Machine(f"m{index}", serving.address, each, f"m{index}") for index, each in enumerate(ranks))
+    writer.record_placement(checkpoint.Placement(tuple(placed)))
+
+    @contextlib.contextmanager
+    def timed(name: str) -> Iterator[None]:
+        began_s = time.process_time()
+        yield
+        cpu_s[name] = time.process_time() - began_s
+
+    with timed("commit"):
+        assert source.find_missing(save, checksums) is None
+        writer.commit(1, checksums, room=source.room([save]))
+    with timed("healing a machine"), healing.connect() as pool:
+        assert await healing.heal(writer.checkpoint(), pool) == [] and len(empty.held(save, checksums)) == 16
+    with timed("export"), checkpoint.read_saved(folder) as reader:
+        assert all(np.array_equal(reader.read_whole(leaf.name), whole) for leaf in leaves)
+    with timed("finding its machines"):
+        saved, others = writer.checkpoint(), Peers(secret)
+        assert all(rank in next(others.copies(saved, rank)).machine.ranks for rank in range(mesh.size))
+    return cpu_s
+
+
 if __name__ == "__main__":
-    rows = {"large": large, "adapter": adapter, "log": log}
+    rows = {"large": large, "adapter": adapter, "log": log, "shards": shards}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directory", type=Path)
     parser.add_argument("rows", nargs="+", choices=rows)

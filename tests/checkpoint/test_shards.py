@@ -218,3 +218,14 @@ def test_it_notices_a_disk_that_fails_only_when_data_is_synced(tmp_path, monkeyp
     local = Shards(tmp_path)
     local.is_shared = False  # The fault would then be no other machine's, and this rank does not need the disk.
     local.write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])
+
+
+def test_shards_on_slow_storage_are_looked_for_side_by_side(tmp_path, monkeypatch):
+    mesh, shards, save, threads = Mesh.of({"x": 24}), checkpoint.Shards(tmp_path), checkpoint.Save(1, 1), set()
+    checksums = write_step(shards, checkpoint.Schema.of(mesh, [leaf(mesh, "w", (24,), "int32", "x")]), save)
+    size = shards.store.size
+    monkeypatch.setattr(shards.store, "size", lambda name: threads.add(threading.get_ident()) or time.sleep(0.02) or size(name))
+    assert shards.find_missing(save, checksums) is None and len(threads) > 3
+    for rank in (23, 9, 1):
+        shards.path(save, rank).unlink()
+        assert shards.find_missing(save, checksums)[0] == rank

@@ -31,7 +31,7 @@ from meshcut.checkpoint.shards.shards import Shards
 
 MIN_BYTES, MIN_SHARE = 1 << 16, 1 / 8
 """A file is kept whole for as long as it is used, so it is used only for this much, and for this share of its size."""
-SCRUB_BYTES, SCRUB_SHARE = 1 << 24, 1 / 16
+SCRUB_BYTES, SCRUB_SHARE = 1 << 25, 1 / 16
 """Each save reads the next part of every base, by the larger of these, since decay leaves a file's version as it is."""
 
 
