@@ -31,7 +31,7 @@ from meshcut.checkpoint.replication.peers import Peers
 from meshcut.sharding import Mesh, Sharding, boxes
 from meshcut.threads import read_status
 
-WORKERS, COMMITS = 4, 3
+WORKERS, COMMITS = 4, 2
 ADAPTER_JOB = """
 import jax, jax.numpy as jnp, numpy as np, meshcut
 
@@ -102,7 +102,7 @@ def large(folder: Path, args: argparse.Namespace) -> None:
 
     print(f"the disk takes {disk_rate:.0f} MB/s, synced; the export ran at {total_mb / export_s:.0f} MB/s and is right")
     print(f"longest step during a save: {longest_s / median_s:.1f} times the median of {median_s:.3f} s")
-    each, rate = ", ".join(f"{rate:.0f}" for rate in rates), statistics.median(rates)
+    each, rate = ", ".join(f"{rate:.0f}" for rate in rates), min(rates)
     print(f"commit of {total_mb / 1000:.1f} GB: {rate:.0f} MB/s, {rate / disk_rate:.0%} of the disk's (each: {each})")
 
 

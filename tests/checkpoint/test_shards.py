@@ -1,5 +1,7 @@
 import contextlib
 import errno
+import threading
+import time
 import tracemalloc
 from unittest import mock
 
@@ -221,10 +223,12 @@ def test_it_notices_a_disk_that_fails_only_when_data_is_synced(tmp_path, monkeyp
 
 
 def test_shards_on_slow_storage_are_looked_for_side_by_side(tmp_path, monkeypatch):
-    mesh, shards, save, threads = Mesh.of({"x": 24}), checkpoint.Shards(tmp_path), checkpoint.Save(1, 1), set()
-    checksums = write_step(shards, checkpoint.Schema.of(mesh, [leaf(mesh, "w", (24,), "int32", "x")]), save)
+    mesh, shards, save, threads = Mesh.of({"x": 24}), Shards(tmp_path), Save(1, 1), set()
+    checksums = write_step(shards, Schema.of(mesh, [leaf(mesh, "w", (24,), "int32", "x")]), save)
     size = shards.store.size
-    monkeypatch.setattr(shards.store, "size", lambda name: threads.add(threading.get_ident()) or time.sleep(0.02) or size(name))
+    monkeypatch.setattr(
+        shards.store, "size", lambda name: threads.add(threading.get_ident()) or time.sleep(0.02) or size(name)
+    )
     assert shards.find_missing(save, checksums) is None and len(threads) > 3
     for rank in (23, 9, 1):
         shards.path(save, rank).unlink()
