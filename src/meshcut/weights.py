@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from meshcut.errors import BadInput
+from meshcut.storage import bucket_url
 
 
 class Weights(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -38,13 +39,13 @@ class Weights(msgspec.Struct, frozen=True, omit_defaults=True):
     def parse(text: str) -> "Weights":
         """Parses "PATH" or "PREFIX=PATH". A text that is the name of a file is never split."""
         prefix, equals, path = text.partition("=")
-        if not equals or os.path.exists(text):
+        if not equals or os.path.exists(text) or (":/" in prefix and bucket_url(text)):
             prefix, path = "", text
         if not path:
             raise BadInput(
                 f"--init-from {text!r} names no path. Name the weights, or give `none` to start from `init`."
             )
-        return Weights(path, prefix)
+        return Weights(bucket_url(path) or path, prefix)
 
 
 Source = str | os.PathLike[str] | Weights
@@ -67,7 +68,11 @@ def parse_sources(init_from: Sources, rename: Renamings = (), ignore: Patterns =
 
 def with_absolute_paths(sources: Iterable[Weights]) -> tuple[Weights, ...]:
     """Returns the sources as another process, in another working directory, must be given them."""
-    return tuple(replace(each, path=os.path.join(os.getcwd(), os.path.expanduser(each.path))) for each in sources)
+    return tuple(replace(each, path=bucket_url(each.path) or _absolute(each.path)) for each in sources)
+
+
+def _absolute(path: str) -> str:
+    return os.path.join(os.getcwd(), os.path.expanduser(path))
 
 
 def _each(given: Any) -> Iterable[Any]:

@@ -12,16 +12,22 @@ Whatever is stated is checked against the file's size, so a file that is cut off
 import collections
 import csv
 import gzip
+import math
 import os
 import struct
 import zlib
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, BinaryIO, Literal, NamedTuple
 
 import numpy as np
 
 from meshcut.corpus import remembered
 from meshcut.errors import BadInput
+from meshcut.files import AnyPath, any_path, size_of
+from meshcut.storage import bucket_url
 from meshcut.tokens import sniffing
+
+if TYPE_CHECKING:
+    from meshcut.cloud.paths import ObjectPath
 
 INDEX_SUFFIXES = {".bin": ".idx", ".npy": ".csv.gz"}
 """The suffix of the index that may lie beside a file of each suffix."""
@@ -43,6 +49,8 @@ class TokenFile(NamedTuple):
     shape: tuple[int, ...]
     offset: int = 0
     order: Literal["C", "F"] = "C"
+    remote: "ObjectPath | None" = None
+    """The object, if the path is a URL."""
 
     def count_sequences(self, length: int) -> int:
         """Returns how many sequences of `length` inputs the file holds."""
@@ -55,16 +63,20 @@ class TokenFile(NamedTuple):
             )
         return self.shape[0]
 
+    def range_of(self, number: int, length: int) -> tuple[int, int]:
+        """Returns the offsets at which a sequence starts and stops. In a stream, neighbours share a token."""
+        start = self.offset + number * (length + len(self.shape) - 1) * self.dtype.itemsize
+        return start, start + (length + 1) * self.dtype.itemsize
+
     def read_sequences(self, numbers: list[int], length: int) -> np.ndarray:
         """Returns the `length + 1` tokens of each of these sequences. The file does not stay open."""
         try:
             if self.order == "F":  # The tokens of a sequence lie apart.
                 return np.array(np.memmap(self.path, self.dtype, "r", self.offset, self.shape, self.order)[numbers])
             tokens = np.empty((len(numbers), length + 1), self.dtype)
-            stride = (length + len(self.shape) - 1) * self.dtype.itemsize  # In a stream, neighbours share a token.
             with open(self.path, "rb", buffering=0) as file:
                 for row, number in zip(tokens, numbers, strict=True):
-                    if os.preadv(file.fileno(), [row], self.offset + number * stride) < row.nbytes:
+                    if os.preadv(file.fileno(), [row], self.range_of(number, length)[0]) < row.nbytes:
                         raise ValueError("it ends early")
             return tokens
         except (OSError, ValueError) as error:
@@ -74,17 +86,20 @@ class TokenFile(NamedTuple):
 def index_of(path: str) -> str | None:
     """Returns the path of the index beside a file, if there is one."""
     stem, suffix = os.path.splitext(path)
-    return index if suffix in INDEX_SUFFIXES and os.path.lexists(index := stem + INDEX_SUFFIXES[suffix]) else None
+    if suffix not in INDEX_SUFFIXES:
+        return None
+    index = stem + INDEX_SUFFIXES[suffix]
+    return index if (any_path(index).is_file() if bucket_url(index) else os.path.lexists(index)) else None
 
 
-def describe_file(path: str, dtype: np.dtype[np.integer] | None) -> TokenFile:
+def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPath | None" = None) -> TokenFile:
     """Reads a file's header or index. `dtype` is that of a file with neither, by default uint16."""
     try:
-        with open(path, "rb") as file:
-            head, size = file.read(_HEAD_BYTES), os.fstat(file.fileno()).st_size
+        with (source := listed or any_path(path)).open("rb") as file:
+            head, size = file.read(_HEAD_BYTES), size_of(source)
+            if head.startswith(np.lib.format.MAGIC_PREFIX):
+                return _numpy(path, file, size)
         sniffing.refuse_placeholder(head)
-        if head.startswith(np.lib.format.MAGIC_PREFIX):
-            return _numpy(path, size)
         if int.from_bytes(head[:4], "little") in _LLMC_MAGICS:
             return _llmc(path, head, size)
         if index := index_of(path):
@@ -96,19 +111,25 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None) -> TokenFile:
         raise BadInput(f"Cannot read tokens from {path}: {error}.") from None
 
 
-def _numpy(path: str, size: int) -> TokenFile:
+def _numpy(path: str, file: BinaryIO, size: int) -> TokenFile:
+    file.seek(0)
     try:
-        array = np.load(path, mmap_mode="r")
+        is_short = np.lib.format.read_magic(file) == (1, 0)
+        read_header = np.lib.format.read_array_header_1_0 if is_short else np.lib.format.read_array_header_2_0
+        stored_shape, is_fortran, dtype = read_header(file)
+        excess = size - file.tell() - math.prod(stored_shape) * dtype.itemsize
+        if dtype.hasobject or min((excess, *stored_shape)) < 0:
+            raise ValueError(f"its header gives {dtype}{list(stored_shape)}")
     except Exception as error:  # NumPy parses the header as Python, and so fails in many ways.
         raise ValueError(f"it is cut off, damaged or holds objects ({error}). Write it again, as integers") from None
-    if array.dtype.kind not in "iu":
-        raise ValueError(f"it holds {array.dtype}. Tokens must be integers")
-    if size > array.offset + array.nbytes:
-        raise ValueError(f"{size - array.offset - array.nbytes:,} bytes follow its array. Save one array to a file")
-    shape = tuple(extent for extent in array.shape if extent != 1) if array.size else (0,)
+    if dtype.kind not in "iu":
+        raise ValueError(f"it holds {dtype}. Tokens must be integers")
+    if excess:
+        raise ValueError(f"{excess:,} bytes follow its array. Save one array to a file")
+    shape = tuple(extent for extent in stored_shape if extent != 1) if all(stored_shape) else (0,)
     if len(shape) > 2:
-        raise ValueError(f"its shape is {list(array.shape)}. Save it flat, or with one sequence to a row")
-    return TokenFile(path, array.dtype, shape or (1,), array.offset, "C" if array.flags.c_contiguous else "F")
+        raise ValueError(f"its shape is {list(stored_shape)}. Save it flat, or with one sequence to a row")
+    return TokenFile(path, dtype, shape or (1,), file.tell(), "F" if is_fortran and len(shape) > 1 else "C")
 
 
 def _llmc(path: str, head: bytes, size: int) -> TokenFile:
@@ -124,8 +145,8 @@ def _llmc(path: str, head: bytes, size: int) -> TokenFile:
 
 def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] | None) -> TokenFile | None:
     """Reads the ends of the index. It returns None for another tool's index, if the user has declared the dtype."""
-    with open(index, "rb") as file:
-        header, index_size = file.read(_MEGATRON_HEADER.size), os.fstat(file.fileno()).st_size
+    with (source := any_path(index)).open("rb") as file:
+        header, index_size = file.read(_MEGATRON_HEADER.size), size_of(source)
         if len(header) < _MEGATRON_HEADER.size or not header.startswith(_MEGATRON_MAGIC):
             if declared:
                 return None
@@ -140,8 +161,10 @@ def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] |
             raise ValueError(f"its index {index} is cut off. Copy or write it again")
         end = 0
         if sequences:
-            (last_length,) = struct.unpack("<i", os.pread(file.fileno(), 4, lengths_at + 4 * sequences - 4))
-            (last_offset,) = struct.unpack("<q", os.pread(file.fileno(), 8, lengths_at + 12 * sequences - 8))
+            file.seek(lengths_at + 4 * sequences - 4)
+            (last_length,) = struct.unpack("<i", file.read(4))
+            file.seek(lengths_at + 12 * sequences - 8)
+            (last_offset,) = struct.unpack("<q", file.read(8))
             end = last_offset + last_length * dtype.itemsize
     _require_size(size, end, index)
     return TokenFile(path, dtype, (size // dtype.itemsize,))
@@ -160,7 +183,10 @@ def _dolma(path: str, index: str, size: int) -> TokenFile:
 
 def _count_in_dolma_index(index: str) -> str:
     try:
-        with gzip.open(index, "rt", encoding="utf-8", errors="replace", newline="") as file:
+        with (
+            any_path(index).open("rb") as packed,
+            gzip.open(packed, "rt", encoding="utf-8", errors="replace", newline="") as file,
+        ):
             last = collections.deque(filter(None, csv.reader(file)), maxlen=1)
         return f"{int(last[0][1]) if last else 0:032}"
     except (gzip.BadGzipFile, EOFError, zlib.error, csv.Error, IndexError, ValueError) as error:

@@ -95,12 +95,14 @@ class ShardWriter:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
         if save != self._last_save:  # Another try must write the same bytes, since either's report may be committed.
-            self._bases, self._unchanged = self._choose_bases(pieces, hashes)
+            self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(pieces, hashes))
             self._last_save, self._own = save, None
         checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
         if checksum != shard_file.NO_FILE:
             written = {name: value for name, value in hashes.items() if name not in self._unchanged}
-            self._own = _File(save, checksum, written, self._shards.local_copy(save, self.rank).version())
+            self._own = _File(
+                save, checksum, written, self._shards.patiently(self._shards.local_copy(save, self.rank).version)
+            )
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
 
     def _choose_bases(

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
-from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.config import ChildSetup, events_dir_of
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
@@ -145,7 +145,7 @@ class AgentLink:
 
     def record(self, event: str, fields: dict[str, Any]) -> None:
         """Adds an event to this machine's history."""
-        append_lines(self._setup.run_dir, encode_event(event, fields), self._run_id)
+        append_lines(events_dir_of(self._setup), encode_event(event, fields), self._run_id)
 
     def apply(self, event: LeaseEvent) -> None:
         """Passes an event to the lease's state machine, and carries out the effects."""

@@ -63,11 +63,11 @@ class Worker:
         self._memory = MemoryGuard(bundle, self._refused_memory)
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
-        agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=bool(program.etcd)))
+        storage = checkpoint.storage_of(setup.run_dir, program.etcd)
+        agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=not storage.is_shared))
         agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._disk = timer.disk
-        self._shards = checkpoint.Shards(setup.run_dir, self._disk)
-        self._shards.is_shared = not program.etcd
+        self._shards = storage.shards(self._disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
 
     def serve(self) -> None:

@@ -1,0 +1,263 @@
+"""The client, the commit log, the shards, the leases and the history, in one process against MinIO."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from checker.lab.bucket import KEY_ID
+from meshcut import checkpoint
+from meshcut.checkpoint.storages import leases
+from meshcut.cloud import bucket as buckets
+from meshcut.cloud.bucket import Bucket, Patience
+from meshcut.doctor.machine import examine_bucket
+from meshcut.errors import BadInput
+from meshcut.runtime import read_events
+from meshcut.runtime.os.disk_watch import DiskTimer
+from meshcut.runtime.protocol.coordinator.pacing import BucketInterval
+from meshcut.runtime.telemetry import bucket_history
+from meshcut.runtime.telemetry.bucket_history import BucketHistory
+from meshcut.runtime.telemetry.events import encode_event
+from meshcut.runtime.telemetry.summary import Summary
+from meshcut.sharding import Mesh
+from meshcut.storage import bucket_url
+from tests.checkpoint.support import assert_holds_step, blocks_of, leaf, save_step, small_schema, start_run, state_at
+from tests.runtime.commands import eventually
+
+
+@pytest.fixture(autouse=True)
+def brief_retries(monkeypatch):
+    """obstore then soon gives up on a request, and leaves it to Meshcut's own code."""
+    monkeypatch.setattr("meshcut.cloud.client.RETRIES", 0)
+
+
+def failing(proxy, fault, pattern):
+    """Fails the requests for which the repeated pattern has a 1."""
+    turns = itertools.cycle(pattern)
+    proxy.fault = lambda *_: fault if next(turns) else None
+
+
+@pytest.mark.parametrize("given", ["s3://lab/a b/run", "S3://lab//a b/run/", Path("s3://lab/a b/run")])
+def test_a_url_has_one_spelling(given):
+    assert bucket_url(given) == "s3://lab/a b/run"
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "s3://me:hidden@lab/run",
+        "s3://me:a/hidden@lab",
+        "az://c/r?sv=1&sig=hidden",
+        "s3://",
+        "gs://a/../b",
+        "s3://h:9/b",
+    ],
+)
+def test_a_malformed_url_is_refused_without_its_credentials(url):
+    with pytest.raises(BadInput) as refusal:
+        bucket_url(url)
+    assert "hidden" not in str(refusal.value)
+
+
+@pytest.mark.parametrize("fault", [None, "cut", "down"])
+def test_any_range_can_be_read(bucket, proxy, fault, monkeypatch):
+    monkeypatch.setattr(buckets, "THREAD_BYTES", 1 << 19)
+    store, data = Bucket(bucket, Patience(60)), np.random.default_rng(0).bytes(3 << 20)
+    store.write("a", data)
+    failing(proxy, fault, [1, 0])
+    for offset, length in (0, 8), (8, 70_000), (100_000, 9), (5, 1), (7, 0), (3, 4 << 20), (3 << 20, 1), (4 << 20, 1):
+        count = store.read_into("a", offset, buffer := memoryview(bytearray(length)))
+        assert buffer[:count] == data[offset : offset + length]
+
+
+def test_reading_in_order_takes_few_requests(bucket, proxy):
+    (store := Bucket(bucket)).write("a", bytes(4 << 20))
+    for offset in range(0, 4 << 20, 1 << 13):
+        store.read_into("a", offset, memoryview(bytearray(1 << 12)))
+    assert len(proxy.requests) < 12
+
+
+def test_an_upload_whose_content_fails_leaves_the_old_object(bucket):
+    def content():
+        yield bytes(9 << 20)
+        raise FileNotFoundError("the source")
+
+    (store := Bucket(bucket)).write("a", b"old")
+    with pytest.raises(FileNotFoundError, match="the source"):
+        store.put("a", content())
+    assert store.get("a")[0] == b"old"
+
+
+def test_a_replaced_leader_cannot_commit(bucket):
+    old, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    save_step(old, shards, 1)
+    (new := checkpoint.open_log(bucket)).begin_generation("new")
+    with pytest.raises(checkpoint.Fenced):
+        save_step(old, shards, 2)
+    save_step(new, shards, 3)
+    assert [commit.step for commit in checkpoint.open_log(bucket).commits] == [1, 3]
+    save_step(new, shards, 4)
+    assert [save.step for save in shards.saves()] == [3, 4]
+
+
+@pytest.mark.parametrize("fault", ["lose", "down", "throttle"])
+def test_a_commit_is_made_once_although_each_write_fails_at_first(bucket, proxy, fault):
+    mesh = Mesh.of({"x": 2})  # One rank's block is padded, so that it must be copied, and each takes two parts.
+    schema = checkpoint.Schema.of(mesh, [leaf(mesh, "w", (1100, 4001), "float32", None, "x")])
+    log, shards, seen = start_run(bucket, schema), checkpoint.storage_of(bucket).shards(), set()
+
+    def first_time(method, path):
+        kind = method, path.partition("uploadId=")[0]
+        return None if method == "GET" or kind in seen else seen.add(kind) or fault
+
+    shards.owner, length, proxy.fault = log.identity, log.extent.length, first_time
+    save_step(log, shards, 1)
+    assert checkpoint.open_log(bucket).extent.length == length + 1
+    for rank in range(2):
+        shards.restore(log.checkpoint(), schema, rank, [block := np.zeros(schema.leaves[0].block_shape, "f4")])
+        assert block.tobytes() == blocks_of(schema, state_at(schema, 1), rank)[0].tobytes()
+
+
+def test_a_save_waits_for_an_outage_and_counts_as_stuck_meanwhile(bucket, proxy):
+    timer, schema = DiskTimer(checkpoint.Disk()), small_schema()
+    log, shards = start_run(bucket, schema), checkpoint.storage_of(bucket).shards(timer.disk)
+    proxy.fail("down")
+    with ThreadPoolExecutor(1) as pool:
+        saving = pool.submit(save_step, log, shards, 1)
+        eventually(lambda: timer.longest_call_s() > 1.5 * Patience().seconds or saving.done())
+        proxy.fail(None)
+        assert saving.result().step == 1 and not timer.longest_call_s()
+
+
+def test_damage_is_named(bucket):
+    save_step(start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards(), 1)
+    store = Bucket(bucket)
+    name = max(name for name in store.walk() if name.endswith(".safetensors"))
+    store.write(name, store.get(name)[0][:-1] + b"?")
+    with pytest.raises(checkpoint.Damaged, match=f"{bucket}/{name}"), checkpoint.read_saved(bucket) as reader:
+        reader.verify()
+    store.delete(max(name for name in store.walk() if name.startswith("log/")))
+    with pytest.raises(checkpoint.Damaged, match="is missing"):
+        checkpoint.open_log(bucket)
+
+
+def test_nothing_is_saved_under_another_runs_url(bucket):
+    ours, shards = start_run(f"{bucket}/a", small_schema()), checkpoint.storage_of(f"{bucket}/ab").shards()
+    start_run(f"{bucket}/ab", small_schema())
+    shards.owner = ours.identity
+    with pytest.raises(checkpoint.SaveFailed, match="another run"):
+        save_step(ours, shards, 1)
+    assert not shards.store.names()
+
+
+def test_a_commit_is_not_collected_while_it_is_read(bucket):
+    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    save_step(log, shards, 1)
+    with checkpoint.read_saved(bucket) as reader:
+        save_step(log, shards, 2, keep=1)
+        assert_holds_step(reader)
+    save_step(log, shards, 3, keep=1)
+    assert [save.step for save in shards.saves()] == [3]
+
+
+def test_a_user_who_may_only_read_can_open_a_commit_and_cannot_train(bucket, proxy):
+    save_step(start_run(bucket, small_schema()), (storage := checkpoint.storage_of(bucket)).shards(), 1)
+    proxy.fault = lambda method, _: None if method in ("GET", "HEAD") else "read only"
+    with checkpoint.read_saved(bucket) as reader:
+        assert_holds_step(reader)
+    with pytest.raises(BadInput, match="403 AccessDenied") as refusal, storage.lock(shared=False):
+        pass
+    assert KEY_ID not in str(refusal.value)
+
+
+def test_a_directory_that_is_copied_to_a_bucket_opens_there(bucket, tmp_path):
+    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 1)
+    for path in filter(Path.is_file, tmp_path.rglob("*")):
+        Bucket(bucket).write(str(path.relative_to(tmp_path)), path.read_bytes())
+    with checkpoint.read_saved(bucket) as reader:
+        assert_holds_step(reader)
+
+
+def test_a_run_is_in_use_just_while_its_lease_is_renewed(bucket, monkeypatch):
+    monkeypatch.setattr(leases, "RENEW_EVERY_S", 0.1)
+    storage = checkpoint.storage_of(bucket)
+    for first, second in itertools.product((False, True), repeat=2):
+        refusal = contextlib.nullcontext() if first and second else pytest.raises(BadInput, match="is in use")
+        with storage.lock(first), refusal, storage.lock(second):
+            assert storage.is_live()
+    assert not Bucket(bucket).walk()
+    killed = f"import os, meshcut.checkpoint as c\nwith c.storage_of({bucket!r}).lock(False): os._exit(0)"
+    subprocess.run([sys.executable, "-c", killed], check=True)
+    monkeypatch.setattr(leases, "WATCH_S", 1000)
+    assert Bucket(bucket).walk() and not storage.is_live()
+    monkeypatch.setattr(leases, "WATCH_S", 0.3)
+    Bucket(bucket).write("leases/train-elsewhere", b"{}")
+    with storage.lock(shared=False):
+        assert len(Bucket(bucket).walk()) == 1
+
+
+def test_a_store_that_creates_twice_is_refused(bucket, proxy):
+    assert examine_bucket(bucket).verdict == "ok"
+    proxy.fail("ignore conditions")
+    assert examine_bucket(bucket).verdict == "failed"
+    with pytest.raises(BadInput, match="created twice"), checkpoint.storage_of(bucket).lock(shared=False):
+        pass
+    assert not Bucket(bucket).walk()
+
+
+@pytest.mark.parametrize("scheme", ["s3", "gs", "az"])
+def test_no_error_quotes_credentials(proxy, scheme, monkeypatch):
+    account = dict(gcs_base_url=proxy.endpoint, disable_oauth=True, client_email="", private_key="", private_key_id="")
+    monkeypatch.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", json.dumps(account))
+    monkeypatch.setenv("GOOGLE_BASE_URL", proxy.endpoint)
+    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", proxy.endpoint)
+    monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", "sig=dummy-signature")
+    monkeypatch.delenv("AZURE_STORAGE_ACCOUNT_KEY")
+    monkeypatch.setattr(buckets, "START_PATIENCE_S", 0)
+    for fault, words in ("throttle", "503 SlowDown"), ("read only", "403 AccessDenied"), ("down", "does not answer"):
+        proxy.fail(fault)
+        with pytest.raises(BadInput, match=words) as refusal:
+            checkpoint.storage_of(f"{scheme}://lab/run").check(is_rehearsal=False)
+        assert "dummy" not in str(refusal.value)
+
+
+def test_a_missing_bucket_and_a_wrong_key_are_refused_at_once(proxy, monkeypatch):
+    with pytest.raises(BadInput, match="NoSuchBucket"):
+        checkpoint.storage_of("s3://missing/run").check(is_rehearsal=False)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(BadInput, match=r"SignatureDoesNotMatch.*AWS_SECRET_ACCESS_KEY"):
+        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+    assert len(proxy.requests) == 2
+
+
+def test_the_history_has_each_line_once_whoever_adds_it(bucket, proxy, monkeypatch):
+    monkeypatch.setattr(bucket_history, "SEGMENT_BYTES", 1000)
+    lines = [encode_event("step", {"step": step, "metrics": {"loss": step}}) for step in range(1, 61)]
+    failing(proxy, "lose", [1, 0, 0, 0, 0, 0, 0])
+
+    def upload(size):
+        history = BucketHistory(bucket)
+        for start in range(0, len(lines), size):
+            history.append(lines[start : start + size])
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(upload, (3, 5)))
+    (whole := Summary()).add(lines)
+    assert len(Bucket(bucket).names("events")) >= 6
+    assert BucketHistory(bucket).lines() == lines and BucketHistory(bucket).summary() == whole
+    for _ in range(2):  # As from a leader and its successor.
+        BucketHistory(bucket).append([encode_event("commit", {"step": 60, "digest": "ab", "entry": 3, "run": "cd"})])
+    assert [event["event"] for event in read_events(bucket)] == ["step"] * 60 + ["commit"]
+
+
+@pytest.mark.parametrize("cost_s", [0.001, 0.3, 20])
+def test_the_default_interval_keeps_saves_under_one_percent(cost_s):
+    interval = BucketInterval(0.0)
+    interval.cost_s, interval.failures = cost_s, 5
+    assert cost_s / interval.interval_s(60.0) < 0.01
