@@ -51,13 +51,10 @@ class BucketShards(Shards):
                 self.store.parts = parts._replace(at_once=1)  # The link or the store may be unable to take more.
                 raise outage from None
 
-        return self._patiently(lambda: self.store.patience.outlast(attempt))
+        return self.patiently(lambda: self.store.patience.outlast(attempt))
 
     def restore(self, *arguments: Any, **keywords: Any) -> Any:
-        try:
-            return self._patiently(functools.partial(super().restore, *arguments, **keywords))
-        finally:
-            self.store.drop_cache("")
+        return self.patiently(functools.partial(super().restore, *arguments, **keywords))
 
     def cpu_s(self) -> float:
         """Adds the time of the client's threads, which sign and send what this one hands them."""
@@ -68,6 +65,9 @@ class BucketShards(Shards):
                     total_s += int((thread / "schedstat").read_text().split()[0]) / 1e9
         return total_s
 
-    def _patiently(self, work: Callable[[], T]) -> T:
-        with self.store.patience.raised(math.inf):
-            return self._disk.read_through(work)
+    def patiently(self, work: Callable[[], T]) -> T:
+        try:
+            with self.store.patience.raised(math.inf):
+                return self._disk.read_through(work)
+        finally:
+            self.store.drop_cache("")
