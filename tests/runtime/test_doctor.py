@@ -16,7 +16,8 @@ from tests.support.without_compiler import PREFIX
 
 pytestmark = pytest.mark.processes
 
-EVERY_CHECK = {"versions", "devices", "workers", *job.COLLECTIVES, "training", "link inside", "abort", "recovery"}
+ANSWERS = {*job.COLLECTIVES, "training", "attention"}
+EVERY_CHECK = {"versions", "devices", "workers", *ANSWERS, "link inside", "abort", "recovery"}
 
 
 def failed(report):

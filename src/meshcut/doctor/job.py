@@ -1,12 +1,13 @@
 """The doctor's job. Each step trains a small model and makes one collective of each kind, and some steps time a link.
 
-Its mesh is the calibration job's, with one axis between machines and one inside them.
+One step also runs attention. Its mesh is the calibration job's, with one axis between machines and one inside.
 """
 
 import math
 import os
 import time
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 import jax
@@ -16,6 +17,7 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.calibration.probes import AXES, BETWEEN, INSIDE
+from meshcut.doctor import attention
 from meshcut.ir import constrain
 from meshcut.job import Job
 
@@ -23,6 +25,8 @@ COLLECTIVES = ("all-gather", "reduce-scatter", "all-reduce", "all-to-all", "perm
 TURNS = (None, INSIDE, BETWEEN)
 """The axis whose link each step times, in rotation. The step that times none is the baseline."""
 COMMIT_STEP, LAST_STEP = 10, 14
+ATTENDING_STEP = 12
+"""The step that runs attention. It comes after the commit, so it is replayed."""
 WIDTH = 32
 
 
@@ -47,6 +51,7 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
             "x": rng.standard_normal((4 * devices, WIDTH), np.float32),
             "words": rng.integers(0, 1 << 32, (devices, devices, 4), np.uint32),
             "repeats": {axis: np.int32(count * (TURNS[number % len(TURNS)] == axis)) for axis, count in counts.items()},
+            "attention": {"inputs": attention.inputs(rng), "is_due": number + 1 == ATTENDING_STEP},
         }
 
     def loss(weights: dict[str, jax.Array], x: jax.Array) -> jax.Array:
@@ -60,10 +65,16 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
         weights = jax.tree.map(lambda weight, gradient: weight - 0.5 * gradient, state["weights"], gradients)
         # Each worker saves its own total, so a replayed step shows what that worker reads back from its device.
         totals = state["totals"] + sum(checksums.values())
-        return {"weights": weights, "totals": totals}, {"loss": value, "totals": totals, **checksums, **timed}
+        metrics = {"loss": value, "totals": totals, "attention": _attend(devices, **batch["attention"])}
+        return {"weights": weights, "totals": totals}, metrics | checksums | timed
 
     state_rules = {"up": P(BETWEEN, INSIDE), "down": P(INSIDE, BETWEEN), "totals": P(AXES)}
-    return Job(mesh, init, batch, step, state_rules, {"x|words": P(AXES), "repeats": P()})
+    return Job(mesh, init, batch, step, state_rules, {"x|words": P(AXES), "repeats|attention": P()})
+
+
+def _attend(devices: int, inputs: jax.Array, is_due: jax.Array) -> Any:
+    run = partial(attention.samples, inputs, devices)
+    return lax.cond(is_due, run, lambda: jnp.zeros_like(jax.eval_shape(run)))
 
 
 def _collectives(words: jax.Array) -> dict[str, jax.Array]:

@@ -14,7 +14,7 @@ import jax
 import numpy as np
 
 from meshcut.calibration.probes import BETWEEN, INSIDE
-from meshcut.doctor import job
+from meshcut.doctor import attention, job
 from meshcut.doctor.findings import Finding
 from meshcut.errors import MeshcutError
 from meshcut.runtime.launch.request import Cluster, Training
@@ -97,6 +97,14 @@ class Trial:
         error = np.max([abs(got[step]["metrics"]["loss"] / metrics["loss"] - 1) for step, metrics in wanted.items()])
         detail = f"over {len(wanted)} steps, the loss differs from one device's by at most {error:.1e}"
         yield Finding.judged("training", bool(error < LOSS_TOLERANCE), detail, "Do not train here.")
+        yield self._judge_attention(got[job.ATTENDING_STEP]["metrics"], wanted[job.ATTENDING_STEP])
+
+    def _judge_attention(self, got: Mapping[str, Any], wanted: Mapping[str, Any]) -> Finding:
+        errors = attention.errors(got["attention"], wanted["attention"])
+        listed = ", ".join(f"{error:.1%} if {mask}" for mask, error in errors.items())
+        is_right = all(error < attention.TOLERANCE for error in errors.values())
+        detail = f"the fused kernel differs from plain code by {listed}"
+        return Finding.judged("attention", is_right, detail, "Train with --as-written, and report this.")
 
     def _judge_link(self, axis: str) -> Finding:
         ends_s = {step: event["time"] for step, event in self._first_runs().items()}

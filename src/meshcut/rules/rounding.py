@@ -55,7 +55,7 @@ _ZERO_AT_ZERO = (
 _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
 _SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
 """Each of these has an infinite slope, or no value, at 0 or 1."""
-_MATMULS = {"conv_general_dilated", "dot_general", "ragged_dot_general"}
+_MATMULS = {"attention", "attention_backward", "conv_general_dilated", "dot_general", "ragged_dot_general"}
 _SUMS = ("add", "add_any", "sub")
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
@@ -175,7 +175,7 @@ def constant_gain(op: Op) -> float | None:
 
 
 def multiplies_matrices(op: Op) -> bool:
-    """Returns whether an operation is a matmul or a convolution, or a kernel that has one."""
+    """Returns whether an operation is a matmul, a convolution or attention, or a kernel that has one."""
     return name_of(op) in _MATMULS or (wraps_code(op) and any(map(_has_matmul, jaxprs_in_params(op.params))))
 
 

@@ -27,6 +27,7 @@ def capped(*shares):
 
 
 OCCASIONS = {
+    "FuseAttention": (replace(SCANNED, blocks=(("attention", 1),), checkpoint="layer"), capped(4)),
     "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
     "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
     "MergeRowSlices": (replace(SCANNED, stack="sliced", depth=6), [Case(None, {"stages": 2}, DISTURBANCE)]),

@@ -26,7 +26,7 @@ from meshcut.passes.attention.layouts import (
     overlaps,
 )
 from meshcut.passes.attention.masks import Masks
-from meshcut.passes.attention.matching import Match, Result
+from meshcut.passes.attention.matching import Axes, Match, Result
 from meshcut.passes.attention.ranges import Between
 from meshcut.passes.base import shared_table
 from meshcut.passes.tracing import instantiate, trace
@@ -141,10 +141,10 @@ class _Writer:
             (mask,) = self.call(_all_hold, tuple(each.holds for each in masks.tests), *arrays)
         ranges = list(map(self._range, masks.ranges))
         if band := masks.form.band:
-            ranges.insert(0, Range(*self.call(_band, (band, len(axes.scores), axes.queries.size, axes.keys.size))))
+            ranges.insert(0, _band(band, axes))
         matmuls = [self._found.extent.seed, *(each.matmul for each in self._found.results)]
         is_precise = any(op.params["precision"] not in (None, (lax.Precision.DEFAULT,) * 2) for op in matmuls)
-        precision = lax.Precision.HIGHEST if is_precise else None
+        precision = lax.Precision.HIGHEST if is_precise and self._dtype == np.float32 else None
         form = masks.form._replace(zeroes_empty_rows=self._found.zeroes_empty_rows, precision=precision)
         return form, Extras(bias, mask, ranges).flat()
 
@@ -200,8 +200,11 @@ def _all_hold(wanted: tuple[bool, ...], *arrays: Array) -> Array:
     return reduce(jnp.logical_and, (array if holds else ~array for holds, array in zip(wanted, arrays, strict=True)))
 
 
-def _band(geometry: tuple[Band, int, int, int]) -> tuple[Array, Array, Array]:
-    band, rank, queries, keys = geometry
-    rows = lax.broadcasted_iota(np.int32, (*[1] * (rank - 2), queries, 1), rank - 2)
-    columns = lax.broadcasted_iota(np.int32, (*[1] * (rank - 1), keys), rank - 1)
-    return rows + np.int32(band.lowest), rows + np.int32(band.highest), columns
+def _band(band: Band, axes: Axes) -> Range[Value]:
+    """Returns a band's range as constants, which all layers share and no later pass takes for work."""
+    known, rank = shared_table("bands"), len(axes.scores)
+    if (key := (band, rank, axes.queries.size, axes.keys.size)) not in known:
+        rows = np.arange(axes.queries.size, dtype=np.int32).reshape(*[1] * (rank - 2), -1, 1)
+        columns = np.arange(axes.keys.size, dtype=np.int32).reshape(*[1] * (rank - 1), -1)
+        known[key] = [constant(each) for each in (rows + band.lowest, rows + band.highest, columns)]
+    return Range(*known[key])

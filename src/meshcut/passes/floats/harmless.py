@@ -46,7 +46,7 @@ LEAST_EPSILON = 9e-7
 """The least constant that counts as keeping a variance away from zero. Flax's default is 1e-6."""
 MOST_GAIN = 256
 """The largest constant by which a centred array may be multiplied."""
-_DERIVATIVES = {"add_any", "conv_general_dilated", "div", "dot_general", "mul"}
+_DERIVATIVES = {"add_any", "attention_backward", "conv_general_dilated", "div", "dot_general", "mul"}
 _EXTREMES = {"abs", "clamp", "cummax", "cummin", "max", "min", "reduce_max", "reduce_min", "sort", "top_k"}
 _EXTREMES |= {"reduce_window_max", "reduce_window_min", "scatter-max", "scatter-min"}
 """The operations that are exact, but not linear."""

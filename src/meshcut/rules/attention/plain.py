@@ -64,7 +64,8 @@ def forward(q: Array, k: Array, v: Array, extras: Sequence[Array], form: Form) -
 def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> list[Array]:
     """Returns this block's float32 terms of the three gradients. `operands` are the primitive's first seven."""
     q, k, v, out, shift, total, dout = operands
-    weights = jnp.exp(_scores(q, k, extras, form) - shift[..., None]) / total[..., None]
+    # A huge score could otherwise overflow, if its last bit is not what it was in the forward pass.
+    weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form) - shift[..., None], 0)) / total[..., None]
     mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
     of_scores = weights * (_matmul("...shge,...the->...hgst", dout, v, form) - mean[..., None])
     if not form.adds_fill and (mask := allowed(extras, form)) is not None:
