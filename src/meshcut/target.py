@@ -11,6 +11,11 @@ from typing import NamedTuple
 
 from meshcut.sharding.mesh import Mesh, SubAxes, block_index, ceil_div, num_shards, prime_factors
 
+GROUP_BYTES = 320 << 20
+"""What NCCL is assumed to allocate on a GPU for each communicator. It is not measured."""
+RESERVED_GROUPS = 4
+"""The number of communicators that a GPU's `reserved_bytes` has room for."""
+
 
 class WorkKind(enum.Enum):
     """A unit in which work is counted. Each value names a field of `WorkCosts`."""
@@ -162,6 +167,10 @@ class Accelerator:
     def usable_bytes(self) -> int:
         """The most that XLA can have, and so the highest memory cap."""
         return self.memory_bytes - self.reserved_bytes
+
+    def usable_bytes_with(self, groups: int) -> int:
+        """Returns the most that XLA can have if NCCL keeps a communicator for each of this many groups of devices."""
+        return self.usable_bytes - max(groups - RESERVED_GROUPS, 0) * GROUP_BYTES
 
 
 @dataclass(frozen=True)

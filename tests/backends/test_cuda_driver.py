@@ -24,6 +24,7 @@ def driver(monkeypatch):
     monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)
     monkeypatch.setattr(drivers, "LocalDevice", lambda client: client)
     bundle = SimpleNamespace(target=TARGETS["h100"], cap_bytes=32 * 10**9, mesh=Mesh.of({"d": 8}), has_stand_ins=False)
+    bundle.crowded_bytes = 0
     return drivers.CudaDriver(bundle)
 
 

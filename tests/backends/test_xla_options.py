@@ -9,7 +9,7 @@ import pytest
 
 import meshcut
 from meshcut.backends import xla_options
-from meshcut.backends.accelerator import compiler, loaded
+from meshcut.backends.accelerator import compiler
 from meshcut.backends.child_compiler import Compiler, CompilerDied, Reply
 from meshcut.cli.options import parse_xla_options
 from meshcut.compiler import Options, compile_function
@@ -58,15 +58,6 @@ def test_a_step_is_not_refused_for_the_memory_that_pipelining_takes(compile_with
         options = Options(memory=parse_cap(memory), target=TARGETS["h100"], cache=False)
         bundle = compile_function(jnp.sin, [jnp.zeros(8)], {"x": 2}, options=options).bundle
         assert bundle.functions["call"].overlaps == ("pipelined" in bundle.numerics) == overlaps
-
-
-def test_a_worker_compiles_each_function_as_it_was_certified(monkeypatch):
-    monkeypatch.setattr(loaded, "compile_options", lambda devices, options: (devices, options))
-    seen, certified = [], {"init": {"a": 1}, "step": {"b": 2}}
-    client = SimpleNamespace(devices=list, compile_and_load=lambda module, devices, options: seen.append(options))
-    functions = {name: SimpleNamespace(code=b"module {}", xla_options=each) for name, each in certified.items()}
-    loaded.AcceleratorFunctions(SimpleNamespace(functions=functions), SimpleNamespace(pjrt=client), "cuda")
-    assert seen == list(certified.values())
 
 
 def test_this_release_of_xla_knows_every_option():

@@ -81,21 +81,6 @@ def test_a_gpu_workers_host_memory_is_checked_unasked(monkeypatch):
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
-def test_a_gpu_worker_that_resumes_does_not_compile_again(tmp_path):
-    patch = (
-        "from meshcut.backends.accelerator.loaded import AcceleratorFunctions as Loaded\n"
-        f"Loaded._compile = lambda *all, real=Loaded._compile: open({str(tmp_path / 'compiled')!r}, 'w') and real(*all)"
-    )
-    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", patch)
-    flags = "--target", "h100", "--stand-in"
-    for steps in (1, 2):
-        (tmp_path / "compiled").unlink(missing_ok=True)
-        with train(tmp_path / "run", *flags, mesh="data=1,model=1", prefix=prefix, steps=steps) as run:
-            run.result()
-    assert not (tmp_path / "compiled").exists()
-
-
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_the_jax_engine_counts_all_that_leaves_a_machine():
     """Each device counts as a machine."""
     bundle = compile_function(jnp.sum, [np.ones(9, np.float32)], {"a": 3}, [P("a")], None, Options(engine="jax")).bundle

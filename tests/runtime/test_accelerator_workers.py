@@ -48,6 +48,30 @@ def test_it_trains_as_cpus_do_and_the_run_belongs_to_its_target(tmp_path, rehear
         assert run.result()["state_digest"] == rehearsed["state_digest"]
 
 
+def test_each_module_is_compiled_by_one_worker_and_never_in_a_recovery(tmp_path, slowly, hurry, rehearsed):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "def watch():\n"
+        "    from meshcut.backends.accelerator.machine_code import _Loader\n"
+        "    def compile(self, name, compile=_Loader.compile):\n"
+        "        is_greeting = 'count NaNs' not in self.keys\n"
+        f"        print('greeting' if is_greeting else name, file=open({str(tmp_path / 'compiled')!r}, 'a'))\n"
+        "        compile(self, name)\n"
+        "    _Loader.compile = compile\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and watch())\n"
+    )
+    prefix = "env", f"XDG_CACHE_HOME={tmp_path}", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with rehearse(tmp_path / "run", *slowly, prefix=prefix) as run:
+        run.await_event("commit")
+        compiled = [name for name in (tmp_path / "compiled").read_text().splitlines() if name != "greeting"]
+        assert sorted(compiled) == ["count NaNs", "evaluate", "init", "step"]
+        (tmp_path / "compiled").unlink()
+        run.await_recovery(strike(run.pid("worker_started", rank=0), signal.SIGKILL))
+        hurry.touch()
+        assert run.result()["state_digest"] == rehearsed["state_digest"]
+    assert not (tmp_path / "compiled").exists()
+
+
 def test_a_resume_takes_the_target_and_its_engine_from_the_run(tmp_path, rehearsed):
     with rehearse(tmp_path, steps=3) as run:
         run.result()

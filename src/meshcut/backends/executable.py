@@ -1,6 +1,7 @@
 """The output of a backend: everything that workers need to run a job, as plain data that can be cached and shipped."""
 
 import math
+from collections.abc import Mapping
 
 import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
 import msgspec
@@ -30,6 +31,11 @@ class Leaf(msgspec.Struct, frozen=True):
     def block_bytes(self) -> int:
         """The size of one device's block."""
         return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
+
+
+def may_hold_nans(dtype: str) -> bool:
+    """Returns whether workers count the NaNs in a leaf of the state that has this dtype."""
+    return "float" in dtype or "complex" in dtype
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -98,6 +104,8 @@ class Executable(msgspec.Struct, frozen=True):
     """The options under which an accelerator's module was certified, and with which workers compile it."""
     overlaps: bool = False
     """Whether those include the options that pipeline collectives."""
+    groups: tuple[str, ...] = ()
+    """A name for each way in which a GPU's module divides the devices into groups. Each takes an NCCL communicator."""
     greeting: "Executable | None" = None
     """A tiny function that connects the groups of devices that this one uses, if they talk through Gloo."""
 
@@ -105,6 +113,14 @@ class Executable(msgspec.Struct, frozen=True):
     def uses_lapack(self) -> bool:
         """Whether a worker must load LAPACK to run the code."""
         return any(target.startswith("lapack_") for target in self.call_targets)
+
+
+def crowded_bytes(functions: Mapping[str, Executable], target: Target, cap_bytes: int | None) -> int:
+    """Returns by how much XLA's pool must stay below the cap, so that NCCL's communicators fit beside it."""
+    if not (target.accelerator and cap_bytes):
+        return 0
+    groups = {group for each in functions.values() for group in each.groups}
+    return max(cap_bytes - target.accelerator.usable_bytes_with(len(groups)), 0)
 
 
 class Bundle(msgspec.Struct, frozen=True):
@@ -143,7 +159,7 @@ class Bundle(msgspec.Struct, frozen=True):
     machine_sent_bytes: int = 0
     """The payload that leaves the worst machine in a step, if each has the target's number of devices."""
     cap_bytes: int | None = None
-    """The memory cap that the plan was made for. On an accelerator, it is the size of XLA's pool."""
+    """The memory cap that the plan was made for. On an accelerator, XLA's pool is this less `crowded_bytes`."""
     optimality_gap: float = 1.0
     """The most of the step's time that other shardings of the rewritten step could save, by the planner's model."""
     evaluate_hash: str = ""
@@ -153,6 +169,11 @@ class Bundle(msgspec.Struct, frozen=True):
     def has_stand_ins(self) -> bool:
         """Whether the plan is for accelerators, but its code is for CPUs that stand in for them."""
         return self.target.accelerator is not None and self.numerics.get("device") == "cpu"
+
+    @property
+    def crowded_bytes(self) -> int:
+        """The part of the cap that NCCL takes for its groups, beyond the device's reserve. It is in `peak_bytes`."""
+        return crowded_bytes(self.functions, self.target, self.cap_bytes)
 
     @property
     def figures(self) -> dict[str, object]:

@@ -3,11 +3,15 @@
 import importlib.util
 from collections.abc import Iterable, Mapping
 from importlib import metadata
+from typing import TYPE_CHECKING
 
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Backend, Platform
 from meshcut.errors import BadInput
 from meshcut.target import Target
+
+if TYPE_CHECKING:
+    from meshcut.backends.xla.runner import Driver
 
 ENGINES = ("native", "jax")
 
@@ -29,7 +33,7 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
         from meshcut.backends.accelerator.platform import AcceleratorPlatform
         from meshcut.backends.xla.backend import XlaBackend
 
-        return XlaBackend(AcceleratorPlatform(target))
+        return XlaBackend(AcceleratorPlatform(target), _driver_for)
     check_engine(engine)
     if engine == "native":
         from meshcut.backends.cpu.backend import CpuBackend
@@ -37,15 +41,23 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
         return CpuBackend()
     from meshcut.backends.xla.backend import XlaBackend
 
-    return XlaBackend(_cpu_platform())
+    return XlaBackend(_cpu_platform(), _driver_for)
 
 
 def check_devices(bundle: Bundle, workers: int) -> None:
     """Raises BadInput if the bundle is for accelerators, and this machine has no such devices for this many workers."""
     if bundle.target.accelerator:
-        from meshcut.backends.accelerator.drivers import driver_for
+        _driver_for(bundle).check(workers)
 
-        driver_for(bundle).check(workers)
+
+def _driver_for(bundle: Bundle) -> "Driver":
+    if bundle.target.accelerator:
+        from meshcut.backends.accelerator.drivers import driver_for  # CPU workers' memory has no room for this.
+
+        return driver_for(bundle)
+    from meshcut.backends.xla.runner import CpuDriver
+
+    return CpuDriver(bundle, _cpu_platform())
 
 
 def numerics_differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> list[str]:

@@ -31,6 +31,10 @@ PINNED = SCHEDULING | {
     _DETERMINISM: True,
     # Without autotuning XLA guesses tiles for its matmuls, and for some shapes finds none. So cuBLAS runs them.
     "xla_gpu_enable_triton_gemm": False,
+    # One worker compiles for all, so it must not wait for the others to take a share of the work.
+    "xla_gpu_shard_autotuning": False,
+    # Short of memory, XLA would repeat a collective, and no checksum would cover what arrived the second time.
+    "xla_disable_hlo_passes": "rematerialization",
 }
 UNPIPELINED = {"pipelined": "nothing"}
 """Among the numerics of a build, this asks that the second layer be left out."""

@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf
+from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes
 from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler.auxiliary import plan_auxiliary
@@ -118,7 +118,7 @@ class Builder:
             target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
-            peak_bytes=bounds.peak_bytes,
+            peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, self.cap_bytes),
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,

@@ -12,7 +12,8 @@ import msgspec
 from meshcut.errors import BadInput
 from meshcut.ir import Region
 from meshcut.ir.verify import verify_graph
-from meshcut.passes.floats.decisions import mark_originals, verify_decisions
+from meshcut.passes.floats.conflicts import verify_decisions
+from meshcut.passes.floats.decisions import mark_originals
 
 logger = logging.getLogger(__name__)
 

@@ -125,11 +125,16 @@ def compile_options(devices: Sequence[Any], options: Mapping[str, Any]) -> tuple
     return xla_client.DeviceList(tuple(devices)), settings
 
 
-def parse_module(text: str) -> ir.Module:
-    """Parses a module, and prepares this process to compile it, although another process has lowered it."""
-    if "@mosaic_gpu" in text:  # This import tells XLA, through the environment, where those kernels' runtime is.
+def device_bytes(executable: Any) -> int:
+    """Returns the memory that one call of a compiled module needs on one device."""
+    memory = executable.get_compiled_memory_stats()
+    return int(array_bytes(memory) + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes)
+
+
+def prepare_for(module: bytes) -> None:
+    """Prepares this process to compile or load a module, although another process has lowered it."""
+    if b"@mosaic_gpu" in module:  # This import tells XLA, through the environment, where those kernels' runtime is.
         importlib.import_module("jax.experimental.mosaic.gpu")
-    return ir.Module.parse(text)
 
 
 # The rest runs in the child.
@@ -154,8 +159,8 @@ def compile_in_child(
 ) -> tuple[dict[str, Any], bytes]:
     """Returns the fields of a `Report`, and no code."""
     devices = described_devices(cluster, num_devices)
+    prepare_for(text)
     with mlir.make_ir_context():
-        executable = devices[0].client.compile(parse_module(text.decode()), *compile_options(devices, options))
-    memory = executable.get_compiled_memory_stats()
-    device_bytes = array_bytes(memory) + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes
-    return {"device_bytes": device_bytes, "hlo": executable.hlo_modules()[0].to_string() if with_hlo else ""}, b""
+        executable = devices[0].client.compile(ir.Module.parse(text.decode()), *compile_options(devices, options))
+    hlo = executable.hlo_modules()[0].to_string() if with_hlo else ""
+    return {"device_bytes": device_bytes(executable), "hlo": hlo}, b""

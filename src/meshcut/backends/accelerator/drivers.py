@@ -10,6 +10,7 @@ import time
 from meshcut import _progress, jax_compat
 from meshcut.backends.accelerator import cuda
 from meshcut.backends.accelerator.loaded import AcceleratorFunctions
+from meshcut.backends.accelerator.machine_code import Member
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
@@ -69,16 +70,18 @@ class StandInDriver:
 
     def __init__(self, bundle: Bundle) -> None:
         self._bundle = bundle
+        self._member: Member | None = None
 
     def check(self, workers: int) -> None:
         """Accepts any machine."""
 
     def open(self, group: Group, slot: int) -> GlooClient:
+        self._member = Member(group, slot)
         return GlooClient(group)
 
     def load(self, client: GlooClient) -> AcceleratorFunctions:
         client.load_libraries(self._bundle)
-        return AcceleratorFunctions(self._bundle, client, "cpu")
+        return AcceleratorFunctions(self._bundle, client, "cpu", self._member)
 
 
 class CudaDriver:
@@ -86,7 +89,8 @@ class CudaDriver:
 
     def __init__(self, bundle: Bundle) -> None:
         assert bundle.target.accelerator and bundle.target.accelerator.gpu and bundle.cap_bytes
-        self._bundle, self._gpu, self._pool_bytes = bundle, bundle.target.accelerator.gpu, bundle.cap_bytes
+        self._bundle, self._gpu = bundle, bundle.target.accelerator.gpu
+        self._pool_bytes = bundle.cap_bytes - bundle.crowded_bytes
 
     def check(self, workers: int) -> None:
         gpus = cuda.visible_gpus()
@@ -110,7 +114,7 @@ class CudaDriver:
         require_closed_ports(self._bundle)
 
     def open(self, group: Group, slot: int) -> LocalDevice:
-        gpus = cuda.visible_gpus()
+        self._member, gpus = Member(group, slot), cuda.visible_gpus()
         index = slot % len(gpus)
         self._wait_for_memory(index)
         for name, value in NCCL_SETTINGS.items():
@@ -130,7 +134,7 @@ class CudaDriver:
         return LocalDevice(jax_compat.plugin_client("cuda", options, group.client))
 
     def load(self, client: LocalDevice) -> AcceleratorFunctions:
-        return AcceleratorFunctions(self._bundle, client, "cuda")
+        return AcceleratorFunctions(self._bundle, client, "cuda", self._member)
 
     def _wait_for_memory(self, index: int) -> None:
         deadline = time.monotonic() + MEMORY_WAIT_S

@@ -1,32 +1,41 @@
-"""A bundle's functions on one accelerator. The bundle has the certified StableHLO, which each worker compiles."""
+"""A bundle's functions on one accelerator. The bundle has their certified StableHLO, and no machine code."""
 
+import logging
 from collections.abc import Sequence
-from typing import Any
+from functools import partial
 
 import jax
-import jax.numpy as jnp
 import numpy as np
-from jax.interpreters import mlir
 
-from meshcut.backends import lowering
-from meshcut.backends.accelerator.compiler import compile_options, parse_module
+from meshcut.backends.accelerator import nans
+from meshcut.backends.accelerator.compiler import device_bytes, prepare_for
+from meshcut.backends.accelerator.machine_code import Member, Module, load_modules
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex, Writer
-from meshcut.backends.xla_options import XlaOptions
+from meshcut.units import describe_bytes
+
+logger = logging.getLogger(__name__)
+
+_NAN_COUNTER = "count NaNs"
 
 
 class AcceleratorFunctions:
-    """Compiles and calls a bundle's functions. Blocks stay on the device, and reach the host only through `view`."""
+    """Loads and calls a bundle's functions. Blocks stay on the device, and reach the host only through `view`."""
 
-    def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str) -> None:
-        self._device, self._platform_name = device, platform_name
+    def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str, member: Member | None = None) -> None:
+        self._device = device
         ranks = sorted(device.pjrt.devices(), key=lambda each: each.process_index)
-        self._executables = {
-            name: self._compile(each.code.decode(), ranks, each.xla_options) for name, each in bundle.functions.items()
-        }
-        self._counter_options = next(iter(bundle.functions.values())).xla_options
-        self._nan_counter: tuple[Sequence[BlockIndex], Any] | None = None
+        modules = {}
+        for name, each in bundle.functions.items():
+            prepare_for(each.code)
+            modules[name] = Module(each.code, each.code.decode, ranks, each.xla_options)
+        if "init" in modules and (shapes := nans.counted_blocks(bundle.state)):
+            text, own = partial(nans.counter_module, shapes, platform_name), device.pjrt.local_devices()
+            modules[_NAN_COUNTER] = Module(repr(shapes).encode(), text, own, modules["init"].options)
+        self._executables = load_modules(modules, device.pjrt, member)
+        if platform_name == "cuda":
+            _report_excess(bundle, max(device_bytes(self._executables[name]) for name in bundle.functions))
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Runs a function to its end. Results beyond its declared outputs come last."""
@@ -47,22 +56,15 @@ class AcceleratorFunctions:
 
     def count_nans(self, blocks: Sequence[jax.Array], indices: Sequence[BlockIndex]) -> list[int]:
         """Counts on the device, in one call, so that only the counts cross to the host."""
-        if self._nan_counter is None or self._nan_counter[0] != indices:
-            self._nan_counter = indices, self._compile_nan_counter(blocks, indices)
-        (counts,) = self._device.execute(self._nan_counter[1], list(blocks))
+        (counts,) = self.call(_NAN_COUNTER, [self.put(nans.bounds_of(blocks, indices)), *blocks])
         return self.view(counts).tolist()
 
-    def _compile_nan_counter(self, blocks: Sequence[jax.Array], indices: Sequence[BlockIndex]) -> Any:
-        def count(*arrays: jax.Array) -> jax.Array:
-            return jnp.stack([jnp.isnan(array[index]).sum() for array, index in zip(arrays, indices, strict=True)])
 
-        with jax.enable_x64(True):  # A block may have over 2**31 elements.
-            shapes = [jax.ShapeDtypeStruct(block.shape, block.dtype) for block in blocks]
-            traced = jax.jit(count, keep_unused=True).trace(*shapes)
-            module = lowering.to_stablehlo(traced, self._platform_name)
-        return self._compile(str(module), self._device.pjrt.local_devices(), self._counter_options)
-
-    def _compile(self, text: str, devices: Sequence[Any], options: XlaOptions) -> Any:
-        with mlir.make_ir_context():
-            module = parse_module(text)
-            return self._device.pjrt.compile_and_load(module, *compile_options(devices, options))
+def _report_excess(bundle: Bundle, needed_bytes: int) -> None:
+    """Says if a real GPU's compiler needs more than was certified. The pool still holds the worker to the cap."""
+    if needed_bytes > bundle.peak_bytes:
+        logger.warning(
+            "Compiled for this GPU, the job needs %s, and it was certified at %s. Please report this. "
+            "If it runs out of memory, save a plan under a lower cap, and give that to --plan.",
+            *map(describe_bytes, (needed_bytes, bundle.peak_bytes)),
+        )

@@ -1,10 +1,11 @@
 """The `Platform` for GPUs and TPUs.
 
 An executable's `code` is the StableHLO module itself, as text, and not machine code. The machine that plans has no
-device, so whoever runs the module compiles it again, with the executable's `xla_options`.
+device, so one worker compiles the module again, with the executable's `xla_options` (machine_code.py).
 """
 
 import math
+import re
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from importlib import metadata
@@ -30,6 +31,8 @@ ARRAY_ALIGNMENT_BYTES = 4 << 10
 """The most that a small array can lose to a GPU's alignment, or to a TPU's tile."""
 HOST_RUNTIME_BYTES = 8 << 30
 """The estimate for a worker's own process with the accelerator's runtime and compiler loaded. It is not measured."""
+WORKSPACE_BYTES_PER_ELEMENT = 9
+"""Four bytes for a query's gradient, two each for a key's and a value's, and one for the rows' sums."""
 MODULE_COPIES = 4
 """The estimate for how often a worker holds a module's text, which is large if it has constants, while it compiles."""
 
@@ -72,7 +75,8 @@ class AcceleratorPlatform:
         # MLIR is not thread-safe, so the module is read here and not in the background.
         text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
         sent_bytes = traffic.sent_bytes(lowered.module, function.mesh)
-        constant_bytes = _constant_bytes(lowered.module)
+        constant_bytes, workspace_bytes = _constant_bytes(lowered.module), _workspace_bytes(lowered.module)
+        groups = traffic.groups_of(lowered.module) if self.name == "cuda" else ()
 
         def certify() -> Executable:
             report = compiler.compile_module(text, self._target, lowered.num_devices, numerics=numerics)
@@ -84,12 +88,13 @@ class AcceleratorPlatform:
                 outputs=function.outputs,
                 donated=function.donated,
                 collectives=(),
-                peak_bytes=max(report.device_bytes, least_bytes),
+                peak_bytes=max(report.device_bytes + workspace_bytes, least_bytes),
                 embedded_bytes=constant_bytes,
                 call_targets=call_targets,
                 sent_bytes=sent_bytes,
                 xla_options=dict(report.options),
                 overlaps=report.overlaps,
+                groups=groups,
             )
 
         return in_background(certify, "mc-compile")
@@ -137,6 +142,18 @@ def _constant_bytes(module: ir.Module) -> int:
     """Returns the size of the arrays in the code, which XLA's memory analysis leaves out on GPUs."""
     constants = mlir.operations(module, "stablehlo.constant")
     return sum(mlir.size_bytes(op.result) for op in constants if not _is_splat(op))
+
+
+def _workspace_bytes(module: ir.Module) -> int:
+    """Returns the largest workspace of cuDNN's attention, which XLA takes to be empty unless it has a device.
+
+    The backward pass sums the queries' gradient in float32, and with grouped heads it makes the gradients of the keys
+    and values for every query's head.
+    """
+    calls = mlir.operations(module, "stablehlo.custom_call")
+    backward = (op for op in calls if re.match(r'"__cudnn.fmha.*Backward', str(op.attributes["call_target_name"])))
+    elements = (math.prod(map(max, *map(mlir.shape, list(op.operands)[:3]))) for op in backward)
+    return WORKSPACE_BYTES_PER_ELEMENT * max(elements, default=0)
 
 
 def _is_splat(constant: ir.Operation) -> bool:

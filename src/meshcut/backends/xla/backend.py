@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from meshcut.backends.executable import Executable
 from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics, Platform
 from meshcut.backends.xla.device import XlaDevice
+from meshcut.backends.xla.runner import DriverFor
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 from meshcut.threads import in_background
@@ -19,8 +20,8 @@ DISTRIBUTED_BYTES = 64 << 20
 class XlaBackend:
     """Compiles one SPMD executable for the whole mesh, whose collectives XLA runs itself."""
 
-    def __init__(self, platform: Platform) -> None:
-        self.platform = platform
+    def __init__(self, platform: Platform, driver_for: DriverFor) -> None:
+        self.platform, self._driver_for = platform, driver_for
 
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         from meshcut.backends.xla.build import lower  # It imports most of the compiler, which workers do not need.
@@ -44,4 +45,4 @@ class XlaBackend:
         return MemoryBounds(peak_bytes, process_bytes + DISTRIBUTED_BYTES, loaded_process_bytes + DISTRIBUTED_BYTES)
 
     def open_device(self, setup: DeviceSetup) -> XlaDevice:
-        return XlaDevice(setup, self.platform)
+        return XlaDevice(setup, self.platform, self._driver_for)

@@ -1,6 +1,6 @@
 """Runs the XLA backend's executables in a worker."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -47,22 +47,17 @@ class Driver(Protocol):
         """Claims the machine's device number `slot`, and returns its client once every rank has claimed its own."""
 
     def load(self, client: Any) -> Functions:
-        """Loads the bundle's functions."""
+        """Loads the bundle's functions. If this driver has opened the client, all ranks must call this together."""
 
 
-def driver_for(bundle: Bundle, cpu_platform: Platform) -> Driver:
-    """Returns the driver for the device that a bundle was built for."""
-    if not bundle.target.accelerator:
-        return CpuDriver(bundle, cpu_platform)
-    from meshcut.backends.accelerator import drivers  # CPU workers' memory has no room for this.
-
-    return drivers.driver_for(bundle)
+DriverFor = Callable[[Bundle], Driver]
+"""Returns the driver for the device that a bundle was built for."""
 
 
-def greet(bundle: Bundle, cpu_platform: Platform, client: Any) -> None:
+def greet(bundle: Bundle, driver_for: DriverFor, client: Any) -> None:
     """Runs the greetings of a bundle's functions, if they have any, which makes all of Gloo's connections."""
     if greetings := {name: each.greeting for name, each in bundle.functions.items() if each.greeting}:
-        functions = driver_for(replace(bundle, functions=greetings), cpu_platform).load(client)
+        functions = driver_for(replace(bundle, functions=greetings)).load(client)
         for name, greeting in greetings.items():
             functions.call(name, [functions.put(np.zeros(1, leaf.dtype)) for leaf in greeting.inputs])
 
@@ -112,4 +107,5 @@ class Runner:
 
     def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
         """Counts the NaNs in a part of each block."""
-        return self._functions.count_nans(blocks, [(0, *index) for index in indices])
+        stacked = [None if index is None else (slice(0, 1), *index) for index in indices]
+        return self._functions.count_nans(blocks, stacked)

@@ -7,6 +7,7 @@ larger of its operand and its result, and twice as much for an all-reduce.
 import re
 
 import numpy as np
+import xxhash
 from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
@@ -54,6 +55,13 @@ def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False) -> int:
         return _trips(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
 
     return round(float(np.max(in_operation(mlir.main(module)))))
+
+
+def groups_of(module: ir.Module) -> tuple[str, ...]:
+    """Returns a short name for each way in which a module's collectives group the devices. All permutes share one."""
+    found = {str(op.attributes["replica_groups"]) for op in mlir.operations(module, *_PASSES_OVER_DATA)}
+    names = sorted(map(xxhash.xxh3_64_hexdigest, map(str.encode, found)))
+    return (*names, "permutes") if mlir.operations(module, "stablehlo.collective_permute") else tuple(names)
 
 
 def _gloo_ring_passes(devices: int) -> np.ndarray:

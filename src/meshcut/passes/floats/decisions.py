@@ -27,9 +27,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.ir import Cond, Op, Region, Value
-from meshcut.ir.verify import InvalidGraph
 from meshcut.passes.floats.float_flow import FloatFlow
-from meshcut.passes.floats.meetings import find_meetings
 from meshcut.rules.rounding import (
     constant_gain,
     examined_by,
@@ -62,29 +60,6 @@ def mark_originals(graph: Region) -> None:
         op.origin = number
 
 
-def verify_decisions(graph: Region, made_by: str) -> None:
-    """Raises InvalidGraph if a pass has broken one of the rules, or has hidden where a decision came from."""
-    ops = list(graph.walk())
-    unmarked = (op for op in ops if op.origin is None and op.primitive and examined_by(op))
-    if op := next(unmarked, None):
-        problem = "it has no origin. Copy it with `Op.clone`"
-    elif has_copies(ops) and (conflict := next(Decisions(graph).conflicts(), None)):
-        op = conflict.decision
-        problem = f"it depends on two copies of one {conflict.first.type}, which may differ. Call `decide_once`"
-    else:
-        return
-    raise InvalidGraph(
-        f'After {made_by}, rounding could flip the "{name_of(op)}" at {op.source}: {problem}.\n'
-        "This is a fault in Meshcut; please report it."
-    )
-
-
-def has_copies(ops: Iterable[Op]) -> bool:
-    """Returns whether two of the operations have the same origin, apart from those that only rearrange data."""
-    origins = [op.origin for op in ops if op.origin is not None and op.name not in ("broadcast_in_dim", "iota")]
-    return len(set(origins)) < len(origins)
-
-
 class Decisions(FloatFlow):
     """The decisions of a whole graph, and the values that can tie in each."""
 
@@ -114,10 +89,10 @@ class Decisions(FloatFlow):
             return factor not in self.whole
         return not factor.rank or (factor.type.size < value.type.size and factor not in self.whole)
 
-    def conflicts(self) -> Iterator[Conflict]:
-        """Yields what breaks the first of the rules that is broken. Repairing it often repairs the later ones too."""
+    def conflicts(self) -> list[Conflict]:
+        """Returns what breaks the first rule, or else what breaks the second."""
         mixed = [conflict for decision in self.examined if (conflict := self._mixed_copies(decision))]
-        yield from mixed or list(self._repeated_decisions()) or map(Conflict._make, find_meetings(self))
+        return mixed or list(self._repeated_decisions())
 
     def _mixed_copies(self, decision: Op) -> Conflict | None:
         """Returns the two copies that are nearest to the decision. Merging them may cut off all the others."""

@@ -14,9 +14,10 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from functools import cached_property, reduce
 from itertools import combinations, permutations
 from operator import or_
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from meshcut.ir import Op, Value
+from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.floats.harmless import Harmless
 from meshcut.rules.rounding import (
     is_cut,
@@ -28,9 +29,6 @@ from meshcut.rules.rounding import (
     picks_elements,
     singular_operands,
 )
-
-if TYPE_CHECKING:
-    from meshcut.passes.floats.decisions import Decisions
 
 
 class Meeting(NamedTuple):
@@ -66,13 +64,13 @@ class _Copies(NamedTuple):
 _NOTHING = _Copies()
 
 
-def find_meetings(flow: "Decisions") -> Iterator[Meeting]:
+def find_meetings(flow: Decisions) -> Iterator[Meeting]:
     """Yields the meetings that may change an answer. Repairing them may uncover others that lie further on."""
     return _Meetings(flow).harmful()
 
 
 class _Meetings:
-    def __init__(self, flow: "Decisions"):
+    def __init__(self, flow: Decisions):
         self.flow = flow
         self._harmless = Harmless(flow, sizes_by_tile=True)
         groups: dict[Hashable, list[Value]] = defaultdict(list)
@@ -204,7 +202,7 @@ class _Meetings:
         return first, second
 
 
-def find_forks(flow: "Decisions") -> Iterator[tuple[Value, Op]]:
+def find_forks(flow: Decisions) -> Iterator[tuple[Value, Op]]:
     """Yields each value with several readers that meets a sum or a selection of its elements, and where they meet."""
     harmless = Harmless(flow, looks_behind_matmuls=True)  # A mistake here only stores a temporary.
     yield from _Forks(flow, harmless).harmful()
@@ -226,7 +224,7 @@ class _Paths(NamedTuple):
 
 
 class _Forks:
-    def __init__(self, flow: "Decisions", harmless: Harmless):
+    def __init__(self, flow: Decisions, harmless: Harmless):
         self.flow = flow
         self._harmless = harmless
         self._forks: list[Value] = []
@@ -339,7 +337,7 @@ class _SparedForks(_Forks):
     fixed bits, so only its products are followed: a fused multiply-add would leave `w * w` unrounded on one side.
     """
 
-    def __init__(self, flow: "Decisions", harmless: Harmless):
+    def __init__(self, flow: Decisions, harmless: Harmless):
         super().__init__(flow, harmless)
         self._exact_bits = 0
 

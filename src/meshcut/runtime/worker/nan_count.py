@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from meshcut.backends.executable import may_hold_nans
 from meshcut.backends.interface import Block, BlockIndex, Device
 from meshcut.checkpoint import Schema
 from meshcut.runtime.protocol.messages import NanChanges
@@ -14,14 +15,16 @@ class NanCounter:
         self._device = device
         self._counts: dict[str, int] = {}
         self._leaves: list[tuple[int, str]] = []
-        """For each floating-point leaf of which this rank has a share: its position in the state, and its name."""
+        """For each floating-point leaf: its position in the state, and its name."""
         self._shares: list[BlockIndex] = []
         for position, leaf in enumerate(schema.leaves):
-            if _is_floating(leaf.dtype) and (piece := schema.piece(leaf, rank)):
-                spans = zip(piece.box, leaf.sharding.box(leaf.shape, rank), strict=True)
-                index = tuple(slice(start - origin, stop - origin) for (start, stop), (origin, _) in spans)
+            if may_hold_nans(leaf.dtype):
+                index = None
+                if piece := schema.piece(leaf, rank):
+                    spans = zip(piece.box, leaf.sharding.box(leaf.shape, rank), strict=True)
+                    index = tuple(slice(start - origin, stop - origin) for (start, stop), (origin, _) in spans)
                 self._leaves.append((position, leaf.name))
-                self._shares.append((*index, ...))
+                self._shares.append(index)
 
     def changes(self, state: Sequence[Block]) -> NanChanges:
         """Returns, for each leaf whose count differs from that at the last call, by how much."""
@@ -32,7 +35,3 @@ class NanCounter:
             if change := count - self._counts.get(name, 0):
                 changes[name], self._counts[name] = change, count
         return changes
-
-
-def _is_floating(dtype: str) -> bool:
-    return "float" in dtype or "complex" in dtype

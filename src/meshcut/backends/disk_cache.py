@@ -1,0 +1,90 @@
+"""Keeps files of compiled code in the user's cache directory. Losing one only costs time, so any failure is a miss."""
+
+import contextlib
+import logging
+import os
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+import xxhash
+
+import meshcut
+from meshcut.errors import BadInput
+from meshcut.ir.fingerprint import fingerprint
+from meshcut.permissions import make_own_directory
+
+logger = logging.getLogger(__name__)
+
+_CHECKSUM_BYTES = 16
+
+
+@dataclass(frozen=True)
+class DiskCache:
+    """A folder of checksummed files in the user's cache directory. Those that were used least recently are deleted."""
+
+    name: str
+    most_files: int
+
+    @property
+    def folder(self) -> Path:
+        try:
+            return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshcut" / self.name
+        except RuntimeError as error:  # The user has no home, so every look-up is a miss.
+            raise FileNotFoundError(str(error)) from None
+
+    def path(self, key: str) -> Path:
+        """Returns the file for a key. Another version of Meshcut's code uses other files."""
+        return self.folder / fingerprint(_own_code(Path(meshcut.__file__).parent), key).digest
+
+    def get(self, key: str) -> bytes | None:
+        """Returns what was put under a key, or None if it is missing or damaged."""
+        with _as_a_miss():
+            make_own_directory(self.folder, 0o700)  # If it were missing, a stranger could make it after the check.
+            stored = self.path(key).read_bytes()
+            if stored[:_CHECKSUM_BYTES] == _checksum(key, data := stored[_CHECKSUM_BYTES:]):
+                os.utime(self.path(key), follow_symlinks=False)
+                return data
+        return None
+
+    def put(self, key: str, data: bytes) -> None:
+        """Writes a file atomically, if the disk allows it."""
+        with _as_a_miss():
+            make_own_directory(self.folder, 0o700)
+            with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as file:
+                file.write(_checksum(key, data) + data)
+            os.replace(file.name, self.path(key))
+            if len(files := list(self.folder.iterdir())) > self.most_files:
+                for stale in sorted(files, key=lambda path: path.stat().st_mtime)[: -self.most_files * 9 // 10]:
+                    stale.unlink()
+
+
+@contextlib.contextmanager
+def _as_a_miss() -> Iterator[None]:
+    """Ends the block if the disk fails, or if a stranger controls the cache, which holds machine code."""
+    try:
+        with contextlib.suppress(OSError):
+            yield
+    except BadInput as refusal:
+        _warn_once(f"Nothing is cached. {refusal}")
+
+
+@cache
+def _warn_once(message: str) -> None:
+    logger.warning(message)
+
+
+def _checksum(key: str, data: bytes) -> bytes:
+    checksum = xxhash.xxh3_128(key.encode())
+    checksum.update(data)
+    return checksum.digest()
+
+
+@cache
+def _own_code(package: Path) -> str:
+    from meshcut import _solver
+
+    files = sorted({*package.rglob("*.py"), *Path(_solver.__file__).parent.glob("*.so")})
+    return xxhash.xxh3_128_hexdigest(b"".join(path.read_bytes() for path in files))
