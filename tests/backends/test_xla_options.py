@@ -1,11 +1,13 @@
 """The options for an accelerator's compiler, with a fake in its place. tests/accelerators has the real one."""
 
+import itertools
 import signal
 from types import SimpleNamespace
 
 import jax
 import jax.numpy as jnp
 import pytest
+from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends import xla_options
@@ -14,6 +16,7 @@ from meshcut.backends.child_compiler import Compiler, CompilerDied, Reply
 from meshcut.cli.options import parse_xla_options
 from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
+from meshcut.target import GROUP_BYTES
 from meshcut.units import parse_cap
 
 
@@ -80,3 +83,18 @@ def test_options_that_would_break_a_promise_are_refused():
 
 def test_gpus_are_always_compiled_without_nondeterministic_operations():
     assert xla_options.PINNED["xla_gpu_exclude_nondeterministic_ops"] is True
+
+
+def test_a_cap_at_the_devices_limit_makes_room_for_each_group_beyond_the_reserve(monkeypatch, compile_with):
+    def sums(x):
+        return [x.sum(dims) for count in (1, 2) for dims in itertools.combinations(range(3), count)]
+
+    monkeypatch.setattr(compiler, "compiler_version", lambda target: "a fake")
+    compile_with(lambda: {"device_bytes": 10**9})
+    x, outputs = jax.ShapeDtypeStruct((512,) * 3, jnp.float32), [P(*axes) for axes in ("bc", "ac", "ab", *"cba")]
+    roomy, full = (
+        compile_function(sums, [x], dict.fromkeys("abc", 2), (P(*"abc"),), outputs, options).bundle
+        for options in (Options(memory=parse_cap(cap), target=TARGETS["h100"], cache=False) for cap in ("32GB", "99GB"))
+    )
+    assert len(full.functions["call"].groups) == 7 and roomy.crowded_bytes == 0
+    assert full.peak_bytes - roomy.peak_bytes == full.crowded_bytes == 3 * GROUP_BYTES

@@ -21,7 +21,7 @@ class TransportCollectives(Collectives):
     """
 
     reports = None
-    carries_transfers = False
+    carries_transfers = repeats_exactly = False
 
     def __init__(self, mesh: Mesh, target: Target, token: jax.Array, rank: jax.Array) -> None:
         super().__init__(mesh, target)

@@ -72,6 +72,7 @@ class ShardMapCollectives:
         """The flag `checksums` adds a checksum to every message between devices."""
         self.mesh, self.ordering = mesh, ordering_for(platform_name)
         self._platform_name, self._has_checksums = platform_name, checksums
+        self.repeats_exactly = platform_name == "cuda"
         self._sites = itertools.count(1)
         self.kernels: dict[str, Callable[..., Any]] = {}
         """The device's own code for Meshcut's primitives."""

@@ -35,7 +35,7 @@ FEWEST_TRIPS = 3
 def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
     """Returns whether a scan's body has slow reshards, and its trips are long enough to hide them."""
     is_long = scan.trips >= FEWEST_TRIPS and estimates.work_s(scan) / scan.trips >= estimates.least_work_s
-    return is_long and any(map(estimates.is_slow, scan.bodies[0].instructions))
+    return is_long and any(map(estimates.is_pipelined, scan.bodies[0].instructions))
 
 
 def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> None:
