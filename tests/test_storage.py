@@ -26,7 +26,7 @@ def memory():
 
 
 @pytest.mark.parametrize(
-    "url", ["s3://lab/run", "gs://lab", "az://", "https://lab/run", "file:///run", "git+ssh://a/b"]
+    "url", ["s3://lab/run", "gs://lab", "az://lab", "https://lab/run", "file:///run", "git+ssh://a/b"]
 )
 def test_a_url_is_refused_as_text_and_as_a_path(url):
     for path in (url, Path(url)):
@@ -42,12 +42,13 @@ def test_a_path_with_a_colon_is_no_url(path):
 @pytest.mark.parametrize(
     "arguments",
     [
-        (*TRAIN, "--run-dir", "s3://lab/run"),
+        (*TRAIN, "--run-dir", "hdfs://lab/run"),
         (*TRAIN, "--run-dir", "run", "--tensorboard", "gs://lab/board"),
-        (*AGENT, "--run-dir", "s3://lab/run"),
+        (*AGENT, "--run-dir", "hdfs://lab/run"),
         ("submit", JOB, "--run-dir", "s3://lab/run"),
-        ("export", "run", "az://lab/weights"),
-        ("status", "gs://lab/run"),
+        ("export", "run", "https://lab/weights"),
+        ("status", "file:///run"),
+        (*TRAIN, "--run-dir", "run", "--secret-file", "s3://lab/secret"),
     ],
     ids=lambda arguments: arguments[0],
 )
@@ -59,9 +60,9 @@ def test_no_command_takes_a_url_for_a_folder(arguments, tmp_path, monkeypatch):
 def test_nor_does_the_api(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with pytest.raises(BadInput, match="is a URL"):
-        meshcut.train(JOB, {"data": 1, "model": 1}, steps=1, run_dir="s3://lab/run")
+        meshcut.train(JOB, {"data": 1, "model": 1}, steps=1, run_dir="hdfs://lab/run")
     with pytest.raises(BadInput, match="is a URL"):
-        meshcut.export("run", "s3://lab/weights")
+        meshcut.export("run", "hdfs://lab/weights")
     assert not os.listdir()
 
 

@@ -453,7 +453,9 @@ def test_a_new_directory_of_entries_makes_the_entry_before_it_durable(monkeypatc
 
 
 def test_with_etcd_a_copy_that_goes_on_in_the_originals_place_costs_the_original_no_commit(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshcut.checkpoint.run_dir.etcd_log", lambda _: FileLog(tmp_path / "etcd", Disk()))
+    monkeypatch.setattr(
+        "meshcut.checkpoint.storages.directories.etcd_log", lambda _: FileLog(tmp_path / "etcd", Disk())
+    )
     run_dir, moved = tmp_path / "run", tmp_path / "moved"
     remember_etcd(run_dir, Etcd(("http://etcd:2379",), "run"))
     run_with_steps(run_dir, 2, keep=2)

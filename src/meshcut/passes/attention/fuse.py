@@ -1,0 +1,124 @@
+"""Replaces plain attention by the fused operation wherever that is proved and checked to compute the same."""
+
+from collections import defaultdict
+from functools import cache, partial
+from typing import NamedTuple
+
+from meshcut.ir import Op, Region, Source
+from meshcut.ir.build import DependencyCycle
+from meshcut.ir.graph import ArrayType, Renaming
+from meshcut.passes.attention.checking import agree
+from meshcut.passes.attention.extent import Extent, extent_of, find_seeds
+from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.layouts import KEY, QUERY, MatmulDims, NotAttention, has_axis
+from meshcut.passes.attention.masks import MaskReader, Masks
+from meshcut.passes.attention.matching import Result, match, readers_of
+from meshcut.passes.attention.writing import write
+from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
+from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.simplify import sink_broadcasts
+
+
+class FuseAttention(Pass, frozen=True):
+    """Computes each attention, and its gradient, without ever holding all of its scores."""
+
+    activity = "fusing attention"
+
+    @staticmethod
+    def may_apply_to(graph: Region) -> bool:
+        """Returns quickly whether a graph has anything that looks like attention."""
+        index = Index(graph)
+        return any(_looks_like_attention(index, extent_of(index, seed)) for seed in find_seeds(index))
+
+    def apply(self, graph: Region) -> None:
+        fusion = _Fusion(graph)
+        if not fusion.fused:
+            raise PassDoesNotApply("The program has no attention that can be fused.")
+        try:
+            fusion.index.replace({old: new for renaming in fusion.fused.values() for old, new in renaming.items()})
+        except DependencyCycle as cycle:
+            raise PassDoesNotApply(f"The gradients of an attention cannot be computed together: {cycle}.") from cycle
+        remove_dead_code(graph)
+        sink_broadcasts(graph)
+        remove_dead_code(graph)
+
+    def describe(self, graph: Region) -> str:
+        places = dict.fromkeys(str(seed.source) for seed in _Fusion(graph.copy(), is_for_report=True).fused)
+        return f"fuse the attention at {', '.join(places)}, so that its scores are never stored"
+
+
+class LeftAlone(NamedTuple):
+    """Code that looks like attention, but is not fused."""
+
+    source: Source
+    reason: str
+    scores: ArrayType
+    trips: int
+    """How many such arrays its line makes in a step."""
+
+
+def left_alone(graph: Region) -> list[LeftAlone]:
+    """Returns the attentions that `FuseAttention` cannot fuse, with one entry for each line of code."""
+    if not FuseAttention.may_apply_to(graph):
+        return []
+    fusion, found = _Fusion(graph.copy(), is_for_report=True), dict[Source, LeftAlone]()
+    for seed, reason in fusion.reasons.items():
+        if not seed.source.is_backward and _looks_like_attention(fusion.index, fusion.extents[seed]):
+            known = found.get(seed.source, LeftAlone(seed.source, reason, seed.results[0].type, 0))
+            found[seed.source] = known._replace(trips=known.trips + fusion.index.trips(seed))
+    return list(found.values())
+
+
+def _looks_like_attention(index: Index, extent: Extent) -> bool:
+    """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router."""
+    for matmul, side in readers_of(index, extent) if extent.reduces_queries is not None else ():
+        layout, dims = extent.layouts[index.origin(matmul.operands[side])], MatmulDims.of(matmul, side)
+        summed, free = ([layout[dim] for dim in each] for each in (dims.summed, dims.free))
+        mixes = any(has_axis(summed, one) and has_axis(free, other) for one, other in [(KEY, QUERY), (QUERY, KEY)])
+        if mixes and not matmul.source.is_backward:
+            return True
+    return False
+
+
+class _Fusion:
+    """Writes the fused operations beside the old ones, and decides which may replace them."""
+
+    def __init__(self, graph: Region, is_for_report: bool = False):
+        """For a report, one fused attention stands for all the others that the same calls have made."""
+        self.index = Index(graph)
+        self.extents = {seed: extent_of(self.index, seed) for seed in find_seeds(self.index)}
+        self.fused: dict[Op, Renaming] = {}
+        self.reasons: dict[Op, str] = {}
+        self._mask_reader = cache(partial(MaskReader, self.index))
+        copies, calls = defaultdict(list), set()
+        for seed in self.extents:
+            copies[self.index.identity(seed.results[0])].append(seed)
+        with sharing_work():
+            for seeds in (each for each in copies.values() if each[0].source.stack not in calls):
+                try:
+                    self.fused |= self._fuse_all([self.extents[seed] for seed in seeds])
+                    calls |= {seeds[0].source.stack} if is_for_report else set()
+                except NotAttention as refusal:
+                    self.reasons |= dict.fromkeys(seeds, str(refusal))
+
+    def _fuse_all(self, extents: list[Extent]) -> dict[Op, Renaming]:
+        """Fuses an attention together with its recomputations, unless any of their scores would still be needed."""
+        fused = {extent.seed: self._fuse(extent) for extent in extents}
+        replaced = {op for extent in extents for op, _ in readers_of(self.index, extent)}
+        if other := next((op for extent in extents for op in extent.ends if op not in replaced), None):
+            raise NotAttention(f"its scores or weights also reach the matmul at {other.source}")
+        return fused
+
+    def _fuse(self, extent: Extent) -> Renaming:
+        found = match(self.index, extent)
+        inputs = [view for view in found.inputs.values() if view.value.constant is None]
+
+        def masks_of(result: Result) -> Masks:
+            masks = self._mask_reader(found.axes).read(result.scores)
+            inputs.extend(bias.view for bias in masks.biases if bias.view.value.type.size > 1)
+            return masks
+
+        forward, renaming = write(self.index, found, masks_of)
+        if not agree(self.index, renaming.items(), {view.identity for view in inputs}, forward):
+            raise NotAttention("the fused operation gave other results on random inputs")
+        return renaming
