@@ -8,11 +8,15 @@ import numpy as np
 import pytest
 from jax import lax
 
+import meshcut
+from meshcut.compiler.forced import KINDS
 from meshcut.ir.evaluate import evaluate
 from meshcut.passes import FuseAttention
-from meshcut.passes.attention import left_alone
+from meshcut.passes.attention import left_alone, masks, ranges
+from meshcut.passes.attention.algebra import Formula
+from meshcut.rules.attention.operation import Band
 from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH
-from tests.passes.support import as_written
+from tests.passes.support import as_written, assert_unchanged
 from tests.support.partitioned import assert_all_close, run_on_one_device
 
 BATCH, HEADS, FEATURES = 6, 4, 5
@@ -44,7 +48,7 @@ SURROUNDINGS = {
 }
 
 
-def step_of(attention, surroundings=scanned, dtype=np.float32):
+def step_of(attention, surroundings=scanned, dtype=np.float32, layers=2):
     def loss(weights, x, tokens):
         def layer(x, weights):
             q, k, v = (x @ each for each in weights.astype(dtype))
@@ -53,7 +57,7 @@ def step_of(attention, surroundings=scanned, dtype=np.float32):
         return jnp.square(surroundings(layer, x.astype(dtype), weights).astype(np.float32)).mean()
 
     draw = partial(np.random.default_rng(1).standard_normal, dtype=np.float32)
-    arguments = draw((2, 3, FEATURES, FEATURES)) / 2, draw((BATCH, LENGTH, HEADS, FEATURES)), TOKENS
+    arguments = draw((layers, 3, FEATURES, FEATURES)) / 2, draw((BATCH, LENGTH, HEADS, FEATURES)), TOKENS
     return jax.value_and_grad(loss), arguments
 
 
@@ -97,3 +101,54 @@ def test_a_near_miss_is_left_alone_with_its_reason(name):
     assert written.attempt(FuseAttention()) is None
     (found,) = left_alone(written.graph)
     assert reason in found.reason
+
+
+@pytest.mark.parametrize(
+    ("surroundings", "kinds"),
+    [
+        ("scanned", ("microbatches", "recomputation", "kept activations")),
+        ("checkpoints", ("stages",)),
+        ("unrolled", ("rerolling", "recomputation")),
+    ],
+)
+def test_it_passes_through_the_other_rewrites(surroundings, kinds):
+    step, arguments = step_of(FUSED["padded"][0], SURROUNDINGS[surroundings], layers=4)
+    variant = as_written(step, *arguments).then(FuseAttention())
+    for kind in kinds:
+        variant = KINDS[kind](variant)
+    assert_unchanged(variant, step, arguments)
+    if "kept activations" in kinds:
+        assert sum(op.name == "attention" for op in variant.graph.walk()) == 1
+
+
+@pytest.mark.parametrize(
+    ("attention", "place", "name", "fault"),
+    [
+        (
+            LEFT_ALONE["straight through"][0],
+            Formula,
+            "ratio_to",
+            lambda self, other: len(self.atoms & other.atoms) == len(self.atoms),
+        ),
+        (FUSED["window"][0], ranges.RangeReader, "_band", lambda self, lowest, highest: Band(-4, 0)),
+        (FUSED["padded"][0], masks.MaskReader, "_described", lambda self, tests: [Band(1 - LENGTH, 0)]),
+    ],
+)
+def test_the_check_stops_what_a_faulty_proof_lets_through(attention, place, name, fault, monkeypatch):
+    step, arguments = step_of(attention)
+    monkeypatch.setattr(place, name, fault)
+    (found,) = left_alone(as_written(step, *arguments).graph)
+    assert "other results on random inputs" in found.reason
+
+
+def test_the_report_names_what_is_fused_and_what_is_not():
+    def both(q, k, v, tokens):
+        return FUSED["linen"][0](q, k, v, tokens) + LEFT_ALONE["a soft cap"][0](k, q, v, tokens)
+
+    step, (weights, x, tokens) = step_of(both)
+    job = meshcut.Job({"x": 2}, lambda key: jnp.asarray(weights), lambda n: x, lambda w, x: step(w, x, tokens)[::-1])
+    plan = meshcut.plan(job)
+    assert "fuse the attention at attentions.py" in plan.compiled.bundle.rewrites[0]
+    (warning,) = (each for each in plan.warnings if "not fused" in each)
+    assert '"tanh" at attentions.py' in warning and "f32[6, 4, 16, 16]" in warning and "of the step's time" in warning
+    assert not meshcut.plan(job, as_written=True).compiled.bundle.rewrites

@@ -24,12 +24,13 @@ def failed(report):
     return {each["check"] for each in report["findings"] if each["verdict"] == "failed"}
 
 
-def test_its_job_makes_a_collective_of_each_kind():
+def test_its_job_makes_a_collective_of_each_kind_and_fuses_its_attention():
     plan = meshcut.plan(job.build({job.BETWEEN: 2, job.INSIDE: 3}))
     transfers = [pair for each in plan.compiled.program.main.walk() for pair in getattr(each, "transfers", ())]
     kinds = Counter(transfer.kind for transfer, _ in transfers if transfer.shape[-1:] == (4,))
     assert {Kind.ALL_GATHER, Kind.REDUCE_SCATTER, Kind.ALL_REDUCE, Kind.ALL_TO_ALL} <= kinds.keys(), kinds
     assert "collective_permute" in plan.stablehlo("cuda")
+    assert sum(op.name == "attention_backward" for op in plan.compiled.main.problem.graph.walk()) == 3
 
 
 def test_two_machines_pass_every_check(tmp_path):
