@@ -56,10 +56,14 @@ def eager(make, step, batch, schedule, state, steps):
     for n in range(steps):
         tensors = jax.tree.map(lambda x: torch.from_numpy(x) if isinstance(x, np.ndarray) else x, batch(n))
         reported = step(model, optimizer, tensors)
-        metrics.append({k: copy.deepcopy(v.tolist() if torch.is_tensor(v) else v) for k, v in reported.items()})
+        metrics.append({k: _copied(v) for k, v in reported.items()})
         if scheduler:
             scheduler.step()
     return Trained(metrics, {name: each.detach().double().numpy() for name, each in tensors_of(model).items()})
+
+
+def _copied(metric):
+    return metric.detach().double().numpy().copy() if torch.is_tensor(metric) else copy.deepcopy(metric)
 
 
 def tensors_of(model):

@@ -1,0 +1,218 @@
+"""Trains tiny versions of Hugging Face's architectures as Meshcut translates them, and compares with eager PyTorch.
+
+python -m benchmarks.pytorch.sweep [REGEX] [--jobs 8] [-v]      # the regex selects cases, such as "Llama.*/packed"
+
+Each case saves a model, loads it with `from_pretrained` in `make`, takes two steps on one device, and compares the loss
+and every gradient. It then checks that the exported folder loads as the weights that were trained.
+"""
+
+import argparse
+import collections
+import copy
+import multiprocessing
+import re
+import tempfile
+import traceback
+import warnings
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import diffusers
+import numpy as np
+import peft
+import safetensors.numpy
+import torch
+import transformers as hf
+from torch.nn import functional
+
+import meshcut.torch
+from benchmarks.pytorch.tiny_models import LENGTH, MODELS, ROWS, padded_text
+from tests.torch import eager_loop
+
+CURRENT = """Llama Qwen2 Qwen3 Qwen3Moe Qwen3Next Gemma2 Gemma3 Mistral Mixtral Phi3 DeepseekV3 GptOss Olmo2 Olmoe
+    GraniteMoeHybrid Lfm2""".split()  # noqa: SIM905
+"""The decoders that are also trained by every recipe."""
+
+
+class Recipe(NamedTuple):
+    """A way to train a model. What is None is as the architecture has it."""
+
+    prepare: Callable[[Any], Any] = lambda model: model
+    loss: Callable[[Any, Any], Any] | None = None
+    batch: Callable[[int], Any] | None = None
+    tolerance: float = 1e-3
+
+
+def _packed(n):
+    lengths = 3 + n + torch.arange(ROWS)[:, None]
+    ids, positions = padded_text(n)["input_ids"].clamp(min=10), torch.arange(LENGTH) % lengths
+    return {"input_ids": ids, "position_ids": positions, "labels": ids.where(positions > 0, -100)}
+
+
+def _checkpointed(model):
+    model.activation_checkpointing_enable()
+    return model
+
+
+def _autocast_loss(model, batch):
+    with torch.autocast("cpu", torch.bfloat16):
+        return model(**batch).loss
+
+
+def _with_frozen_copy(model):
+    return torch.nn.ModuleDict({"policy": model, "frozen": copy.deepcopy(model).requires_grad_(False).eval()})
+
+
+def _dpo_loss(models, batch):
+    def log_likelihood(model):
+        logits = model(batch["input_ids"], batch["attention_mask"]).logits
+        return -functional.cross_entropy(logits[:, :-1].mT, batch["labels"][:, 1:], reduction="none").sum(1)
+
+    with torch.no_grad():
+        reference = log_likelihood(models.frozen)
+    return -functional.logsigmoid(0.1 * (log_likelihood(models.policy) - reference).diff()).mean()
+
+
+def _distillation_loss(models, batch):
+    student, teacher = models.policy(**batch), (2 * models.frozen(**batch).logits).softmax(-1)
+    return student.loss + functional.kl_div(student.logits.log_softmax(-1), teacher, reduction="batchmean")
+
+
+def _adapter(kind, **options):
+    return Recipe(lambda model: peft.get_peft_model(model, kind(task_type="CAUSAL_LM", **options)))
+
+
+RECIPES = {
+    "packed": Recipe(batch=_packed, loss=lambda model, batch: model(**batch, use_cache=False).loss),
+    "unpadded": Recipe(loss=lambda model, batch: model(batch["input_ids"], labels=batch["input_ids"]).loss),
+    "checkpointed": Recipe(_checkpointed),
+    "autocast": Recipe(loss=_autocast_loss, tolerance=0.1),
+    "dpo": Recipe(_with_frozen_copy, _dpo_loss),
+    "distilled": Recipe(_with_frozen_copy, _distillation_loss),
+    "lora": _adapter(peft.LoraConfig, target_modules="all-linear"),
+}
+ADAPTERS = {
+    "dora": _adapter(peft.LoraConfig, use_dora=True),
+    "rslora": _adapter(peft.LoraConfig, use_rslora=True, target_modules=["embed_tokens"], modules_to_save=["lm_head"]),
+    "lora-tokens": _adapter(peft.LoraConfig, trainable_token_indices=[11, 12, 13]),
+    "pissa": _adapter(peft.LoraConfig, init_lora_weights="pissa"),
+    "olora": _adapter(peft.LoraConfig, init_lora_weights="olora"),
+    "adalora": _adapter(peft.AdaLoraConfig, total_step=100),
+    "ia3": _adapter(peft.IA3Config),
+    "loha": _adapter(peft.LoHaConfig),
+    "lokr": _adapter(peft.LoKrConfig),
+    "oft": _adapter(peft.OFTConfig, oft_block_size=8),
+    "vera": _adapter(peft.VeraConfig, r=8),
+    "layer-norms": _adapter(peft.LNTuningConfig),
+    "prompt": _adapter(peft.PromptTuningConfig, num_virtual_tokens=4),
+    "prefix": _adapter(peft.PrefixTuningConfig, num_virtual_tokens=4),
+    "p-tuning": _adapter(peft.PromptEncoderConfig, num_virtual_tokens=4, encoder_hidden_size=16),
+}
+CASES = {f"{name}/plain": Recipe() for name in MODELS}
+CASES |= {f"{name}ForCausalLM/{way}": recipe for name in CURRENT for way, recipe in RECIPES.items()}
+CASES |= {f"LlamaForCausalLM/{way}": recipe for way, recipe in ADAPTERS.items()}
+MOST_PARAMETERS = 40e6
+
+
+class Case:
+    """One architecture, published in a folder and trained by one recipe."""
+
+    def __init__(self, name, folder):
+        tiny, self.recipe, self.folder = MODELS[name.partition("/")[0]], CASES[name], folder
+        self.batch, self.loss = self.recipe.batch or tiny.batch, self.recipe.loss or tiny.loss
+        with torch.device("meta"):
+            assert sum(each.numel() for each in tiny.create().parameters()) < MOST_PARAMETERS, "it is not tiny"
+        torch.manual_seed(0)
+        model = tiny.create()
+        for each in model.parameters():  # Weights that start at zero would hide the gradients behind them.
+            each.data += 0.02 * torch.randn_like(each)
+        model.save_pretrained(folder / "published")
+        self.load = type(model).from_pretrained
+
+    def make(self):
+        model = self.recipe.prepare(self.load(self.folder / "published").train())
+        return model, torch.optim.SGD([each for each in model.parameters() if each.requires_grad], lr=1e-3)
+
+    def step(self, model, optimizer, batch):
+        optimizer.zero_grad()
+        loss = self.loss(model, batch)
+        loss.backward()
+        optimizer.step()
+        return {"loss": loss} | {name: each.grad for name, each in model.named_parameters() if each.grad is not None}
+
+    def errors(self):
+        """Returns the relative error of each loaded weight, of the loss, of each gradient and of each exported weight."""
+        job = meshcut.torch.job({"data": 1}, self.make, self.step, self.batch)
+        state = eager_loop.initial_state(job)
+        got = eager_loop.translated(job, state, 2)
+        want = eager_loop.eager(self.make, self.step, self.batch, None, state, 2)
+        errors = {name: float(got.tensors[name]) for name in state if name.startswith("checks/")}
+        for n, (ours, theirs) in enumerate(zip(got.metrics, want.metrics, strict=True)):
+            errors |= {f"{name} in step {n + 1}": eager_loop.relative_error(ours[name], theirs[name]) for name in theirs}
+        self.export(job.model_folder(), got.tensors)
+        if isinstance(model := self.make()[0], peft.PeftModel):
+            model = peft.PeftModel.from_pretrained(self.load(self.folder / "published"), self.folder / "exported")
+            loss = eager_loop.translated(job, got.tensors, 1).metrics[0]["loss"]
+            return errors | {"the export's loss": eager_loop.relative_error(self.loss(model, self.batch(0)).item(), loss)}
+        errors |= _differences("loaded", model, state)
+        exported = self.load(self.folder / "exported")
+        is_pair = isinstance(model, torch.nn.ModuleDict)
+        return errors | _differences("exported", type(model)({"policy": exported}) if is_pair else exported, got.tensors)
+
+    def export(self, described, state):
+        (folder := self.folder / "exported").mkdir()
+        for name, content in described.files.items():
+            (folder / name).write_bytes(content)
+        for name, file in described.weights.items():
+            arrays = {
+                key: np.asarray(state[each.leaf])[tuple(slice(*ends) for ends in each.box)].reshape(each.shape).copy()
+                for key, each in file.arrays.items()
+            }
+            safetensors.numpy.save_file({key: np.asarray(x) for key, x in arrays.items()}, folder / name)
+
+
+def _differences(kind, model, state):
+    weights = model.named_parameters()
+    return {f"{kind} {name}": float(not np.array_equal(state[f"params/{name}"], x.detach())) for name, x in weights}
+
+
+def outcome(name):
+    """Returns a case's name, what became of it, and the details."""
+    torch.set_num_threads(1)
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            case = Case(name, Path(folder))
+            assert case.step(*case.make(), case.batch(0))["loss"].isfinite()
+        except Exception:
+            return name, "does not run in eager PyTorch", traceback.format_exc(-3)
+        try:
+            errors = case.errors()
+        except meshcut.BadInput as error:
+            return name, "refused", str(error)
+        except Exception:
+            return name, "crashes", traceback.format_exc(-6)
+    worst = max(errors, key=lambda key: np.nan_to_num(errors[key], nan=np.inf))
+    return name, "agrees" if errors[worst] <= case.recipe.tolerance else "differs", f"{errors[worst]:.1e} at {worst}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="?", default="")
+    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("-v", "--verbose", action="store_true", help="print the whole of each error")
+    arguments, counts = parser.parse_args(), collections.Counter()
+    warnings.simplefilter("ignore")
+    for library in (hf, diffusers):
+        library.utils.logging.set_verbosity_error()
+        library.utils.logging.disable_progress_bar()
+    names = [name for name in CASES if re.search(arguments.cases, name)]
+    with multiprocessing.get_context("fork").Pool(arguments.jobs, maxtasksperchild=8) as pool:
+        for name, result, details in pool.imap_unordered(outcome, names):
+            print(f"{name}: {result}: {details if arguments.verbose else details.splitlines()[0]}", flush=True)
+            counts[result] += 1
+    print(*(f"{count:5} {result}" for result, count in counts.most_common()), sep="\n")
+
+
+if __name__ == "__main__":
+    main()
