@@ -1,0 +1,175 @@
+"""Traces the user's functions into graphs, from shapes alone, so the state never has to exist on one machine."""
+
+import logging
+import warnings
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial, wraps
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.errors import BadInput, IgnoredAnnotation
+from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
+from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
+from meshcut.frontend.jax.annotations import by_prefix, by_rules, of_state, replicated
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
+from meshcut.frontend.jax.placement import ConstraintPolicy
+from meshcut.frontend.jax.retracing import require_one_program
+from meshcut.frontend.jax.signatures import leaf_types
+from meshcut.ir import Region
+from meshcut.ir.annotate import Spec
+from meshcut.ir.fingerprint import Fingerprint, fingerprint
+from meshcut.ir.phases import infer_phases
+from meshcut.ir.settings import Settings, function_settings, own_settings
+from meshcut.jax_compat import abstract_mesh
+from meshcut.job.definition import Job, named_leaves
+from meshcut.job.user_code import user_code
+from meshcut.passes import DecideOnce, Simplify, run_pass
+from meshcut.rules import decomposition_for, users_code_for
+
+logger = logging.getLogger(__name__)
+
+
+def trace_job(
+    job: Job, ignore_constraints: bool = False, platform: str = "cpu", loaded: Collection[str] = ()
+) -> dict[str, TracedFunction]:
+    """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
+
+        init        (key data)      -> state
+        step        (state, batch)  -> (state, metrics)
+        evaluate    (state, batch)  -> metrics               only if the job has one
+        derive      (state, key data, arrays that `init` reads) -> state
+                                                             only if other leaves follow from those that are `loaded`
+
+    Metrics are replicated. `ignore_constraints` leaves the job's partition rules as the only annotations.
+    `platform` chooses the branches of `lax.platform_dependent`.
+    Raises BadInput if the job cannot be traced, or could not be run faithfully.
+    """
+    to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints), platform)
+    key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
+    from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
+    init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
+    state = init.result
+    state_leaves = of_state(job, state, use_metadata=not ignore_constraints)
+    functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves)}
+
+    batch = _batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
+    step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
+    _require_same_leaves(state, step.result)
+    inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
+    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
+
+    evaluate = None
+    if job.evaluate and job.eval_batch:
+        batch = _batch_shapes(job.eval_batch, "eval_batch")
+        evaluate = make_jaxpr(job.evaluate, [state, batch], job.mesh, "evaluate")
+        inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
+        functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
+
+    # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.
+    require_one_program(job, step, evaluate)
+    if loaded and (derive := _derive(trace_init(job, platform), loaded, functions["init"])):
+        functions["derive"] = derive
+    return functions
+
+
+def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> TracedFunction | None:
+    """Returns the function that computes again what `init` derives from the loaded leaves, if there is any of that."""
+    with own_settings(whole.settings):
+        if not (derivation := Derivation(whole, loaded)).sources:
+            return None
+        hashed = _simplify(graph := derivation.region(), whole.settings)
+    inputs = [*init.outputs, *init.inputs]
+    inputs += [AnnotatedLeaf(read.name, read.type, Spec.open(read.rank)) for read in graph.params[len(inputs) :]]
+    return TracedFunction(
+        graph, hashed, inputs, init.outputs, init.result_shapes, len(init.outputs), settings=whole.settings
+    )
+
+
+def trace_function(
+    function: Callable[..., Any],
+    arguments: Sequence[Any],
+    mesh: Mapping[str, int],
+    in_shardings: Any,
+    out_shardings: Any,
+    ignore_constraints: bool = False,
+    platform: str = "cpu",
+) -> TracedFunction:
+    """Traces a plain function for arguments like these. The shardings are pytree prefixes, as for `jax.jit`."""
+    shapes = tuple(jax.tree.map(shape_of, list(arguments)))
+    trace = make_jaxpr(function, shapes, mesh, getattr(function, "__name__", "the function"))
+    in_shardings = tuple(in_shardings) if isinstance(in_shardings, list) else in_shardings
+    inputs = by_prefix(shapes, in_shardings, "in_shardings")
+    constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
+    outputs = by_prefix(trace.result, out_shardings, "out_shardings")
+    return _to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:])
+
+
+def _to_graph(
+    constraints: ConstraintPolicy,
+    platform: str,
+    trace: Trace,
+    inputs: list[AnnotatedLeaf],
+    outputs: list[AnnotatedLeaf],
+    batch: Any = (),
+    carried: int = 0,
+) -> TracedFunction:
+    """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored.
+
+    `batch` is the pytree of the trailing inputs that microbatches divide. `carried` counts the leading outputs that are
+    fed back as inputs.
+    """
+    ignored: list[str] = []
+    settings = function_settings(trace.jaxpr.jaxpr)
+    with own_settings(settings):
+        graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
+        for param, leaf in zip(graph.params, inputs, strict=True):
+            param.name = leaf.name
+        hashed = _simplify(graph, settings)
+    messages = tuple(dict.fromkeys(ignored))
+    for message in messages:
+        warnings.warn(message, IgnoredAnnotation, stacklevel=1)
+    logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
+    trailing = tuple(range(len(inputs) - len(jax.tree.leaves(batch)), len(inputs)))
+    return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, trailing, settings)
+
+
+def _simplify(graph: Region, settings: Settings) -> Fingerprint:
+    """Runs the passes that every graph gets, in place, and returns the result's fingerprint."""
+    infer_phases(graph)
+    run_pass(graph, Simplify())
+    run_pass(graph, DecideOnce())
+    return fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
+
+
+def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
+    """Makes batch 0, and returns it as a pytree of `ShapeDtypeStruct`s."""
+    with user_code(f"calling {name}(0)"):
+        batch = make_batch(0)
+    for path, leaf in named_leaves(batch).items():
+        dtype = leaf.dtype if hasattr(leaf, "dtype") else np.asarray(leaf).dtype
+        # These kinds are objects, bytes, text, dates and durations.
+        if isinstance(dtype, np.dtype) and (dtype.kind in "OSUMm" or not dtype.isnative):
+            found = f"an array of {dtype}" if hasattr(leaf, "dtype") else f"a {type(leaf).__name__}"
+            raise BadInput(
+                f'{name}(0) has {found} at "{path}". A batch may hold only arrays and numbers in JAX\'s types.'
+            )
+    return jax.tree.map(shape_of, batch)
+
+
+def _require_same_leaves(state: Any, result: Any) -> None:
+    """Raises BadInput unless the step's result is a pair whose first half has the state's leaves, shapes and dtypes."""
+    if not isinstance(result, tuple | list) or len(result) != 2:
+        raise BadInput(f"step returned a {type(result).__name__}. Return a pair: (new state, metrics).")
+    before, after = leaf_types(state), leaf_types(result[0])
+    for name in (*before, *after):
+        if before.get(name) != after.get(name):
+            old, new = before.get(name, "nothing"), after.get(name, "nothing")
+            raise BadInput(
+                f'step changes the state\'s leaf "{name}" from {old} to {new}.\n'
+                "Return (new state, metrics), where the new state has the leaves, shapes and dtypes that init gives it."
+            )
+    if list(before) != list(after):
+        raise BadInput("step returns the state's leaves in another order. Use the same containers as init does.")

@@ -1,0 +1,128 @@
+"""Works out what `meshcut status` reports, from a run's commit log and events. It only reads, so a run can go on."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from meshcut import checkpoint
+from meshcut.checkpoint.records import Audit
+from meshcut.deploy.slurm import commands as slurm
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.permissions import refuse_if_exposed
+from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary, summarize
+
+RECENT_FAILURES = 5
+
+
+class RunStatus(msgspec.Struct, frozen=True):
+    """The state of a run. `meshcut status --json` prints these fields, and None means that a figure is unknown."""
+
+    live: bool | None
+    """Whether a command is training. It is unknown to a user who may only read the run directory."""
+    slurm_jobs: list[str]
+    mesh: dict[str, int] | None
+    committed_step: int | None
+    state_digest: str | None
+    kept_steps: list[int]
+    """The committed steps that the run's policy keeps, and whose log entries are intact."""
+    held_steps: list[int]
+    """The commits that are held until an audit has passed. The steps after the first may have had other data."""
+    log_problem: str | None
+    step: int | None
+    step_time: float | None
+    metrics: dict[str, Any] | None
+    median_step_s: float | None
+    steps_per_hour: float | None
+    """The goodput: committed steps, divided by the time from the run's start to its last event."""
+    goodput_kept: float | None
+    """The fraction of that time which those steps would have taken at the median speed."""
+    steps_missing_from_history: int
+    """The number of committed steps that have no event. If there are any, failures may be missing too."""
+    nans: list[checkpoint.Nan]
+    """The steps at which the state gained a NaN, oldest first, leaving out steps that were later run again."""
+    failures: int
+    recent_failures: list[Failure]
+    slowest: SlowestWorker | None
+    slow_machines: list[SlowMachine]
+    waiting: str | None
+    """What the run is waiting for, if it is live and waiting."""
+
+
+def run_status(run_dir: Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
+    """Returns the status of the run in a directory, or raises BadInput if there is none."""
+    refuse_if_exposed(run_dir, may_be_missing=True)
+    history, _ = summarize(run_dir)
+    run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
+    live, was_submitted = checkpoint.is_live(run_dir), (run_dir / slurm.SCRIPT_NAME).exists()
+    if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
+        raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
+    committed = commits[-1].step if commits else None
+    failures, step_s, slowest = history.failures(), history.median_step_s, history.slowest
+    recorded = list(history.recorded_steps(committed or 0))
+    steps_per_s = _committed_steps_per_s(history, recorded, started_at)
+    step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
+    return RunStatus(
+        live=live,
+        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
+        mesh=run.schema.mesh.sizes if run else None,
+        committed_step=committed,
+        state_digest=commits[-1].digest if commits else None,
+        kept_steps=[commit.step for commit in commits],
+        held_steps=audit.steps_held if audit else [],
+        log_problem=problem,
+        step=step,
+        step_time=step_time,
+        metrics=history.metrics,
+        median_step_s=step_s,
+        steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
+        goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
+        steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),
+        nans=history.nans,
+        failures=len(failures),
+        recent_failures=failures[-RECENT_FAILURES:],
+        slowest=slowest and msgspec.structs.replace(slowest, host=history.hosts.get(slowest.rank)),
+        slow_machines=history.slow_machines()[-RECENT_FAILURES:],
+        waiting=history.waiting if live is not False else None,
+    )
+
+
+def _slurm_jobs(run_dir: Path) -> list[str]:
+    try:
+        return slurm.queued_jobs(run_dir, timeout_s=5)
+    except MeshcutError:
+        return []
+
+
+def _committed_steps_per_s(history: Summary, recorded: list[range], started_at: float | None) -> float | None:
+    """Returns the goodput, or None if it cannot be known. `recorded` are the committed steps that have an event.
+
+    The history may have lost its beginning or its end. So the start comes from the commit log, and steps count only as
+    far as the history goes: otherwise steps would be counted without the time that they took.
+    """
+    if not recorded or (started_at is None and 1 not in recorded[0]):
+        return None
+    times = [history.first_time, history.last_time] + ([started_at] if started_at else [])
+    return recorded[-1][-1] / (max(times) - min(times)) if max(times) > min(times) else None
+
+
+class _FromLog(NamedTuple):
+    run: checkpoint.Run | None
+    commits: list[checkpoint.Commit]
+    started_at: float | None
+    problem: str | None
+    audit: Audit | None = None
+
+
+def _read_log(run_dir: Path, etcd: checkpoint.Etcd | None) -> _FromLog:
+    """Reads the commit log. If it is damaged, this returns the problem along with whatever is still readable."""
+    problem = None
+    for skip_damaged in (False, True):
+        try:
+            log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
+            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit)
+        except checkpoint.Damaged as damage:
+            problem = problem or str(damage)
+        except checkpoint.LogUnavailable as error:
+            return _FromLog(None, [], None, str(error))
+    return _FromLog(None, [], None, problem)
