@@ -17,6 +17,7 @@ import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest import mock
 
 import diffusers
 import numpy as np
@@ -24,10 +25,10 @@ import peft
 import safetensors.numpy
 import torch
 import transformers as hf
+from benchmarks.pytorch.tiny_models import LENGTH, MODELS, ROWS, padded_text
 from torch.nn import functional
 
 import meshcut.torch
-from benchmarks.pytorch.tiny_models import LENGTH, MODELS, ROWS, padded_text
 from tests.torch import eager_loop
 
 CURRENT = """Llama Qwen2 Qwen3 Qwen3Moe Qwen3Next Gemma2 Gemma3 Mistral Mixtral Phi3 DeepseekV3 GptOss Olmo2 Olmoe
@@ -118,8 +119,9 @@ MOST_PARAMETERS = 40e6
 class Case:
     """One architecture, published in a folder and trained by one recipe."""
 
-    def __init__(self, name, folder):
+    def __init__(self, name, folder, dtype):
         tiny, self.recipe, self.folder = MODELS[name.partition("/")[0]], CASES[name], folder
+        self.dtype = dtype
         self.batch, self.loss = self.recipe.batch or tiny.batch, self.recipe.loss or tiny.loss
         with torch.device("meta"):
             assert sum(each.numel() for each in tiny.create().parameters()) < MOST_PARAMETERS, "it is not tiny"
@@ -131,12 +133,12 @@ class Case:
         self.load = type(model).from_pretrained
 
     def make(self):
-        model = self.recipe.prepare(self.load(self.folder / "published").train())
+        model = self.recipe.prepare(self.load(self.folder / "published").to(self.dtype).train())
         return model, torch.optim.SGD([each for each in model.parameters() if each.requires_grad], lr=1e-3)
 
     def step(self, model, optimizer, batch):
         optimizer.zero_grad()
-        loss = self.loss(model, batch)
+        loss = self.loss(model, {name: x.to(self.dtype) if x.is_floating_point() else x for name, x in batch.items()})
         loss.backward()
         optimizer.step()
         return {"loss": loss} | {name: each.grad for name, each in model.named_parameters() if each.grad is not None}
@@ -146,19 +148,32 @@ class Case:
         job = meshcut.torch.job({"data": 1}, self.make, self.step, self.batch)
         state = eager_loop.initial_state(job)
         got = eager_loop.translated(job, state, 2)
-        want = eager_loop.eager(self.make, self.step, self.batch, None, state, 2)
+        with mock.patch("torch.topk", _stable_topk), mock.patch("torch.Tensor.topk", _stable_topk):
+            want = eager_loop.eager(self.make, self.step, self.batch, None, state, 2)
         errors = {name: float(got.tensors[name]) for name in state if name.startswith("checks/")}
         for n, (ours, theirs) in enumerate(zip(got.metrics, want.metrics, strict=True)):
-            errors |= {f"{name} in step {n + 1}": eager_loop.relative_error(ours[name], theirs[name]) for name in theirs}
-        self.export(job.model_folder(), got.tensors)
-        if isinstance(model := self.make()[0], peft.PeftModel):
-            model = peft.PeftModel.from_pretrained(self.load(self.folder / "published"), self.folder / "exported")
-            loss = eager_loop.translated(job, got.tensors, 1).metrics[0]["loss"]
-            return errors | {"the export's loss": eager_loop.relative_error(self.loss(model, self.batch(0)).item(), loss)}
-        errors |= _differences("loaded", model, state)
-        exported = self.load(self.folder / "exported")
-        is_pair = isinstance(model, torch.nn.ModuleDict)
-        return errors | _differences("exported", type(model)({"policy": exported}) if is_pair else exported, got.tensors)
+            errors |= {
+                f"{name} in step {n + 1}": eager_loop.relative_error(ours[name], theirs[name]) for name in theirs
+            }
+        return errors | self.errors_of_round_trip(job, state, got.tensors)
+
+    def errors_of_round_trip(self, job, first, trained):
+        """Compares the loaded weights with eager PyTorch's, and the export with what `save_pretrained` writes."""
+        model = self.make()[0]
+        is_adapter = isinstance(model, peft.PeftModel)  # Its own weights are drawn, and may be taken from the base's.
+        loaded = {} if is_adapter else dict(model.named_parameters())
+        errors = {f"loaded {name}": not np.array_equal(first[f"params/{name}"], x.data) for name, x in loaded.items()}
+        for name, each in eager_loop.tensors_of(model).items():
+            each.data.copy_(torch.from_numpy(np.array(trained.get(name, each.data))))
+        getattr(model, "policy", model).save_pretrained(self.folder / "saved")
+        self.export(job.model_folder(), trained)
+        ours, theirs = (self.reloaded(self.folder / name, is_adapter).state_dict() for name in ("exported", "saved"))
+        return errors | {f"exported {name}": not torch.equal(ours[name], theirs[name]) for name in theirs}
+
+    def reloaded(self, folder, is_adapter):
+        torch.manual_seed(0)
+        base = self.load(self.folder / "published" if is_adapter else folder)
+        return peft.PeftModel.from_pretrained(base, folder) if is_adapter else base
 
     def export(self, described, state):
         (folder := self.folder / "exported").mkdir()
@@ -172,17 +187,19 @@ class Case:
             safetensors.numpy.save_file({key: np.asarray(x) for key, x in arrays.items()}, folder / name)
 
 
-def _differences(kind, model, state):
-    weights = model.named_parameters()
-    return {f"{kind} {name}": float(not np.array_equal(state[f"params/{name}"], x.detach())) for name, x in weights}
+def _stable_topk(x, k, dim=-1, largest=True, sorted=True):
+    """PyTorch leaves open which of several ties `topk` takes. This takes the first, as Meshcut does."""
+    return torch.return_types.topk(
+        [each.narrow(dim, 0, k) for each in x.sort(dim=dim, descending=largest, stable=True)]
+    )
 
 
-def outcome(name):
+def outcome(name, dtype=torch.float32):
     """Returns a case's name, what became of it, and the details."""
     torch.set_num_threads(1)
     with tempfile.TemporaryDirectory() as folder:
         try:
-            case = Case(name, Path(folder))
+            case = Case(name, Path(folder), dtype)
             assert case.step(*case.make(), case.batch(0))["loss"].isfinite()
         except Exception:
             return name, "does not run in eager PyTorch", traceback.format_exc(-3)
@@ -193,7 +210,12 @@ def outcome(name):
         except Exception:
             return name, "crashes", traceback.format_exc(-6)
     worst = max(errors, key=lambda key: np.nan_to_num(errors[key], nan=np.inf))
-    return name, "agrees" if errors[worst] <= case.recipe.tolerance else "differs", f"{errors[worst]:.1e} at {worst}"
+    details = f"{errors[worst]:.1e} at {worst}"
+    if errors[worst] <= case.recipe.tolerance:
+        return name, "agrees" if dtype == torch.float32 else "agrees in float64", details
+    if dtype == torch.float32 and " in step " in worst and case.recipe == Recipe():
+        return outcome(name, torch.float64)  # Deep networks with batch norms over three rows magnify rounding.
+    return name, "differs", details
 
 
 def main():

@@ -36,13 +36,24 @@ SIZES = {
 }
 RANDOM = r".*(drop|jitter).*"
 """These rates become zero, because random bits differ from PyTorch's."""
+REQUIRED = r"pad_token_id|.*_experts(_per_tok)?|head_dim|num_key_value_heads|vocab_size"
+"""These get a size even where the default is None."""
 GROUPED_HEADS = {"num_key_value_heads": 2}
 _MROPE = {"rope_parameters": {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [2, 3, 3]}}
 _QWEN_VL = {"text_config": _MROPE, "vision_config": {"depth": 2, "deepstack_visual_indexes": [0]}}
 ADJUSTED: dict[str, dict[str, Any]] = {
     "mamba2": {"head_dim": 32},
     "bamba": {"mamba_d_head": 32, "attn_layer_indices": [1]},
-    "granitemoehybrid": {"mamba_d_head": 32},
+    "granitemoehybrid": {"mamba_d_head": 32, "layer_types": ["mamba", "attention"] * 2},
+    "jamba": {"attn_layer_period": 2, "attn_layer_offset": 1},
+    "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
+    "gpt_neo": {"attention_types": [[["global", "local"], 2]]},
+    "dots1": {"n_shared_experts": 1},
+    "zaya": {"num_experts_per_tok": 1},
+    **{name: {"attention_hidden_size": 128} for name in ("zamba", "zamba2")},
+    **{name: {"decoder_start_token_id": 0} for name in ("t5", "longt5", "switch_transformers")},
+    **{name: {"patch_size": 2} for name in ("convnext", "convnextv2", "mobilevitv2")},
+    **{name: {"num_heads": [2, 4], "depths": [2, 2], "window_size": 2} for name in ("swin", "swinv2", "donut-swin")},
     "falcon_h1": {"mamba_d_head": 16, "mamba_d_ssm": 64},
     "whisper": {"num_mel_bins": 8, "max_source_positions": LENGTH},
     "gemma3": {"mm_tokens_per_image": 4},
@@ -72,12 +83,14 @@ def shrunk(config, adjusted):
             changes[name] = shrunk(part, adjusted.get(name, {})).to_dict()
         elif isinstance(value, float) and re.fullmatch(RANDOM, name):
             changes[name] = 0.0
-        elif type(value) is int or (value is None and re.fullmatch("pad_token_id|.*_experts(_per_tok)?", name)):
+        elif type(value) is int or (value is None and re.fullmatch(REQUIRED, name)):
             changes |= {name: size for size, names in SIZES.items() if re.fullmatch(names, name)}
         elif isinstance(value, list) and len(value) == defaults.get("num_hidden_layers") and "layer" in name:
             changes[name] = ([each for at, each in enumerate(value) if each not in value[:at]] * LAYERS)[:LAYERS]
     if "num_key_value_heads" in changes and defaults["num_key_value_heads"] != defaults.get("num_attention_heads"):
         changes |= GROUPED_HEADS
+    if defaults.get("qk_rope_head_dim"):  # With latent attention, this decides the size of a head.
+        changes.pop("head_dim", None)
     parts = [name for name in adjusted if name.endswith("_config")]
     return type(config)(**changes | {name: value for name, value in adjusted.items() if name not in parts})
 
@@ -176,9 +189,7 @@ def _diffusers():
     yield _diffuser("VQModel", coders, {"sample": (3, 8, 8)})
     small = {"num_layers": 2, "attention_head_dim": 16, "num_attention_heads": 2, "in_channels": 4}
     latent, video = {"hidden_states": (4, 8, 8), "timestep": ()}, {"hidden_states": (4, 2, 8, 8), "timestep": ()}
-    yield _diffuser(
-        "PixArtTransformer2DModel", small | {"sample_size": 8, "cross_attention_dim": 16}, latent | text
-    )
+    yield _diffuser("PixArtTransformer2DModel", small | {"sample_size": 8, "cross_attention_dim": 16}, latent | text)
     joint, pooled = {"joint_attention_dim": 16, "pooled_projection_dim": 8}, {"pooled_projections": (8,)}
     yield _diffuser("SD3Transformer2DModel", small | joint | {"caption_projection_dim": 32}, latent | text | pooled)
     tokens = {"hidden_states": (9, 4), "timestep": ()} | text

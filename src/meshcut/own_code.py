@@ -1,18 +1,29 @@
 """Tells the user's own code from Python's and from what is installed.
 
-Only the user's own is frozen for a run, and only that is followed when a function is fingerprinted.
+Only the user's own is frozen for a run, and only that is followed when objects are walked. *Model code* also includes
+the libraries that are no frameworks, such as Transformers. Messages and reports name its lines.
 """
 
 import re
 import sys
 import sysconfig
+from collections.abc import Iterable
+from functools import cache
 from types import ModuleType
 from typing import Any
 
 _INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
 _PYTHONS_FOLDERS = tuple(f"{sysconfig.get_path(kind)}/" for kind in ("stdlib", "platstdlib"))
-_NEVER_THE_USERS = ("jax", "jaxlib", "meshcut")
+_GENERATED = ("<frozen", "<string>", "<@beartype")
+_NEVER_THE_USERS = ("jax", "jaxlib", "meshcut", "torch")
 """These are often installed from a checkout."""
+
+FRAMEWORKS = frozenset(
+    {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
+    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt", "torch"}
+    | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
+)
+"""Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
 
 
 def installed_path(path: str) -> str:
@@ -21,13 +32,32 @@ def installed_path(path: str) -> str:
     return found[1] if found else ""
 
 
+def _is_in_checkout(path: str, packages: Iterable[str]) -> bool:
+    return any(path.startswith(f"{x}/") for name in packages for x in getattr(sys.modules.get(name), "__path__", ()))
+
+
+@cache
+def is_users_file(path: str | None) -> bool:
+    """Tells whether a file of code is the user's own."""
+    if not path or installed_path(path) or path.endswith((".pyx", ".pxi")):  # Cython gives no full paths.
+        return False
+    return not path.startswith((*_PYTHONS_FOLDERS, *_GENERATED)) and not _is_in_checkout(path, _NEVER_THE_USERS)
+
+
+@cache
+def is_model_file(path: str) -> bool:
+    """Tells whether a file is the user's own or an installed library's, and not part of a framework."""
+    if inside := installed_path(path):
+        parts = inside.removesuffix(".py").split("/")
+        return FRAMEWORKS.isdisjoint((parts[0], ".".join(parts[:2])))
+    return is_users_file(path) and not _is_in_checkout(path, FRAMEWORKS)
+
+
 def is_users_code(module_name: str, file: str | None) -> bool:
     """Tells whether a module is the user's own. One that has no file is, unless it is built into Python."""
     if (package := module_name.partition(".")[0]) in _NEVER_THE_USERS:
         return False
-    if not file:
-        return package not in sys.stdlib_module_names
-    return not installed_path(file) and not file.startswith(_PYTHONS_FOLDERS)
+    return is_users_file(file) if file else package not in sys.stdlib_module_names
 
 
 def loaded_namespaces() -> dict[str, dict[str, Any]]:
@@ -39,3 +69,8 @@ def loaded_namespaces() -> dict[str, dict[str, Any]]:
 def is_users_module(module: ModuleType | None) -> bool:
     """Does the same for a module that has been imported."""
     return is_users_code(getattr(module, "__name__", ""), getattr(module, "__file__", None))
+
+
+def is_users_class(kind: type) -> bool:
+    """Does the same for a class. One that a notebook or an unlisted module defines is the user's too."""
+    return is_users_module(sys.modules.get(kind.__module__))

@@ -20,7 +20,7 @@ from collections.abc import Iterable, Mapping
 from contextvars import ContextVar
 from functools import cached_property, partial
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -28,7 +28,8 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings
-from meshcut.own_code import installed_path, is_users_code, is_users_module, loaded_namespaces
+from meshcut.objects import closure_of
+from meshcut.own_code import installed_path, is_users_class, is_users_code, is_users_module, loaded_namespaces
 
 Globals = dict[str, int]
 """A hash of each value of a module, by name."""
@@ -185,11 +186,11 @@ class _ValueHasher:
         if callable(value) and _is_from_a_library(value):
             return value.__module__, value.__qualname__
         if isinstance(value, type):
-            is_users = is_users_module(sys.modules.get(value.__module__))
+            is_users = is_users_class(value)
             own = {key: each for key, each in vars(value).items() if is_users and not _is_pythons(key, each)}
             return value.__qualname__, own
         if isinstance(value, FunctionType):
-            cells = [cell.cell_contents for cell in value.__closure__ or () if cell != CellType()]
+            cells = list(closure_of(value).values())
             if installed_path(value.__code__.co_filename):  # Optax's schedules convert theirs at their first call.
                 cells = [int(each) if type(each) is float and each.is_integer() else each for each in cells]
             code = value.__code__ if value.__name__ == "<lambda>" else os.path.basename(value.__code__.co_filename)

@@ -1,39 +1,15 @@
 """Tells the user's code from a framework's, and turns an exception in it into a message that names their line."""
 
-import os
-import sys
-import sysconfig
 import traceback
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from functools import cache
 
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.own_code import installed_path
-
-FRAMEWORKS = frozenset(
-    {"jax", "jaxlib", "numpy", "scipy", "ml_dtypes", "opt_einsum", "einops", "chex", "optax", "meshcut"}
-    | {"flax", "haiku", "equinox", "haliax", "keras", "penzai.core", "qwix", "aqt", "torch"}
-    | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
-)
-"""Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
+from meshcut.own_code import installed_path, is_model_file
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
 _MOST_FRAMES = 3
-
-
-@cache
-def is_model_file(path: str) -> bool:
-    """Tells whether a file is the user's own or an installed library's, and not part of Python or of a framework."""
-    if inside := installed_path(path):
-        parts = inside.removesuffix(".py").split(os.sep)
-        return FRAMEWORKS.isdisjoint((parts[0], ".".join(parts[:2])))
-    # A framework may be installed from a checkout, as Meshcut often is.
-    folders = [folder for name in FRAMEWORKS for folder in getattr(sys.modules.get(name), "__path__", ())]
-    prefixes = [folder + os.sep for folder in (*folders, sysconfig.get_path("stdlib"))]
-    is_compiled = path.endswith((".pyx", ".pxi"))  # Cython gives no full paths.
-    return not is_compiled and not path.startswith((*prefixes, "<frozen", "<string>", "<@beartype"))
 
 
 @contextmanager

@@ -289,16 +289,14 @@ def test_a_checkpointed_segment_is_recomputed_with_the_same_masks(reentrant):
     assert (more_names.count("remat2"), more_names.count("tanh")) == (2, 2 * names.count("tanh"))
 
 
-def test_equal_steps_have_equal_logs_and_dropped_work_is_not_traced():
+def test_dropped_work_is_not_traced():
     def function(key, array):
         with Replay(key) as replay:
-            module, logs = nn.Linear(6, 3), []
+            module = nn.Linear(6, 3)
             for scale in (1.0, 1.0, 2.0):
                 replay.begin_step(key)
                 replay.bind(module.weight, array), replay.bind(module.bias, array[:, 0])
                 result = module(torch.ones(2, 6)).T * torch.tensor(scale)
-                logs.append(replay.log)
-            assert logs[0] == logs[1] != logs[2]
             return replay.read(result)
 
     text = str(jax.make_jaxpr(function)(jax.random.key(0), np.ones((3, 6), np.float32)))

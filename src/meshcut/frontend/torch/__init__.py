@@ -4,7 +4,8 @@ Nothing outside this package knows of PyTorch. replay.py is the interpreter, and
 
 recorder.py     records `make` and two steps, with session.py, batches.py, datasets.py, schedule.py and scalars.py
 heap.py         finds the state, wherever Python keeps it, with holders.py; changes.py refuses what is no state
-branches.py     lets Python branch on counters, and adoption.py takes in real tensors
+branches.py     lets Python branch on counters, and batch_layout.py a library on what all batches share
+adoption.py     takes in real tensors
 program.py      turns the recordings into `init` and `step`, with first_step.py, shared_counters.py, recordings.py
                 and wide.py
 loading.py      makes `from_pretrained` read only headers, and folder.py finds what `save_pretrained` would write

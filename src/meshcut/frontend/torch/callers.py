@@ -12,8 +12,7 @@ from itertools import dropwhile
 from types import FrameType
 
 from meshcut.frontend.torch import private
-from meshcut.ir.graph import installed_path
-from meshcut.job.user_code import is_model_file
+from meshcut.own_code import installed_path, is_model_file
 
 _PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
 _SHOWING = ("print", "pprint", "write", "log", "debug", "info", "warn", "error", "set_description", "set_postfix")

@@ -15,12 +15,12 @@ import torch
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_unchanged
-from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Session
 from meshcut.frontend.torch.values import Origin
+from meshcut.own_code import is_users_file
 
 _CLOCKS = ("time", "monotonic", "perf_counter", "process_time")
 _OUTSIDE = (*(getattr(time, name + unit) for name in _CLOCKS for unit in ("", "_ns")), os.urandom)
@@ -61,12 +61,12 @@ def _line_that_changes(has_changed: Callable[[], bool], take_step: Callable[[], 
 
     def trace(frame: FrameType, event: str, _: Any) -> Any:
         nonlocal latest
-        if found or not is_users_own(file := frame.f_code.co_filename):
+        if found or not is_users_file(file := frame.f_code.co_filename):
             return None
         if latest and has_changed():
             found.append(latest)
         frame = frame.f_back if event == "return" and frame.f_back else frame
-        if event != "call" and is_users_own(file := frame.f_code.co_filename):
+        if event != "call" and is_users_file(file := frame.f_code.co_filename):
             text = linecache.getline(file, frame.f_lineno).strip()
             latest = f"  {file}:{frame.f_lineno}, in {frame.f_code.co_name}:  {text}"
         return trace
@@ -102,7 +102,7 @@ def without_clocks(replay: Replay, namespaces: Sequence[dict[str, Any]]) -> Iter
 
     def guarded(function: Callable[..., Any]) -> Callable[..., Any]:
         def call(*args: Any) -> Any:
-            if is_users_own(sys._getframe(1).f_code.co_filename):
+            if is_users_file(sys._getframe(1).f_code.co_filename):
                 reason = f"The step calls {function.__name__}(), but Python runs it only when it is compiled."
                 replay.origin = Origin()
                 raise replay.refuse(Untraceable(reason, "Remove the call. Meshcut reports each step's time."))

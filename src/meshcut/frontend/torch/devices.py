@@ -15,7 +15,7 @@ import torch
 from jax.extend import source_info_util
 from torch.overrides import TorchFunctionMode, redispatch_function
 
-from meshcut.frontend.torch import private, refusals
+from meshcut.frontend.torch import conditionals, private, refusals
 
 _ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
 _TRANSPARENT = ("backward", "grad", "multi_head_attention_forward", "gaussian_nll_loss")
@@ -49,7 +49,7 @@ def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
         stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
         stack.enter_context(_replacing(torch.Tensor, "pin_memory", lambda _, tensor, *args, **kwargs: tensor))
         stack.enter_context(mock.patch.object(torch.cuda, "synchronize", lambda device=None: None))
-        stack.enter_context(mock.patch.object(torch, "cond", _branch))
+        stack.enter_context(mock.patch.object(torch, "cond", conditionals.cond))
         stack.enter_context(private.without_starting_cuda())
         stack.enter_context(mode or OnCpu())
         yield
@@ -83,11 +83,6 @@ def _make_scaler(original: Any, scaler: Any, device: str = "cuda", *args: Any, *
 def _step_with_scaler(original: Any, scaler: Any, optimizer: Any, *args: Any, **kwargs: Any) -> Any:
     with private.without_own_unscaling(optimizer):
         return original(scaler, optimizer, *args, **kwargs)
-
-
-def _branch(pred: Any, true_fn: Callable[..., Any], false_fn: Callable[..., Any], operands: Any = ()) -> Any:
-    """Stands in for `torch.cond`, which needs `torch.compile`."""
-    return true_fn(*operands) if pred else false_fn(*operands)
 
 
 def _is_accelerator(device: Any) -> bool:

@@ -27,6 +27,8 @@ class Knowledge(Protocol):
 
     def concrete(self, tensor: torch.Tensor) -> Array: ...
 
+    def from_layout(self, tensor: torch.Tensor) -> Array | None: ...
+
     def require_unread_text(self) -> None: ...
 
     def assume(self, condition: torch.Tensor, outcome: bool, message: str) -> None: ...
@@ -121,6 +123,8 @@ class Functions(devices.OnCpu):
         if name in ("item", "tolist") and not self._knowledge.is_known(tensor):
             if name == "item" or not tensor.ndim:
                 return Number(tensor)
+            if (common := self._knowledge.from_layout(tensor)) is not None:
+                return common.tolist()
             return [self._to_python(name, row) for row in tensor.detach()]
         array = self._knowledge.concrete(tensor).copy()
         if name in ("item", "tolist"):

@@ -25,8 +25,8 @@ import torch
 import xxhash
 
 from meshcut.frontend.torch import private
-from meshcut.job.user_code import is_model_file
-from meshcut.own_code import installed_path
+from meshcut.objects import cells_of, closure_of, delegates_of, names_in, slots_of
+from meshcut.own_code import is_users_class, is_users_file
 
 _OUTPUTS = (io.IOBase, logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
@@ -54,20 +54,15 @@ class Holder:
     """Whether the places are those of a copy of the object's state, such as pickle gets."""
 
 
-def is_users_own(path: str | None) -> bool:
-    """Tells whether a file of code is the user's, and not installed."""
-    return bool(path and not installed_path(path) and is_model_file(path))
-
-
 def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
     if isinstance(thing, _OUTPUTS):
         return
     if isinstance(thing, types.ModuleType):
-        if is_users_own(vars(thing).get("__file__")):
+        if is_users_file(vars(thing).get("__file__")):
             yield _mapping("{path}.{key}", vars(thing), [name for name in vars(thing) if not name.startswith("__")])
     elif isinstance(thing, type):
-        if _is_users_class(thing):
+        if _has_users_code(thing):
             yield _of_class(thing)
             yield _fixed(dict(enumerate(thing.__bases__)))
     elif isinstance(thing, types.FunctionType):
@@ -81,36 +76,23 @@ def holders_of(thing: Any) -> Iterator[Holder]:
 
 def _of_function(function: types.FunctionType) -> Iterator[Holder]:
     code = function.__code__
-    cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
-
-    def read() -> dict[str, Any]:
-        found = {}
-        for name, cell in cells.items():
-            with contextlib.suppress(ValueError):  # The variable has no value yet.
-                found[name] = cell.cell_contents
-        return found
+    cells = cells_of(function)
 
     def write(contents: dict[str, Any]) -> None:
         for name, value in contents.items():
             cells[name].cell_contents = value
 
-    yield Holder("{key}", read, write)
+    yield Holder("{key}", functools.partial(closure_of, function), write)
     yield _mapping("{path}.{key}", vars(function))
     yield _fixed({"code": code})
-    if is_users_own(code.co_filename):
+    if is_users_file(code.co_filename):
         yield _fixed({"defaults": function.__defaults__, "keyword_defaults": function.__kwdefaults__})
-        names = _names_in(code)
+        names = set(names_in(code))
         modules = {name: sys.modules[name] for name in sorted(names) if name in sys.modules}
-        yield _fixed({name: each for name, each in modules.items() if is_users_own(getattr(each, "__file__", None))})
+        yield _fixed({name: each for name, each in modules.items() if is_users_file(getattr(each, "__file__", None))})
         if not names.isdisjoint(_BY_NAME):
             names = names | {name for name in function.__globals__ if not name.startswith("__")}
         yield _globals(function.__globals__, sorted(names))
-
-
-@functools.cache
-def _names_in(code: types.CodeType) -> frozenset[str]:
-    nested = [_names_in(each) for each in code.co_consts if isinstance(each, types.CodeType)]
-    return frozenset(code.co_names).union(*nested)
 
 
 def _of_instance(thing: Any) -> Iterator[Holder]:
@@ -127,9 +109,9 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
         yield from _of_native(thing)
     if isinstance(getattr(thing, "__dict__", None), dict):
         yield _mapping("{path}.{key}", vars(thing))
-    if slots := _slots_of(kind):
+    if slots := slots_of(kind):
         yield _attributes(thing, slots)
-    if _is_users_class(kind):
+    if _has_users_code(kind):
         yield Holder(kind.__name__, lambda: {"class": kind})
 
 
@@ -150,9 +132,11 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}.{key}", lambda: {"position": frame.f_lasti, **frame.f_locals} if frame else {})
     elif isinstance(thing, _CACHED):
         yield Holder("{path}", lambda: dict(enumerate(gc.get_referents(thing))), lambda _: thing.cache_clear())
-    elif isinstance(thing, types.MethodType | types.BuiltinMethodType):
-        yield _fixed({"self": thing.__self__, "function": getattr(thing, "__func__", thing.__name__)})
-    elif isinstance(thing, property | staticmethod | classmethod | functools.partial):
+    elif delegates := delegates_of(thing):
+        yield _fixed(delegates)
+    elif isinstance(thing, types.BuiltinMethodType):
+        yield _fixed({"self": thing.__self__, "function": thing.__name__})
+    elif isinstance(thing, property):
         yield _fixed(dict(enumerate(gc.get_referents(thing))))
     elif isinstance(thing, weakref.ref):
         yield _fixed({"referent": thing()})
@@ -174,19 +158,10 @@ def _set_state(generator: torch.Generator, state: bytes) -> None:
 
 
 @functools.cache
-def _slots_of(kind: type) -> list[str]:
-    written_in_python = [each for each in kind.__mro__ if "__slots__" in vars(each)]
-    members = [item for each in written_in_python for item in vars(each).items()]
-    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
-
-
-@functools.cache
-def _is_users_class(kind: type) -> bool:
-    """A class in a notebook has no module's file, so its methods are asked too."""
+def _has_users_code(kind: type) -> bool:
+    """A library's class counts too once the user has replaced one of its methods."""
     files = [each.__code__.co_filename for each in vars(kind).values() if isinstance(each, types.FunctionType)]
-    module = sys.modules.get(kind.__module__)
-    is_unlisted = module is None or kind.__module__ == "__main__"
-    return is_unlisted or any(map(is_users_own, [getattr(module, "__file__", None), *files]))
+    return kind.__module__ == "__main__" or is_users_class(kind) or any(map(is_users_file, files))
 
 
 def _fixed(contents: dict[Any, Any]) -> Holder:
@@ -212,7 +187,7 @@ def _globals(variables: dict[str, Any], names: list[str]) -> Holder:
     return Holder("{key}", lambda: {name: variables[name] for name in names if name in variables}, write)
 
 
-def _attributes(thing: Any, names: list[str]) -> Holder:
+def _attributes(thing: Any, names: Collection[str]) -> Holder:
     def read() -> dict[str, Any]:
         return {name: getattr(thing, name) for name in names if hasattr(thing, name)}
 

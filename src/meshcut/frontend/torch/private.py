@@ -145,6 +145,12 @@ def replacing_truncated_normal(function: Callable[..., torch.Tensor]) -> Abstrac
     return mock.patch.object(torch.nn.init, "_no_grad_trunc_normal_", function)
 
 
+def checking_by(function: Callable[[Any], Any]) -> AbstractContextManager[Any]:
+    """Passes the condition of `torch._check` and its like through a function. They accept only a real `bool`."""
+    check = torch._check_with
+    return mock.patch.object(torch, "_check_with", lambda kind, cond, message: check(kind, function(cond), message))
+
+
 def full_name(operator: Any) -> str:
     """Returns "aten::add.Tensor" for an overload, and "aten::add" for all overloads or for a custom operator."""
     operator = getattr(operator, "_opoverload", operator)

@@ -20,6 +20,7 @@ import torch
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import changes, refusals, tensors, values
 from meshcut.frontend.torch.adoption import adopt
+from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
@@ -80,7 +81,7 @@ class Recorder:
 
     def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
         self._replay, self._changing, self._numbering = replay, changing, Numbering()
-        self.inputs = Inputs()
+        self.inputs, self._layouts = Inputs(), dict[Batches, BatchLayout]()
         assert replay.key
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
@@ -173,7 +174,14 @@ class Recorder:
         self._counters.begin_step(self._by_placeholder(self._latest.state))
         self._guards = []
         self.session.restart_generators(self._snapshot)
-        return batches.assemble(convert)
+        batch = batches.assemble(convert)
+        if batches not in self._layouts:
+            leaves = {
+                x.call: key[1] for key, x in self.inputs.items() if key[0] == "batch" and key[1] in batches.arrays
+            }
+            self._layouts[batches] = BatchLayout(batches, leaves)
+        self._replay.layout = self._layouts[batches]
+        return batch
 
     @contextlib.contextmanager
     def _scheduled(self) -> Iterator[None]:

@@ -6,6 +6,13 @@ from typing import Any
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import model_frames
 from meshcut.job.user_code import describe_frames
+from meshcut.own_code import installed_path
+
+_FOR_A_LIBRARY = (
+    "A library may look only at what all batches have in common, such as the size of their images. Give them one "
+    "layout, compute the result in `batch` and pass it to the model, or turn the feature off in the model's config.\n"
+    "Otherwise override this method with one that keeps all elements, and chooses with torch.where."
+)
 
 
 class Untraceable(Exception):
@@ -21,6 +28,18 @@ class Untraceable(Exception):
         return BadInput("\n".join([self.reason, *describe_frames(frames), self.remedy]).strip())
 
 
+class NeedsData(Untraceable):
+    """The call could be traced if its operands' elements were known."""
+
+    def at(self, where: Any) -> BadInput:
+        return Untraceable(self.reason, _FOR_A_LIBRARY if is_in_library(where) else self.remedy).at(where)
+
+
+def is_in_library(where: Any) -> bool:
+    """Tells whether the last model code in a JAX traceback is installed, so that the user cannot edit it."""
+    return any(installed_path(frame.file) for frame in model_frames(where)[-1:])
+
+
 def no_translation(name: str, detail: str = "") -> Untraceable:
     return Untraceable(
         f"The operator {name} has no translation to JAX{detail and f' for this call: {detail}'}.",
@@ -29,7 +48,7 @@ def no_translation(name: str, detail: str = "") -> Untraceable:
 
 
 def shape_depends_on_data(name: str) -> Untraceable:
-    return Untraceable(
+    return NeedsData(
         f"The shape of the result of {name} depends on a tensor's elements, but every step must have the same shapes.",
         "Keep all elements and mask them: for x[mask].mean(), write torch.where(mask, x, 0).sum() / mask.sum().\n"
         "Where a function takes the size, as one_hot, bincount and repeat_interleave do, pass it.",
@@ -37,7 +56,7 @@ def shape_depends_on_data(name: str) -> Untraceable:
 
 
 def python_reads_data() -> Untraceable:
-    return Untraceable(
+    return NeedsData(
         "Python needs a tensor's value here, for a branch, a size or a float(), but the step is traced once, with no "
         "data.",
         "Choose with torch.where or torch.clamp, and use torch's functions in place of math's. The result of .item() "

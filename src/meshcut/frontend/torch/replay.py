@@ -10,10 +10,9 @@ interpreter.py gives each operator its meaning. This file adds what a whole step
 backward pass, the barriers of checkpointing, random numbers, and the errors that eager PyTorch would raise as it ran.
 """
 
-import itertools
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import cache, reduce
 from typing import Any, Self
@@ -23,13 +22,13 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import torch
-import xxhash
 from jax.extend import source_info_util
 from jax.extend.core import primitives
 
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
-from meshcut.frontend.torch import devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch import conditionals, devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
 from meshcut.frontend.torch.callers import is_called_by_autograd, is_only_shown
 from meshcut.frontend.torch.dtypes import Array, to_torch
 from meshcut.frontend.torch.functions import Functions
@@ -42,8 +41,6 @@ from meshcut.frontend.torch.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.values import Origin, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 
-_step_numbers = itertools.count()
-
 
 class Replay(Interpreter):
     """A context in which PyTorch's operators are recorded, so that `read` can compute any tensor in JAX.
@@ -53,13 +50,14 @@ class Replay(Interpreter):
 
     def __init__(self, key: Any) -> None:
         super().__init__(key)
-        self.log: list[Hashable] = []
-        """Describes each call since `begin_step`. Two steps with equal logs compute the same function."""
-        self._step, self._random = next(_step_numbers), Draws(is_step=False)
+        self._random = Draws(is_step=False)
         self.conditions: dict[str, list[Value]] = defaultdict(list)
         """The booleans that are false if eager PyTorch would raise an error in this step, by its line and message."""
         self.foresee: Callable[[torch.Tensor], Any] = lambda tensor: None
         """Returns the value of a scalar that is not known, if the caller can vouch for it in every step, or None."""
+        self.layout: BatchLayout | None = None
+        """What the batches of the present step have in common."""
+        self._from_layout: dict[Value, Array | None] = {}
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
         self._segment: object = None
@@ -72,6 +70,7 @@ class Replay(Interpreter):
             stack.enter_context(private.as_compiling())
             stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
+            stack.enter_context(private.checking_by(self._checked_in_step))
             stack.enter_context(private.scaling_with(step_unless_overflowed))
             stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
@@ -94,18 +93,18 @@ class Replay(Interpreter):
         return mock.patch("transformers.masking_utils.is_tracing", lambda x=None: x is None or not self.is_known(x))
 
     def begin_step(self, key: Any) -> None:
-        """Starts a step that draws from `key`, with an empty log and no checks."""
-        self.key, self.log, self._step = values.given(key), [], next(_step_numbers)
+        """Starts a step that draws from `key`, with no checks."""
+        self.key = values.given(key)
         self._random = Draws(is_step=True)
         self._random.seed()
         self.conditions.clear()
         self._gradients.clear()
+        self._from_layout.clear()
 
     def bind(self, tensor: torch.Tensor, array: Any) -> torch.Tensor:
         """Gives a traced tensor the elements of a JAX array or a `Value`, cast to its dtype, and returns it."""
         with private.without_function_modes():
             self.origin = Origin()
-            self.log.append(("bind", tuple(tensor.shape), tensor.dtype))
             value = array if isinstance(array, Value) else values.given(_strongly_typed(array))
             value = self.converted(value, tensor.shape, tensor.dtype)
             geometry, contents = Geometry.of(tensor), tensors.contents_of(tensor)
@@ -127,7 +126,7 @@ class Replay(Interpreter):
         with private.without_function_modes():
             self.origin = Origin(source_info_util.current().traceback)
             try:
-                return self._unlogged(tensor)
+                return super().operand(tensor)
             except refusals.Untraceable as refusal:
                 raise self.refuse(refusal) from None
 
@@ -148,9 +147,24 @@ class Replay(Interpreter):
 
     def concrete(self, tensor: torch.Tensor) -> Array:
         """Returns the elements of a known tensor, and raises BadInput for any other."""
-        if not (value := self.value(tensor)).is_known:
+        if (value := self.value(tensor)).is_known:
+            return values.contents(value)
+        if (array := self.from_layout(tensor)) is None:
             raise self.refuse(refusals.python_reads_data())
-        return values.contents(value)
+        return array
+
+    def from_layout(self, tensor: torch.Tensor) -> Array | None:
+        """Returns a tensor's elements if a library may take them to be the same for every batch (batch_layout.py)."""
+        with private.without_function_modes():
+            self._locate()
+            if not self.layout or tensor.is_floating_point() or not refusals.is_in_library(self.origin.traceback):
+                return None
+            if (value := super().operand(tensor)) not in self._from_layout:
+                self._from_layout[value] = self.layout.common(value)
+            if (array := self._from_layout[value]) is not None:
+                (holds,) = self.apply(all_equal(value.shape, value.dtype), [value, values.constant(array)])
+                self._record_check(OTHER_LAYOUT, holds)
+            return array
 
     def forbid(self, tensor: torch.Tensor, message: str) -> None:
         """Makes it an error to read a tensor's storage before it is overwritten."""
@@ -164,6 +178,12 @@ class Replay(Interpreter):
         """Makes the step fail unless a tensor of one element has this truth value."""
         holds = self.value((condition != 0).reshape(()) if outcome else (condition == 0).reshape(()))
         self._record_check(message, holds)
+
+    def _checked_in_step(self, condition: Any) -> Any:
+        if not isinstance(condition, Number):
+            return condition
+        self.assume(condition.tensor, True, "a condition of torch._check does not hold")
+        return True
 
     def require_unread_text(self) -> None:
         """Refuses text that is made of an unknown value, if the user's code might compute with it."""
@@ -192,16 +212,31 @@ class Replay(Interpreter):
 
     def compute(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
         self._locate()
-        self.log.append((op, kernels.signature((args, tuple(kwargs.items())), [])))
         if (settled := self._random.settled(self, op, args)) is not None:
             return settled
-        result = super().compute(op, args, kwargs)
+        try:
+            result = super().compute(op, args, kwargs)
+        except refusals.NeedsData:
+            if not (arguments := self._with_layout(op, args, kwargs)):
+                raise
+            return self.compute(op, *arguments)
         self._random.note(op, args, result)
         if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
             self.contents(result).shared = args[0]
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
+
+    def _with_layout(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
+        """Returns a call's arguments with one more operand known, if the batches' layout decides one."""
+        operands: list[torch.Tensor] = []
+        kernels.signature((args, tuple(kwargs.values())), operands)
+        written = set(map(id, kernels.written_by(op, args, kwargs)))
+        for at, x in reversed(list(enumerate(operands))):  # Indices and sizes come after what they apply to.
+            if id(x) not in written and not self.is_known(x) and (array := self.from_layout(x)) is not None:
+                operands[at] = self.new_tensor(Geometry.contiguous(x.shape, x.dtype), values.constant(array))
+                return kernels.substitute((args, kwargs), iter(operands))
+        return None
 
     def _locate(self) -> None:
         """Works out the line and the pass of the current call. A gradient is charged to its forward line."""
@@ -221,21 +256,14 @@ class Replay(Interpreter):
 
     def operand(self, tensor: torch.Tensor) -> Value:
         if not isinstance(tensor, TracedTensor):
-            value = super().operand(tensor)
-            self.log.append(xxhash.xxh3_128_digest(np.ascontiguousarray(values.contents(value)).tobytes()))
-            return value
+            return super().operand(tensor)
         contents = self.contents(tensor)
         if contents.shared is not None:
             now = super().operand(contents.shared)
             if values.contents(now).tobytes() != values.contents(contents.value).tobytes():
                 contents.value, contents.views = now, {}
-        label = contents.value.label
-        self.log.append((label[1] if label and label[0] == self._step else label, tensor.storage_offset()))
         if self._is_recomputing and self._is_activation(tensor, contents.value):
             self._fence(contents)
-        return super().operand(tensor)
-
-    def _unlogged(self, tensor: torch.Tensor) -> Value:
         return super().operand(tensor)
 
     def contents(self, tensor: torch.Tensor) -> Contents:
@@ -256,9 +284,6 @@ class Replay(Interpreter):
         if view is None and (old := tensors.contents_of(tensor)) and old.stands_for:
             raise refusals.view_at_unknown_index()
         super().write(tensor, value, view)
-        if contents := tensors.contents_of(tensor):
-            self.log.append("write")
-            contents.value.label = contents.value.label or (self._step, len(self.log))
 
     def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:
         """Tells whether the forward pass computed this. A barrier on a weight would have it gathered once more."""
@@ -276,12 +301,11 @@ class Replay(Interpreter):
         origin, self.origin = self.origin, self.origin._replace(names=BACKWARD_NAMES)
         after = self.apply(_barrier(tuple((each.shape, each.dtype) for each in before)), before)
         for each, value in zip(filter(None, fenced), after, strict=True):
-            value.label, each.value, each.views = each.value.label, value, {}
+            each.value, each.views = value, {}
         self.origin = origin
 
     def draw(self, arguments: Sequence[Any]) -> Value:
         number, is_fixed = self._random.next(arguments)
-        self.log.append((number, is_fixed))
         with jax.core.eval_context():
             key = values.given(jax.random.key(0)) if is_fixed or not self.key else self.key
         return self.fold_in(key, number)
@@ -291,6 +315,9 @@ class Replay(Interpreter):
             self._record_check(message, holds)
 
     def _record_check(self, message: str, holds: Value) -> None:
+        for is_taken in conditionals.enclosing.get():
+            with private.without_function_modes():
+                (holds,) = self.apply(_implication(), [super().operand(is_taken), holds])
         frames = model_frames(self.origin.traceback)
         self.conditions[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
 
@@ -304,6 +331,11 @@ def _strongly_typed(array: Any) -> Any:
     if not isinstance(array, jax.Array):
         return np.asarray(array)
     return jax.lax.convert_element_type(array, array.dtype) if jax.typeof(array).weak_type else array
+
+
+@cache
+def _implication() -> Routine:
+    return Routine(lambda premise, holds: [~premise | holds], [jax.ShapeDtypeStruct((), bool)] * 2)
 
 
 @cache

@@ -13,10 +13,10 @@ import torch
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Snapshot
-from meshcut.frontend.torch.holders import is_users_own
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
+from meshcut.own_code import is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
@@ -55,7 +55,7 @@ def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
 
     So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in the snapshot.
     """
-    functions = [each for each in snapshot.instances(FunctionType) if is_users_own(each.__code__.co_filename)]
+    functions = [each for each in snapshot.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
     kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
     functions += [function for kind in kinds for function in _functions_beside(kind)]
     functions += _functions_beside(private.BatchNorm)

@@ -77,8 +77,6 @@ class Value:
     index: int
     shape: tuple[int, ...]
     dtype: Any
-    label: tuple[int, int] | None = None
-    """The step in which a tensor first held this value, and the position in that step's log."""
     bounds: tuple[float, float] | None = None
     """The least and the greatest that an element can be, where a random draw says so."""
 
