@@ -25,7 +25,7 @@ import peft
 import safetensors.numpy
 import torch
 import transformers as hf
-from benchmarks.pytorch.tiny_models import LENGTH, MODELS, ROWS, padded_text
+from benchmarks.pytorch.tiny_models import LENGTH, MODELS, ROWS, WITH_PATCHES, padded_text
 from torch.nn import functional
 
 import meshcut.torch
@@ -51,8 +51,22 @@ def _packed(n):
     return {"input_ids": ids, "position_ids": positions, "labels": ids.where(positions > 0, -100)}
 
 
+def _with_positions(n):
+    """Qwen's own scripts for fine-tuning compute these in the collator."""
+    batch = MODELS["Qwen2VLForConditionalGeneration"].batch(n)
+    return batch | {"position_ids": batch["attention_mask"].cumsum(1) // torch.arange(1, 4).view(3, 1, 1)}
+
+
 def _checkpointed(model):
     model.activation_checkpointing_enable()
+    return model
+
+
+def _with_all_experts(model):
+    """In bfloat16 a token's best experts often tie, and rounding would choose among them."""
+    for each in model.modules():
+        if hasattr(each, "top_k"):
+            each.top_k = 4
     return model
 
 
@@ -88,7 +102,7 @@ RECIPES = {
     "packed": Recipe(batch=_packed, loss=lambda model, batch: model(**batch, use_cache=False).loss),
     "unpadded": Recipe(loss=lambda model, batch: model(batch["input_ids"], labels=batch["input_ids"]).loss),
     "checkpointed": Recipe(_checkpointed),
-    "autocast": Recipe(loss=_autocast_loss, tolerance=0.1),
+    "autocast": Recipe(_with_all_experts, _autocast_loss, tolerance=0.1),
     "dpo": Recipe(_with_frozen_copy, _dpo_loss),
     "distilled": Recipe(_with_frozen_copy, _distillation_loss),
     "lora": _adapter(peft.LoraConfig, target_modules="all-linear"),
@@ -113,6 +127,7 @@ ADAPTERS = {
 CASES = {f"{name}/plain": Recipe() for name in MODELS}
 CASES |= {f"{name}ForCausalLM/{way}": recipe for name in CURRENT for way, recipe in RECIPES.items()}
 CASES |= {f"LlamaForCausalLM/{way}": recipe for way, recipe in ADAPTERS.items()}
+CASES |= {f"{name}ForConditionalGeneration/positions": Recipe(batch=_with_positions) for name in WITH_PATCHES}
 MOST_PARAMETERS = 40e6
 
 
@@ -144,7 +159,7 @@ class Case:
         return {"loss": loss} | {name: each.grad for name, each in model.named_parameters() if each.grad is not None}
 
     def errors(self):
-        """Returns the relative error of each loaded weight, of the loss, of each gradient and of each exported weight."""
+        """Returns the relative error of the loss, of each gradient, and of each weight as loaded and as exported."""
         job = meshcut.torch.job({"data": 1}, self.make, self.step, self.batch)
         state = eager_loop.initial_state(job)
         got = eager_loop.translated(job, state, 2)
@@ -172,10 +187,13 @@ class Case:
 
     def reloaded(self, folder, is_adapter):
         torch.manual_seed(0)
+        is_adalora = self.recipe is ADAPTERS["adalora"]  # PEFT cannot load that one frozen.
         base = self.load(self.folder / "published" if is_adapter else folder)
-        return peft.PeftModel.from_pretrained(base, folder) if is_adapter else base
+        return peft.PeftModel.from_pretrained(base, folder, is_trainable=is_adalora) if is_adapter else base
 
     def export(self, described, state):
+        if described.problem:
+            raise meshcut.BadInput(described.problem)
         (folder := self.folder / "exported").mkdir()
         for name, content in described.files.items():
             (folder / name).write_bytes(content)
@@ -196,7 +214,6 @@ def _stable_topk(x, k, dim=-1, largest=True, sorted=True):
 
 def outcome(name, dtype=torch.float32):
     """Returns a case's name, what became of it, and the details."""
-    torch.set_num_threads(1)
     with tempfile.TemporaryDirectory() as folder:
         try:
             case = Case(name, Path(folder), dtype)
@@ -225,6 +242,7 @@ def main():
     parser.add_argument("-v", "--verbose", action="store_true", help="print the whole of each error")
     arguments, counts = parser.parse_args(), collections.Counter()
     warnings.simplefilter("ignore")
+    torch.set_num_threads(1)
     for library in (hf, diffusers):
         library.utils.logging.set_verbosity_error()
         library.utils.logging.disable_progress_bar()

@@ -39,6 +39,7 @@ RANDOM = r".*(drop|jitter).*"
 REQUIRED = r"pad_token_id|.*_experts(_per_tok)?|head_dim|num_key_value_heads|vocab_size"
 """These get a size even where the default is None."""
 GROUPED_HEADS = {"num_key_value_heads": 2}
+WITH_PATCHES = ("Qwen2VL", "Qwen2_5_VL", "Qwen3VL", "Qwen3VLMoe", "Qwen3_5", "Qwen3_5Moe")
 _MROPE = {"rope_parameters": {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [2, 3, 3]}}
 _QWEN_VL = {"text_config": _MROPE, "vision_config": {"depth": 2, "deepstack_visual_indexes": [0]}}
 ADJUSTED: dict[str, dict[str, Any]] = {
@@ -84,7 +85,7 @@ def shrunk(config, adjusted):
         elif isinstance(value, float) and re.fullmatch(RANDOM, name):
             changes[name] = 0.0
         elif type(value) is int or (value is None and re.fullmatch(REQUIRED, name)):
-            changes |= {name: size for size, names in SIZES.items() if re.fullmatch(names, name)}
+            changes.update((name, size) for size, names in SIZES.items() if re.fullmatch(names, name))
         elif isinstance(value, list) and len(value) == defaults.get("num_hidden_layers") and "layer" in name:
             changes[name] = ([each for at, each in enumerate(value) if each not in value[:at]] * LAYERS)[:LAYERS]
     if "num_key_value_heads" in changes and defaults["num_key_value_heads"] != defaults.get("num_attention_heads"):
@@ -169,7 +170,7 @@ def _transformers():
         "PaliGemma": partial(_with_types, 16),
         "Mistral3": lambda n: _captioned(4, n) | {"image_sizes": torch.full((ROWS, 2), PIXELS)},
         **dict.fromkeys(("Idefics3", "SmolVLM"), _tiles),
-        **dict.fromkeys(("Qwen2VL", "Qwen2_5_VL", "Qwen3VL", "Qwen3VLMoe", "Qwen3_5", "Qwen3_5Moe"), _patches),
+        **dict.fromkeys(WITH_PATCHES, _patches),
     }
     yield from (_transformer(f"{name}ForConditionalGeneration", batch) for name, batch in multimodal.items())
     yield from (_transformer(name, partial(_captioned, 0), _contrastive_loss) for name in ("CLIPModel", "SiglipModel"))

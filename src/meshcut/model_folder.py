@@ -29,3 +29,5 @@ class ModelFolder(msgspec.Struct, frozen=True):
     weights: dict[str, WeightsFile]
     files: dict[str, bytes]
     """What does not depend on the step, such as the config and the tokenizer."""
+    problem: str = ""
+    """Why the model cannot be exported as a folder, if it cannot."""

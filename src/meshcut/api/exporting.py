@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any
 
 from meshcut import checkpoint
+from meshcut.checkpoint.etcd_settings import remembered_etcd
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
 from meshcut.checkpoint.formats.huggingface import export_huggingface, read_model_folder
 from meshcut.checkpoint.formats.orbax import export_orbax
@@ -49,7 +50,8 @@ def export(
     path = export_destination(Path(out))
     with checkpoint.read_saved(run_dir, step, **access) as reader:
         if huggingface:
-            export_huggingface(reader, read_model_folder(Path(run_dir)), path, dtype)
+            etcd = access.get("etcd") or remembered_etcd(Path(run_dir))
+            export_huggingface(reader, read_model_folder(Path(run_dir), etcd), path, dtype)
         else:
             (export_orbax if orbax else export_safetensors)(Selection(reader, only, rename, dtype), path)
     return reader.commit.step

@@ -44,7 +44,7 @@ REFUSED = {
     "NumPy": (lambda x: x.numpy(), "Python needs", ".item()"),
     "a size": (lambda x: x[: x.argmax()], "Python needs", "torch.where"),
     "sizes from a list": (lambda x: x.split(x.argmax(0).tolist()), "Python needs", "torch.where"),
-    "torch.cond": (lambda x: torch.cond(x.sum() > 0, torch.sin, torch.cos, (x,)), "Python needs", "torch.where"),
+    "torch.cond": (lambda x: torch.cond(x.sum() > 0, torch.sin_, torch.cos, (x.clone(),)), "writes to", "Return"),
     "text of a number": (lambda x: x * len(f"{x.sum().item():.1f}"), "makes text", "metric"),
     "text of a tensor": (lambda x: x * len(str(x)), "makes text", "metric"),
     "a mask": (lambda x: x[x > 0], "depends on a tensor's elements", "mask them"),

@@ -4,12 +4,14 @@ import json
 import math
 from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
 from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish
+from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.formats.export import FOLDER_FILE, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
@@ -17,21 +19,34 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 from meshcut.sharding import boxes
 
+if TYPE_CHECKING:
+    from meshcut.checkpoint.etcd.attachments import Attachment
+
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
 
-def keep_model_folder(run_dir: Path, folder: ModelFolder) -> None:
-    """Stores the description of a run's folder in its directory."""
-    publish(Disk(), run_dir / FOLDER_FILE, [msgspec.msgpack.encode(folder)], replace=True)
+def keep_model_folder(run_dir: Path, folder: ModelFolder, etcd: Etcd | None = None) -> None:
+    """Stores the description of a run's folder where its commit log is: in etcd, or else in its directory."""
+    if etcd:
+        _in_etcd(etcd).write(msgspec.msgpack.encode(folder))
+    else:
+        publish(Disk(), run_dir / FOLDER_FILE, [msgspec.msgpack.encode(folder)], replace=True)
 
 
-def read_model_folder(run_dir: Path) -> ModelFolder:
+def _in_etcd(etcd: Etcd) -> "Attachment":
+    from meshcut.checkpoint.etcd.attachments import Attachment  # It needs an extra, which most runs do without.
+
+    return Attachment(etcd, FOLDER_FILE)
+
+
+def read_model_folder(run_dir: Path, etcd: Etcd | None = None) -> ModelFolder:
     """Returns what `keep_model_folder` stored."""
     advice = "For a PyTorch job, run `meshcut train` on it again, which writes that file."
     try:
-        folder = msgspec.msgpack.decode((run_dir / FOLDER_FILE).read_bytes(), type=ModelFolder)
+        content = _in_etcd(etcd).read() if etcd else None
+        folder = msgspec.msgpack.decode(content or (run_dir / FOLDER_FILE).read_bytes(), type=ModelFolder)
     except FileNotFoundError:
         raise BadInput(
             f"{run_dir} has no {FOLDER_FILE}, which describes a Hugging Face model. Only a job from meshcut.torch has "
@@ -39,6 +54,8 @@ def read_model_folder(run_dir: Path) -> ModelFolder:
         ) from None
     except (OSError, msgspec.DecodeError) as error:
         raise MeshcutError(f"Cannot read {run_dir / FOLDER_FILE}: {error}. {advice}") from None
+    if folder.problem:
+        raise BadInput(folder.problem)
     for name in (*folder.weights, *folder.files):
         if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
             raise MeshcutError(f"{run_dir / FOLDER_FILE} names {name}, which is outside the export. {advice}")

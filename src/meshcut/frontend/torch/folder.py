@@ -8,7 +8,6 @@ traced back to the box of a leaf that it is a view of.
 import contextlib
 import importlib.util
 import inspect
-import logging
 import os
 import tempfile
 from collections.abc import Iterator, Mapping
@@ -20,11 +19,13 @@ import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
-from meshcut.frontend.torch import private
+from meshcut.frontend.torch import private, values
+from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.patching import replaced
+from meshcut.frontend.torch.session import storage_id
+from meshcut.frontend.torch.tensors import TracedTensor, contents_of
+from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
-
-logger = logging.getLogger(__name__)
 
 PREPROCESSING_FILES = (
     *("tokenizer*", "vocab*", "merges.txt", "special_tokens_map.json", "added_tokens.json", "*.model", "*.spm"),
@@ -40,8 +41,19 @@ class _NotAView(Exception):
 class _WithoutCopies(TorchFunctionMode):
     """Keeps a tensor a view of its leaf, where a library would copy it in order to write it."""
 
+    def __init__(self, leaves: "_Leaves") -> None:
+        super().__init__()
+        self._leaves = leaves
+
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        return args[0] if func in (torch.Tensor.contiguous, torch.Tensor.clone) else func(*args, **kwargs or {})
+        if func == torch.Tensor.device.__get__ and isinstance(args[0], TracedTensor):  # type: ignore[attr-defined]
+            return func(*args)
+        args, kwargs = private.map_leaves(self._leaves.twin, (args, kwargs or {}))
+        if func in (torch.Tensor.contiguous, torch.Tensor.clone, torch.Tensor.cpu):
+            return args[0]
+        if func is torch.nn.functional.embedding and args[0].flatten().tolist() == list(range(args[0].numel())):
+            return args[1][: args[0].numel()].view(*args[0].shape, -1)  # PEFT saves a prompt by looking it up.
+        return func(*args, **kwargs)
 
 
 class _Leaves:
@@ -52,21 +64,26 @@ class _Leaves:
         self._twins: dict[str, torch.Tensor] = {}
 
     def state_dict(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
-        found = {}
-        for key, tensor in module.state_dict(keep_vars=True).items():
-            if (name := self._names.get(id(tensor))) is not None:
-                found[key] = self._twins.setdefault(name, torch.empty(tensor.shape, dtype=tensor.dtype, device="meta"))
-        return found
+        return {key: self.twin(x) for key, x in module.state_dict(keep_vars=True).items() if id(x) in self._names}
+
+    def twin(self, x: Any) -> Any:
+        """Returns a leaf's twin, the elements of a constant, or anything else as it is."""
+        if not isinstance(x, torch.Tensor):
+            return x
+        if id(x) in self._names:
+            return self._twins.setdefault(self._names[id(x)], torch.empty(x.shape, dtype=x.dtype, device="meta"))
+        if (contents := contents_of(x)) and contents.value.is_known and contents.base == Geometry.of(x):
+            return tensor_of(values.contents(contents.value))
+        return x
 
     def locate(self, views: Mapping[str, torch.Tensor]) -> dict[str, FolderArray]:
-        by_twin = {id(twin): name for name, twin in self._twins.items()}
+        by_twin = {storage_id(twin): name for name, twin in self._twins.items()}
         found = {}
         for key, view in views.items():
-            twin = private.base_of(view)
-            if id(twin) not in by_twin:
-                raise _NotAView(key)
-            dtype = str(view.dtype).removeprefix("torch.")
-            found[key] = FolderArray(by_twin[id(twin)], tuple(twin.shape), _box(view, twin), tuple(view.shape), dtype)
+            if (name := by_twin.get(storage_id(view))) is None or view.dtype != self._twins[name].dtype:
+                raise _NotAView(f"{key} is computed from the weights")
+            twin, dtype = self._twins[name], str(view.dtype).removeprefix("torch.")
+            found[key] = FolderArray(name, tuple(twin.shape), _box(view, twin), tuple(view.shape), dtype)
         return found
 
 
@@ -144,7 +161,7 @@ def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
     with tempfile.TemporaryDirectory() as directory, replaced({safetensors.torch.save_file: describe}):
         part.state_dict = lambda *_, **__: dict(state_dict)
         try:
-            with _WithoutCopies(), quiet_progress():
+            with _WithoutCopies(leaves), quiet_progress():
                 part.save_pretrained(directory, **options)
         finally:
             del part.state_dict

@@ -110,5 +110,11 @@ class _Translation:
         return self._batches(step) | {SCHEDULED + name: value for name, value in settings.items()}
 
     def model_folder(self) -> ModelFolder:
-        with user_code("finding out how the model is saved", remedy="Its save_pretrained must work."):
-            return describe_folder(self.program.session.model, self.program.session.names(), self._tokenizer)
+        """A model that cannot be exported as a folder can still be trained."""
+        session = self.program.session
+        remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
+        try:
+            with user_code("finding out how the model is saved", remedy=""):
+                return describe_folder(session.model, session.names(), self._tokenizer)
+        except BadInput as error:
+            return ModelFolder({}, {}, f"{error}\n{remedy}")

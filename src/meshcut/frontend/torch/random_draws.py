@@ -60,9 +60,12 @@ class Draws:
         return number, self._is_step and generator.initial_seed() != _SEED
 
     def note(self, op: private.Operator, args: Any, result: Any) -> None:
-        """Records the range of a uniform draw."""
+        """Records the range of a uniform draw. One number, as in `if torch.rand(1) > 0.0`, counts as above 0."""
         if op in _UNIFORM and (contents := tensors.contents_of(result)):
-            contents.value.bounds = (0.0, 1.0 - torch.finfo(result.dtype).eps / 2)
+            contents.value.bounds = (
+                torch.finfo(result.dtype).tiny if result.numel() == 1 else 0.0,
+                1.0 - torch.finfo(result.dtype).eps / 2,
+            )
 
     def settled(self, interpreter: Interpreter, op: private.Operator, args: Any) -> torch.Tensor | None:
         """Returns a known result for a comparison that every draw would give the same answer to.

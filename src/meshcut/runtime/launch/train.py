@@ -335,7 +335,7 @@ def _record(
     while (log := record_run(training, cluster, prepared)) is None:
         prepared = prepare_run(training, cluster, source, reporter.note)
     claim_directory(training, cluster, log)
-    keep_export_description(training, prepared, reporter.note)
+    keep_export_description(training, cluster, prepared, reporter.note)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)
