@@ -3,7 +3,7 @@
 meshcut train examples/pytorch/fine_tune.py --mesh data=4 --steps 1 --run-dir RUN
 python -m benchmarks.pytorch.rounding RUN [--steps 20]
 
-It prints the error of each operator at SmolLM2's sizes, and then that of the run's first gradients. With --steps it also
+It prints the error of each operator at SmolLM2's sizes, and then that of the run's first gradients. With --steps it
 trains in eager PyTorch with each batch's rows in several orders, which changes nothing but the order of its sums.
 """
 

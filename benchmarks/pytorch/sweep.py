@@ -1,6 +1,6 @@
 """Trains tiny versions of Hugging Face's architectures as Meshcut translates them, and compares with eager PyTorch.
 
-python -m benchmarks.pytorch.sweep [REGEX] [--jobs 8] [-v]      # the regex selects cases, such as "Llama.*/packed"
+python -m benchmarks.pytorch.sweep [REGEX] [--jobs 8] [--mesh] [-v]   # cases such as "Llama.*/packed"
 
 Each case saves a model, loads it with `from_pretrained` in `make`, takes two steps on one device, and compares the loss
 and every gradient. It then checks that the exported folder loads as the weights that were trained.
@@ -8,6 +8,7 @@ and every gradient. It then checks that the exported folder loads as the weights
 
 import argparse
 import collections
+import contextlib
 import copy
 import multiprocessing
 import re
@@ -15,11 +16,13 @@ import tempfile
 import traceback
 import warnings
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
 
 import diffusers
+import jax
 import numpy as np
 import peft
 import safetensors.numpy
@@ -43,6 +46,8 @@ class Recipe(NamedTuple):
     loss: Callable[[Any, Any], Any] | None = None
     batch: Callable[[int], Any] | None = None
     tolerance: float = 1e-3
+    options: Any = None
+    """Further arguments of `from_pretrained`."""
 
 
 def _packed(n):
@@ -84,9 +89,12 @@ def _dpo_loss(models, batch):
         logits = model(batch["input_ids"], batch["attention_mask"]).logits
         return -functional.cross_entropy(logits[:, :-1].mT, batch["labels"][:, 1:], reduction="none").sum(1)
 
-    with torch.no_grad():
-        reference = log_likelihood(models.frozen)
-    return -functional.logsigmoid(0.1 * (log_likelihood(models.policy) - reference).diff()).mean()
+    is_pair = isinstance(models, torch.nn.ModuleDict)
+    with torch.no_grad(), contextlib.nullcontext() if is_pair else models.disable_adapter():
+        reference = log_likelihood(models.frozen if is_pair else models)
+    return -functional.logsigmoid(
+        0.1 * (log_likelihood(models.policy if is_pair else models) - reference).diff()
+    ).mean()
 
 
 def _distillation_loss(models, batch):
@@ -107,7 +115,15 @@ RECIPES = {
     "distilled": Recipe(_with_frozen_copy, _distillation_loss),
     "lora": _adapter(peft.LoraConfig, target_modules="all-linear"),
 }
-ADAPTERS = {
+_FACTORS = {"short_factor": [1.0] * 8, "long_factor": [2.0] * 8, "original_max_position_embeddings": 12}
+FOR_LLAMA = {
+    "eager-attention": RECIPES["packed"]._replace(options={"attn_implementation": "eager"}),
+    "device-map": Recipe(options={"device_map": "auto"}),
+    **{
+        kind: Recipe(options={"rope_parameters": {"rope_type": kind, "rope_theta": 1e4, "factor": 2.0} | more})
+        for kind, more in (("dynamic", {}), ("yarn", {}), ("longrope", _FACTORS))
+    },
+    "dpo-lora": RECIPES["lora"]._replace(loss=_dpo_loss),
     "dora": _adapter(peft.LoraConfig, use_dora=True),
     "rslora": _adapter(peft.LoraConfig, use_rslora=True, target_modules=["embed_tokens"], modules_to_save=["lm_head"]),
     "lora-tokens": _adapter(peft.LoraConfig, trainable_token_indices=[11, 12, 13]),
@@ -126,8 +142,9 @@ ADAPTERS = {
 }
 CASES = {f"{name}/plain": Recipe() for name in MODELS}
 CASES |= {f"{name}ForCausalLM/{way}": recipe for name in CURRENT for way, recipe in RECIPES.items()}
-CASES |= {f"LlamaForCausalLM/{way}": recipe for way, recipe in ADAPTERS.items()}
+CASES |= {f"LlamaForCausalLM/{way}": recipe for way, recipe in FOR_LLAMA.items()}
 CASES |= {f"{name}ForConditionalGeneration/positions": Recipe(batch=_with_positions) for name in WITH_PATCHES}
+MESH = {"data": 2, "model": 3}
 MOST_PARAMETERS = 40e6
 
 
@@ -145,7 +162,7 @@ class Case:
         for each in model.parameters():  # Weights that start at zero would hide the gradients behind them.
             each.data += 0.02 * torch.randn_like(each)
         model.save_pretrained(folder / "published")
-        self.load = type(model).from_pretrained
+        self.load = partial(type(model).from_pretrained, **self.recipe.options or {})
 
     def make(self):
         model = self.recipe.prepare(self.load(self.folder / "published").to(self.dtype).train())
@@ -158,11 +175,11 @@ class Case:
         optimizer.step()
         return {"loss": loss} | {name: each.grad for name, each in model.named_parameters() if each.grad is not None}
 
-    def errors(self):
+    def errors(self, on_mesh=False):
         """Returns the relative error of the loss, of each gradient, and of each weight as loaded and as exported."""
-        job = meshcut.torch.job({"data": 1}, self.make, self.step, self.batch)
+        job = meshcut.torch.job(MESH if on_mesh else {"data": 1}, self.make, self.step, self.batch)
         state = eager_loop.initial_state(job)
-        got = eager_loop.translated(job, state, 2)
+        got = eager_loop.translated(job, state, 2, on_mesh)
         with mock.patch("torch.topk", _stable_topk), mock.patch("torch.Tensor.topk", _stable_topk):
             want = eager_loop.eager(self.make, self.step, self.batch, None, state, 2)
         errors = {name: float(got.tensors[name]) for name in state if name.startswith("checks/")}
@@ -179,7 +196,7 @@ class Case:
         loaded = {} if is_adapter else dict(model.named_parameters())
         errors = {f"loaded {name}": not np.array_equal(first[f"params/{name}"], x.data) for name, x in loaded.items()}
         for name, each in eager_loop.tensors_of(model).items():
-            each.data.copy_(torch.from_numpy(np.array(trained.get(name, each.data))))
+            each.data.copy_(torch.from_numpy(np.array(trained.get(name, each.data.numpy()))))
         getattr(model, "policy", model).save_pretrained(self.folder / "saved")
         self.export(job.model_folder(), trained)
         ours, theirs = (self.reloaded(self.folder / name, is_adapter).state_dict() for name in ("exported", "saved"))
@@ -187,7 +204,7 @@ class Case:
 
     def reloaded(self, folder, is_adapter):
         torch.manual_seed(0)
-        is_adalora = self.recipe is ADAPTERS["adalora"]  # PEFT cannot load that one frozen.
+        is_adalora = self.recipe is FOR_LLAMA["adalora"]  # PEFT cannot load that one frozen.
         base = self.load(self.folder / "published" if is_adapter else folder)
         return peft.PeftModel.from_pretrained(base, folder, is_trainable=is_adalora) if is_adapter else base
 
@@ -212,7 +229,7 @@ def _stable_topk(x, k, dim=-1, largest=True, sorted=True):
     )
 
 
-def outcome(name, dtype=torch.float32):
+def outcome(name, on_mesh=False, dtype=torch.float32):
     """Returns a case's name, what became of it, and the details."""
     with tempfile.TemporaryDirectory() as folder:
         try:
@@ -221,7 +238,8 @@ def outcome(name, dtype=torch.float32):
         except Exception:
             return name, "does not run in eager PyTorch", traceback.format_exc(-3)
         try:
-            errors = case.errors()
+            with jax.enable_x64(dtype == torch.float64):
+                errors = case.errors(on_mesh)
         except meshcut.BadInput as error:
             return name, "refused", str(error)
         except Exception:
@@ -231,7 +249,7 @@ def outcome(name, dtype=torch.float32):
     if errors[worst] <= case.recipe.tolerance:
         return name, "agrees" if dtype == torch.float32 else "agrees in float64", details
     if dtype == torch.float32 and " in step " in worst and case.recipe == Recipe():
-        return outcome(name, torch.float64)  # Deep networks with batch norms over three rows magnify rounding.
+        return outcome(name, on_mesh, torch.float64)  # Deep networks with batch norms over three rows magnify rounding.
     return name, "differs", details
 
 
@@ -239,16 +257,18 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="?", default="")
     parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--mesh", action="store_true", help="plan each step, and run it on six virtual devices")
     parser.add_argument("-v", "--verbose", action="store_true", help="print the whole of each error")
     arguments, counts = parser.parse_args(), collections.Counter()
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
+    jax.config.update("jax_num_cpu_devices", 6)
     for library in (hf, diffusers):
         library.utils.logging.set_verbosity_error()
         library.utils.logging.disable_progress_bar()
     names = [name for name in CASES if re.search(arguments.cases, name)]
     with multiprocessing.get_context("fork").Pool(arguments.jobs, maxtasksperchild=8) as pool:
-        for name, result, details in pool.imap_unordered(outcome, names):
+        for name, result, details in pool.imap_unordered(partial(outcome, on_mesh=arguments.mesh), names):
             print(f"{name}: {result}: {details if arguments.verbose else details.splitlines()[0]}", flush=True)
             counts[result] += 1
     print(*(f"{count:5} {result}" for result, count in counts.most_common()), sep="\n")

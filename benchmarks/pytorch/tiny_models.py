@@ -14,7 +14,7 @@ import torch
 import transformers as hf
 from transformers.models.auto import modeling_auto
 
-VOCABULARY, ROWS, LENGTH, LAYERS, PIXELS, IMAGE_TOKEN = 128, 3, 16, 4, 32, 5
+VOCABULARY, ROWS, LENGTH, LAYERS, PIXELS, END_TOKEN, IMAGE_TOKEN = 128, 3, 16, 4, 32, 3, 5
 SIZES = {
     VOCABULARY: r"(src_|tgt_|decoder_|encoder_)?vocab_size(_per_layer_input)?",
     64: r"hidden_size|d_model|n_embd|dim|emb_dim|embed_dim|embedding_size|word_embed_proj_dim|out_hidden_size"
@@ -30,7 +30,7 @@ SIZES = {
     r"|(num|n)_(hidden_|encoder_|decoder_)?layers?|(en|de)coder_layers",
     2: r"num_experts_per_tok(en)?|moe_top_?k|moe_k|top_k_experts",
     1: r"n_groups?|topk_group|mamba_n_groups|first_k_dense_replace|(bos|decoder_start|cls)_token_id",
-    3: r"(eos|sep|forced_eos)_token_id",
+    END_TOKEN: r"(eos|sep|forced_eos)_token_id",
     0: r"pad_token_id|num_kv_shared_layers",
     IMAGE_TOKEN: r"image_token_(id|index)",
 }
@@ -49,6 +49,7 @@ ADJUSTED: dict[str, dict[str, Any]] = {
     "jamba": {"attn_layer_period": 2, "attn_layer_offset": 1},
     "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
     "gpt_neo": {"attention_types": [[["global", "local"], 2]]},
+    "cpmant": {"init_std": 0.02},
     "dots1": {"n_shared_experts": 1},
     "zaya": {"num_experts_per_tok": 1},
     **{name: {"attention_hidden_size": 128} for name in ("zamba", "zamba2")},
@@ -111,6 +112,12 @@ def padded_text(n):
     return {"input_ids": ids, "attention_mask": mask.long(), "labels": ids.where(mask, -100)}
 
 
+def _labelled_text(n):
+    batch = padded_text(n)
+    batch["input_ids"][torch.arange(ROWS), batch["attention_mask"].sum(1) - 1] = END_TOKEN
+    return batch | {"labels": (torch.arange(ROWS) + n) % 2}
+
+
 def _images(n):
     return {"pixel_values": _normal(n, 3, PIXELS, PIXELS), "labels": (torch.arange(ROWS) + n) % 2}
 
@@ -163,6 +170,8 @@ def _transformers():
     for task, batch in (tasks | {"IMAGE_CLASSIFICATION": _images}).items():
         for names in getattr(modeling_auto, f"MODEL_FOR_{task}_MAPPING_NAMES").values():
             yield _transformer(names if isinstance(names, str) else names[0], batch)
+    for name in ("Bert", "ModernBert", "DebertaV2", "Bart", "T5", "Llama", "Qwen3"):
+        yield _transformer(f"{name}ForSequenceClassification", _labelled_text)
     multimodal = {
         "Whisper": lambda n: {"input_features": _normal(n, 8, 2 * LENGTH), "labels": padded_text(n)["labels"]},
         "Llava": partial(_captioned, 16),

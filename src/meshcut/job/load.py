@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput
+from meshcut.garbage import without_garbage_collection
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.job.target_devices import as_target
@@ -64,7 +65,8 @@ def _build_function(path: Path, source: bytes, accelerator: Accelerator | None) 
     sys.path.insert(0, str(path.parent))
     # Dataclasses look their module up by name. A job called random.py must not displace the real one.
     sys.modules.setdefault(path.stem, module)
-    with user_code(f"importing {path.name}"):
+    # Collecting would take over a third of the time that PyTorch and Transformers need to be imported.
+    with user_code(f"importing {path.name}"), without_garbage_collection():
         exec(compile(source, path, "exec", dont_inherit=True), vars(module))
     build: Callable[..., Any] | None = getattr(module, "build", None)
     if not callable(build):

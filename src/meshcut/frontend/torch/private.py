@@ -50,6 +50,7 @@ class DispatchMode(TorchDispatchMode):
         return False  # `torch.compile` is off in a trace, and hiding from it costs time in each call.
 
 
+@cache
 def shape_rules() -> AbstractContextManager[Any]:
     """Returns a mode in which operators compute only shapes, strides and dtypes, as they would be on the CPU."""
     mode = FakeTensorMode(allow_fallback_kernels=False, allow_non_fake_inputs=True)

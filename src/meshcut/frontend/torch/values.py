@@ -8,6 +8,7 @@ branch on it. And a known value can be read again in a later JAX trace.
 import itertools
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, NamedTuple
 
 import jax
@@ -127,17 +128,27 @@ def emit(calls: Iterable[Call]) -> None:
 
 def contents(value: Value) -> Array:
     """Computes a known value now, outside any JAX trace."""
-    found: dict[Call, Sequence[Array]] = {}
+    if value.call.contents is None:
+        calls = _needed([value.call], lambda call: call.contents is not None)
+        done = {each.call: each.call.contents for call in calls for each in call.operands if each.call.contents}
+        positions = {call: position for position, call in enumerate([*done, *calls])}
+        steps = tuple((call.routine, tuple((positions[x.call], x.index) for x in call.operands)) for call in calls)
+        with jax.core.eval_context(), jax.enable_x64(), jax.default_device("cpu"):
+            results = _compiled(steps)([[each[index] for index in range(len(each))] for each in done.values()])
+            value.call.contents = [np.asarray(each) for each in results]
+    return value.call.contents[value.index]
 
-    def of(value: Value) -> Array:
-        return (value.call.contents or found[value.call])[value.index]
 
-    with jax.core.eval_context(), jax.enable_x64(), jax.default_device("cpu"):
-        for call in _needed([value.call], lambda call: call.contents is not None):
-            assert call.routine
-            found[call] = [np.asarray(each) for each in call.routine.run(*map(of, call.operands))]
-    value.call.contents = value.call.contents or found[value.call]
-    return of(value)
+@cache
+def _compiled(steps: tuple[tuple[Routine, tuple[tuple[int, int], ...]], ...]) -> Callable[..., Any]:
+    """Returns a chain of calls as one function, because compiling costs about as much for one call as for twenty."""
+
+    def run(results: list[Any]) -> Any:
+        for routine, operands in steps:
+            results = [*results, routine.run(*(results[call][index] for call, index in operands))]
+        return results[-1]
+
+    return jax.jit(run, compiler_options={"xla_allow_excess_precision": False, "xla_backend_optimization_level": 0})
 
 
 def _needed(calls: Iterable[Call], is_done: Callable[[Call], bool]) -> list[Call]:
