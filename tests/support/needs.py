@@ -24,6 +24,7 @@ _NO_MODULE = "could not import"  # How `pytest.importorskip` begins its reason.
 
 def pytest_configure(config):
     os.environ["PATH"] += ":/usr/sbin:/sbin"  # Daemons are there, and ordinary users' paths leave it out.
+    machine.use_conda_programs()
     config.addinivalue_line("markers", "needs(*names): the programs and privileges that a test cannot run without")
 
 

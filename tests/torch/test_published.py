@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import meshcut
+from meshcut.checkpoint import storage_of
 from tests.support.needs import needs_etcd
 
 torch = pytest.importorskip("torch")
@@ -34,9 +35,11 @@ def test_a_model_that_computes_what_it_saves_is_trained_but_not_exported(tmp_pat
     from meshcut.checkpoint.formats.huggingface import keep_model_folder, read_model_folder
 
     case = Case("LlamaForCausalLM/p-tuning", tmp_path, torch.float32)
-    keep_model_folder(tmp_path, meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder())
+    keep_model_folder(
+        storage_of(tmp_path), meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder()
+    )
     with pytest.raises(meshcut.BadInput, match=r"(?s)prompt_embeddings is computed.*--only"):
-        read_model_folder(tmp_path)
+        read_model_folder(storage_of(tmp_path))
 
 
 @needs_etcd
@@ -49,10 +52,10 @@ def test_with_etcd_any_machine_can_read_what_an_export_needs(tmp_path):
     with TrialCluster(tmp_path, size=1) as cluster:
         for seed in (0, 1, 0):
             folder = ModelFolder({}, {"tokenizer.json": np.random.default_rng(seed).bytes(3_000_000)})
-            keep_model_folder(tmp_path / "leader", folder, cluster.settings(0))
-            assert read_model_folder(tmp_path / "other", cluster.settings(0)) == folder
+            keep_model_folder(storage_of(tmp_path / "leader", cluster.settings(0)), folder)
+            assert read_model_folder(storage_of(tmp_path / "other", cluster.settings(0))) == folder
         with pytest.raises(meshcut.BadInput, match="describes a Hugging Face model"):
-            read_model_folder(tmp_path / "other", cluster.settings(0, name="another"))
+            read_model_folder(storage_of(tmp_path / "other", cluster.settings(0, name="another")))
 
 
 def job_with(loss, batch):

@@ -12,6 +12,7 @@ from meshcut.runtime.os import processes
 
 T = TypeVar("T")
 
+POLL_S = 0.01
 MIN_PROGRESS_CPU_S = 0.002
 """A thread that only wakes to go back to sleep uses less processor time than this between two heartbeats."""
 
@@ -31,11 +32,13 @@ class DiskTimer:
 
         def timed(*arguments: Any, **keywords: Any) -> Any:
             thread = threading.get_native_id()
+            is_nested = thread in self._began_at  # Then it shows that the outer call is getting further.
             self._began_at[thread] = time.monotonic()
             try:
                 return method(*arguments, **keywords)
             finally:
-                del self._began_at[thread]
+                if not is_nested:
+                    del self._began_at[thread]
                 self.calls_finished += 1
 
         return timed
@@ -75,6 +78,12 @@ class WriterWatchdog:
             self._ticks += 1
             with contextlib.suppress(queue.Empty):
                 return jobs.get(timeout=self._heartbeat_s / 2)
+
+    def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Lets the watched thread wait for other machines, which is no hang of its own."""
+        while not condition():
+            self._ticks += 1
+            time.sleep(POLL_S)
 
     def hung_s(self) -> float:
         """Returns a lower bound on how long the thread has been hung. Another thread calls this with each heartbeat."""
