@@ -46,7 +46,7 @@ class _WithoutCopies(TorchFunctionMode):
         self._leaves = leaves
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func == torch.Tensor.device.__get__ and isinstance(args[0], TracedTensor):  # type: ignore[attr-defined]
+        if func == torch.Tensor.device.__get__ and isinstance(args[0], TracedTensor):
             return func(*args)
         args, kwargs = private.map_leaves(self._leaves.twin, (args, kwargs or {}))
         if func in (torch.Tensor.contiguous, torch.Tensor.clone, torch.Tensor.cpu):
