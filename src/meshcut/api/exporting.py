@@ -52,7 +52,8 @@ def export(
     destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
     with checkpoint.read_saved(run_dir, step, **access) as reader:
         if huggingface:
-            destination.huggingface(reader, read_model_folder(checkpoint.storage_of(run_dir)), dtype)
+            folder = read_model_folder(checkpoint.find_storage(run_dir, access.get("etcd")))
+            destination.huggingface(reader, folder, dtype)
         else:
             (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
     return reader.commit.step

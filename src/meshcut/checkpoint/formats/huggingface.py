@@ -46,6 +46,8 @@ def read_model_folder(storage: Storage) -> ModelFolder:
         ) from None
     except (OSError, msgspec.DecodeError) as error:
         raise MeshcutError(f"Cannot read {run_dir}/{FOLDER_FILE}: {error}. {advice}") from None
+    if folder.problem:
+        raise BadInput(folder.problem)
     for name in (*folder.weights, *folder.files):
         if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
             raise MeshcutError(f"{run_dir}/{FOLDER_FILE} names {name}, which is outside the export. {advice}")
