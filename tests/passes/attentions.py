@@ -191,3 +191,26 @@ LEFT_ALONE = {  # Each has some words of the reason.
     "a learned scale": (learned_scale, "also"),
     "a second derivative": (second_derivative, "backward pass"),
 }
+
+
+def unrolled(layer, x, weights):
+    for each in weights:
+        x = layer(x, each)
+    return x
+
+
+def scanned(layer, x, weights):
+    return lax.scan(lambda x, each: (layer(x, each), None), x, weights)[0]
+
+
+SURROUNDINGS = {
+    "scanned": scanned,
+    "unrolled": unrolled,
+    "checkpoints in a scan": lambda layer, *rest: scanned(jax.checkpoint(layer), *rest),
+    "checkpoints": lambda layer, *rest: unrolled(jax.checkpoint(layer), *rest),
+    "saved matmuls": lambda layer, *rest: scanned(
+        jax.checkpoint(layer, policy=jax.checkpoint_policies.dots_saveable), *rest
+    ),
+    "nested scans": lambda layer, x, weights: scanned(partial(scanned, layer), x, jnp.stack([weights, weights])),
+    "an ensemble": lambda layer, x, weights: jax.vmap(layer, (None, 0))(x, weights).sum(0),
+}

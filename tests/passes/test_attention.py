@@ -6,7 +6,6 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-from jax import lax
 
 import meshcut
 from meshcut.compiler.forced import KINDS
@@ -15,7 +14,7 @@ from meshcut.passes import FuseAttention
 from meshcut.passes.attention import left_alone, masks, ranges
 from meshcut.passes.attention.algebra import Formula
 from meshcut.rules.attention.operation import Band
-from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH
+from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, scanned
 from tests.passes.support import as_written, assert_unchanged
 from tests.support.partitioned import assert_all_close, run_on_one_device
 
@@ -23,29 +22,6 @@ BATCH, HEADS, FEATURES = 6, 4, 5
 TOKENS = (
     np.random.default_rng(0).integers(0, 4, (BATCH, LENGTH), np.int32) * (np.arange(BATCH, dtype=np.int32) > 0)[:, None]
 )
-
-
-def unrolled(layer, x, weights):
-    for each in weights:
-        x = layer(x, each)
-    return x
-
-
-def scanned(layer, x, weights):
-    return lax.scan(lambda x, each: (layer(x, each), None), x, weights)[0]
-
-
-SURROUNDINGS = {
-    "scanned": scanned,
-    "unrolled": unrolled,
-    "checkpoints in a scan": lambda layer, *rest: scanned(jax.checkpoint(layer), *rest),
-    "checkpoints": lambda layer, *rest: unrolled(jax.checkpoint(layer), *rest),
-    "saved matmuls": lambda layer, *rest: scanned(
-        jax.checkpoint(layer, policy=jax.checkpoint_policies.dots_saveable), *rest
-    ),
-    "nested scans": lambda layer, x, weights: scanned(partial(scanned, layer), x, jnp.stack([weights, weights])),
-    "an ensemble": lambda layer, x, weights: jax.vmap(layer, (None, 0))(x, weights).sum(0),
-}
 
 
 def step_of(attention, surroundings=scanned, dtype=np.float32, layers=2):

@@ -3,6 +3,8 @@
 It is plain code, which the compiler fuses as it would a user's. One CPU device runs it as written, for comparison.
 """
 
+from functools import partial
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -33,7 +35,7 @@ def samples(drawn: jax.Array, devices: int) -> jax.Array:
     def results(mask: jax.Array, heads: jax.Array) -> jax.Array:
         copies = constrain(jnp.broadcast_to(heads.astype(jnp.bfloat16), (devices, *heads.shape)), P(AXES))
         q, k, v, dout = jnp.split(copies, [2, 3, 4], 2)
-        out, pull_back = jax.vjp(lambda *arrays: jax.nn.dot_product_attention(*arrays, mask=mask), q, k, v)
+        out, pull_back = jax.vjp(partial(jax.nn.dot_product_attention, mask=mask), q, k, v)
         return jnp.stack([constrain(each, P(AXES))[:, ROWS, -1, 0] for each in (out, *pull_back(dout))], 1)
 
     found = jnp.stack(list(map(results, masks, drawn)), 1).astype(np.float32)
