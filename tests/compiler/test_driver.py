@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from dataclasses import replace
 from types import SimpleNamespace
 
 import jax
@@ -15,13 +16,14 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.cpu import determinism
-from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job
+from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job, compile_to_run
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.request import Request
 from meshcut.compiler.smallest import SmallestPlans
 from meshcut.compiler.variant import Variant
+from meshcut.errors import DoesNotFit
 from meshcut.frontend.trace import trace_job
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job import JobSpec, load_job
@@ -111,6 +113,28 @@ def test_a_cached_plan_that_fails_is_a_miss(other, monkeypatch):
     cache.store(cache.Entry("one key", wrong.bundle, wrong.plan_file if other else fresh.plan_file))
     assert compile_job(layers_job()).bundle.figures == fresh.bundle.figures
     assert cache.load("one key").bundle.plan_hash == fresh.bundle.plan_hash
+
+
+def test_a_second_run_and_a_resume_repeat_no_pass_and_no_compile(cache_folder, monkeypatch):
+    first = compile_to_run(layers_job(), Options(as_written=True))
+    resumed = Options(replay=first.plan_file, numerics=dict(reversed(first.bundle.numerics.items())))
+    rebuilt = compile_job(layers_job(), replace(resumed, cache=False))
+    with monkeypatch.context() as patch:
+        for name in ("simplified", "_compile"):
+            patch.setattr(f"meshcut.compiler.driver.{name}", None)
+        again = [compile_to_run(layers_job(), options) for options in (Options(as_written=True), resumed)]
+    for each in again:
+        assert each.bundle == first.bundle and each.plan_file == rebuilt.plan_file
+        assert each.bundle.figures == rebuilt.bundle.figures and each.text() == first.text()
+
+
+@pytest.mark.parametrize("other", [{"rate": 0.2}, {"rules": P(None, "model")}])
+def test_a_resume_of_another_program_takes_no_shortcut(cache_folder, other):
+    first = compile_to_run(layers_job(), Options())
+    with pytest.raises(PlanDoesNotApply):
+        compile_to_run(layers_job(**other), Options(replay=first.plan_file, numerics=first.bundle.numerics))
+    with pytest.raises(DoesNotFit):
+        compile_to_run(layers_job(), Options(replay=first.plan_file, numerics=first.bundle.numerics, memory=100))
 
 
 def test_the_key_has_the_versions_that_compile_and_all_of_jaxs_flags(monkeypatch):

@@ -7,6 +7,7 @@ from meshcut.compiler.driver import (
     compile_for_jax_arrays,
     compile_function,
     compile_job,
+    compile_to_run,
     is_plan_for,
 )
 from meshcut.compiler.options import Options
@@ -21,5 +22,6 @@ __all__ = [
     "compile_for_jax_arrays",
     "compile_function",
     "compile_job",
+    "compile_to_run",
     "is_plan_for",
 ]

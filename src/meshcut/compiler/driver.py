@@ -29,7 +29,7 @@ from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
-from meshcut.frontend.trace import trace_function, trace_job
+from meshcut.frontend.trace import import_job, simplified, trace_function, trace_job
 from meshcut.garbage import without_garbage_collection
 from meshcut.ir.settings import own_settings
 from meshcut.job import Job, JobSpec, as_target, load_job
@@ -47,6 +47,32 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
     with as_target(options.target.accelerator):
         functions = trace_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
+
+
+@without_garbage_collection()
+def compile_to_run(job: Job, options: Options) -> Compiled:
+    """Is `compile_job` for a caller that needs only the bundle and the plan file, so a cache hit runs no pass.
+
+    It also leaves a shortcut for the resume, which will ask for the same bundle by its plan and numerics.
+    """
+    options, mesh = _settled(options), Mesh.of(job.mesh)
+    cap_bytes = options.cap_bytes(job.memory_per_device)
+    with as_target(options.target.accelerator):
+        imported = import_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
+    shortcuts = cache.Shortcuts(imported) if options.cache else None
+
+    def the_long_way() -> Compiled:
+        functions = {name: simplified(each) for name, each in imported.items()}
+        compiled = _compile(functions, mesh, cap_bytes, options)
+        if shortcuts and (key := _key(functions, mesh, cap_bytes, options)):
+            resumed = _settled(replace(options, replay=compiled.plan_file, numerics=compiled.bundle.numerics))
+            for each in (options, resumed):
+                shortcuts.store(_request(mesh, cap_bytes, each), key, compiled.bundle)
+        return compiled
+
+    if shortcuts and (entry := shortcuts.follow(_request(mesh, cap_bytes, options))):
+        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions)
+    return the_long_way()
 
 
 @without_garbage_collection()
@@ -117,20 +143,34 @@ def _settled(options: Options) -> Options:
 
 
 def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> Compiled:
-    backend = backend_for(options.engine, options.target)
-    platform = backend.platform
-    numerics = xla_options.without_options(options.numerics or platform.detect_numerics()) | _own_numerics(options)
-    with own_settings():
-        request = mesh, cap_bytes, replace(options, memory=None, numerics=numerics, loaded=())
-        key = cache.key_for(functions, platform.compiler_identity(), request) if options.cache else None
+    key = _key(functions, mesh, cap_bytes, options)
     if key and (compiled := _from_cache(key, functions, mesh, cap_bytes)):
         return compiled
 
-    platform.warm_up(numerics, len(functions))
+    backend, numerics = backend_for(options.engine, options.target), _numerics(options)
+    backend.platform.warm_up(numerics, len(functions))
     compiled = _search(Builder(functions, options.engine, backend, numerics, cap_bytes), mesh, options)
     if key:
         cache.store(cache.Entry(key, compiled.bundle, compiled.plan_file))
     return compiled
+
+
+def _key(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | None, options: Options) -> str | None:
+    with own_settings():
+        return cache.key_for(functions, _request(mesh, cap_bytes, options)) if options.cache else None
+
+
+def _request(mesh: Mesh, cap_bytes: int | None, options: Options) -> object:
+    """Returns everything besides the functions that decides the bundle. A stored plan overrides the search's flags."""
+    deciding = replace(options, memory=None, numerics=dict(sorted(_numerics(options).items())), loaded=())
+    if options.replay is not None:
+        deciding = replace(deciding, as_written=False, microbatches=None, stages=None)
+    return backend_for(options.engine, options.target).platform.compiler_identity(), mesh, cap_bytes, deciding
+
+
+def _numerics(options: Options) -> dict[str, str]:
+    platform = backend_for(options.engine, options.target).platform
+    return xla_options.without_options(options.numerics or platform.detect_numerics()) | _own_numerics(options)
 
 
 def _own_numerics(options: Options) -> dict[str, str]:

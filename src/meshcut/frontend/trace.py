@@ -3,6 +3,7 @@
 import logging
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import replace
 from functools import partial, wraps
 from typing import Any
 
@@ -35,7 +36,12 @@ logger = logging.getLogger(__name__)
 def trace_job(
     job: Job, ignore_constraints: bool = False, platform: str = "cpu", loaded: Collection[str] = ()
 ) -> dict[str, TracedFunction]:
-    """Returns a job's functions by name. Each takes and returns the flattened leaves of these pytrees:
+    """Returns the functions of `import_job`, after the passes that every graph gets."""
+    return {name: simplified(each) for name, each in import_job(job, ignore_constraints, platform, loaded).items()}
+
+
+def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collection[str]) -> dict[str, TracedFunction]:
+    """Returns a job's functions by name, before any pass. Each takes and returns the leaves of these pytrees:
 
         init        (key data)      -> state
         step        (state, batch)  -> (state, metrics)
@@ -80,7 +86,7 @@ def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> 
     with own_settings(whole.settings):
         if not (derivation := Derivation(whole, loaded)).sources:
             return None
-        hashed = _simplify(graph := derivation.region(), whole.settings)
+        hashed = _fingerprint(graph := derivation.region(), whole.settings)
     inputs = [*init.outputs, *init.inputs]
     inputs += [AnnotatedLeaf(read.name, read.type, Spec.open(read.rank)) for read in graph.params[len(inputs) :]]
     return TracedFunction(
@@ -104,7 +110,7 @@ def trace_function(
     inputs = by_prefix(shapes, in_shardings, "in_shardings")
     constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
     outputs = by_prefix(trace.result, out_shardings, "out_shardings")
-    return _to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:])
+    return simplified(_to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:]))
 
 
 def _to_graph(
@@ -116,7 +122,7 @@ def _to_graph(
     batch: Any = (),
     carried: int = 0,
 ) -> TracedFunction:
-    """Converts and simplifies a jaxpr, and warns of each request in it that will be ignored.
+    """Converts a jaxpr, and warns of each request in it that will be ignored.
 
     `batch` is the pytree of the trailing inputs that microbatches divide. `carried` counts the leading outputs that are
     fed back as inputs.
@@ -127,7 +133,7 @@ def _to_graph(
         graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
         for param, leaf in zip(graph.params, inputs, strict=True):
             param.name = leaf.name
-        hashed = _simplify(graph, settings)
+        hashed = _fingerprint(graph, settings)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
@@ -136,11 +142,17 @@ def _to_graph(
     return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, trailing, settings)
 
 
-def _simplify(graph: Region, settings: Settings) -> Fingerprint:
-    """Runs the passes that every graph gets, in place, and returns the result's fingerprint."""
-    infer_phases(graph)
-    run_pass(graph, Simplify())
-    run_pass(graph, DecideOnce())
+def simplified(function: TracedFunction) -> TracedFunction:
+    """Runs the passes that every graph gets, in place, and returns the function with its new fingerprint."""
+    graph = function.graph
+    with own_settings(function.settings):
+        infer_phases(graph)
+        run_pass(graph, Simplify())
+        run_pass(graph, DecideOnce())
+        return replace(function, fingerprint=_fingerprint(graph, function.settings))
+
+
+def _fingerprint(graph: Region, settings: Settings) -> Fingerprint:
     return fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
 
 
