@@ -8,7 +8,7 @@ the mesh, its value is off by 0.1% but its update by 100%. docs/tolerances.md gi
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import jax.numpy as jnp
 import numpy as np
@@ -21,6 +21,8 @@ NOISE_MARGIN = 4
 """A leaf may be this many times as far from the reference as rounding alone was seen to move it."""
 PURE_NOISE, PURE_NOISE_MARGIN = 0.5, 64
 """A leaf that rounding moves by half its size gets a wider margin. Adam squares such noise, and with it the margin."""
+_CHUNK = 1 << 15
+"""Leaves are measured this many elements at a time, so that the temporaries stay in the processor's cache."""
 
 
 @dataclass(frozen=True)
@@ -98,28 +100,55 @@ class Expectation:
     def _compare_floats(self, got: np.ndarray, noise: float) -> Comparison:
         """Judges the value and the update, and returns the worse. NaNs and infinities must match exactly."""
         rtol = self.default_rtol if self.job_rtol is None else self.job_rtol
-        epsilon = float(jnp.finfo(got.dtype).eps)
-        described, got, want = _describe(got), widened(got), widened(self.want)
-        finite = np.isfinite(want)
-        base = Comparison(self.stage, self.leaf, described, math.inf, rtol, not_finite=int(np.count_nonzero(~finite)))
-        if not (np.isfinite(got[finite]).all() and np.array_equal(got[~finite], want[~finite], equal_nan=True)):
+        norms = _measure(got, self.want, self.before)
+        base = Comparison(self.stage, self.leaf, _describe(got), math.inf, rtol, not_finite=norms.not_finite)
+        if not norms.agree_if_not_finite:
             return base
-        got, want = got[finite], want[finite]
-        value = self._relative(base, np.abs(got - want), want, noise)
+        value = self._relative(base, norms.error, norms.value, noise)
         if self.before is None:
             return value
-        # Storing the new value rounds it, however small the update is, so the last bit is not held against the update.
-        excess = np.maximum(np.abs(got - want) - epsilon * np.abs(want), 0)
         of_update = replace(base, quantity="update", rtol=max(rtol, self.default_rtol))
-        update = self._relative(of_update, excess, want - widened(self.before)[finite], noise)
+        update = self._relative(of_update, norms.excess, norms.update, noise)
         return max(value, update, key=lambda comparison: comparison.severity)
 
-    def _relative(self, base: Comparison, errors: np.ndarray, reference: np.ndarray, noise: float) -> Comparison:
-        """Returns `base` with the error and the noise as fractions of the norm of `reference`."""
-        size = max(_norm(reference), noise)
+    def _relative(self, base: Comparison, error: float, reference: float, noise: float) -> Comparison:
+        """Returns `base` with the error and the noise as fractions of `reference`."""
+        size = max(reference, noise)
         # Ordinary noise is no excuse for missing a tolerance that the job has made tighter than the default.
         is_noisy = NOISE_MARGIN * noise > self.default_rtol * size
-        return replace(base, error=_ratio(_norm(errors), size), noise=noise / size if is_noisy else 0.0)
+        return replace(base, error=_ratio(error, size), noise=noise / size if is_noisy else 0.0)
+
+
+class _Norms(NamedTuple):
+    """What one pass over a float leaf finds. The 2-norms are over the elements that are finite on one device."""
+
+    not_finite: int
+    agree_if_not_finite: bool
+    value: float
+    error: float
+    update: float = 0.0
+    excess: float = 0.0
+    """The error beyond the last bit. Storing the new value rounds it, however small the update is."""
+
+
+def _measure(got: np.ndarray, want: np.ndarray, before: np.ndarray | None) -> _Norms:
+    flat, epsilon = [np.ravel(each) for each in (got, want, before) if each is not None], jnp.finfo(got.dtype).eps
+    starts = range(0, max(want.size, 1), _CHUNK)
+    chunks = (_measure_chunk(float(epsilon), *(widened(each[at : at + _CHUNK]) for each in flat)) for at in starts)
+    counts, agreements, *norms = zip(*chunks, strict=True)
+    return _Norms(sum(counts), all(agreements), *(math.hypot(*each) for each in norms))
+
+
+def _measure_chunk(epsilon: float, got: np.ndarray, want: np.ndarray, before: np.ndarray | None = None) -> _Norms:
+    finite, agrees = np.isfinite(want), True
+    if not_finite := want.size - int(np.count_nonzero(finite)):
+        agrees = np.array_equal(got[~finite], want[~finite], equal_nan=True)
+        got, want, before = got[finite], want[finite], None if before is None else before[finite]
+    errors, sizes = np.abs(got - want), np.abs(want)
+    norms = _Norms(not_finite, agrees and bool(np.isfinite(got).all()), _norm(sizes), _norm(errors))
+    if before is None:
+        return norms
+    return norms._replace(update=_norm(np.abs(want - before)), excess=_norm(np.maximum(errors - epsilon * sizes, 0)))
 
 
 def default_rtol(dtypes: Iterable[np.dtype]) -> float:
@@ -143,7 +172,10 @@ def distance(one: np.ndarray, other: np.ndarray) -> float:
 
 
 def _norm(array: np.ndarray) -> float:
-    """Returns the 2-norm of the finite elements. They are scaled first, so that their squares cannot overflow."""
+    """Returns the 2-norm of a real array's finite elements. They are scaled if their squares overflow or vanish."""
+    array = np.ravel(array)
+    if 1e-200 < (squares := float(np.einsum("i,i", array, array))) < math.inf or not array.any():
+        return math.sqrt(squares)
     magnitudes = np.abs(array[np.isfinite(array)])
     largest = float(magnitudes.max(initial=0))
     return largest and largest * float(np.linalg.norm(magnitudes / largest))

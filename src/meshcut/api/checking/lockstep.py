@@ -11,6 +11,7 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
@@ -43,6 +44,8 @@ logger = logging.getLogger(__name__)
 MeshCall = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
 """Calls the compiled function of that name on the mesh. It takes and returns whole arrays, with keys as key data."""
 
+COMPARING_THREADS = 4
+"""More would mostly wait for the interpreter's lock."""
 MOST_NOISE_SAMPLES = 16
 """The most runs on perturbed inputs for one call.
 
@@ -70,7 +73,7 @@ class Lockstep:
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
-        self._last_step: tuple[Any, ...] = ()
+        self._last_step = _Run((), None)
 
     def compare_run(self, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
         """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
@@ -83,8 +86,9 @@ class Lockstep:
         with job.original() if job.original else nullcontext() as original:
             compare = partial(self._compare, on_mesh, original=original)
             for step in range(steps):
-                self._last_step = (state, _batch(job.batch, step, bundle.batch))
-                (state, _), compared = compare(f"step {step + 1}", "step", *self._last_step)
+                arguments = state, _batch(job.batch, step, bundle.batch)
+                result, compared = compare(f"step {step + 1}", "step", *arguments)
+                self._last_step, state = _Run(arguments, result), result[0]
                 comparisons += compared
             if job.evaluate and job.eval_batch:
                 batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
@@ -108,7 +112,7 @@ class Lockstep:
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
-        return self._compare(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", *self._last_step)[1]
+        return self._judge(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", self._last_step)
 
     def _compare(
         self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, original: Original | None = None
@@ -117,9 +121,16 @@ class Lockstep:
 
         With an `original`, each leaf that it knows is compared with that as well.
         """
+        result = self._references[function](*arguments)
+        return result, self._judge(on_mesh, stage, function, _Run(arguments, result), original)
+
+    def _judge(
+        self, on_mesh: MeshCall, stage: str, function: str, reference: _Run, original: Original | None = None
+    ) -> list[Comparison]:
+        """Makes the call of `reference` on the mesh, and returns a comparison for each leaf."""
         logger.debug("Comparing %s", stage)
-        reference = self._references[function]
-        result, dtypes = reference(*arguments), reference.float_dtypes(*arguments)
+        arguments, result = reference
+        dtypes = self._references[function].float_dtypes(*arguments)
         got = on_mesh(_arrays(arguments), function)
         wanted, before = _arrays(result), self._state_before(function, arguments)
         expected = [
@@ -133,7 +144,8 @@ class Lockstep:
             expected += [
                 replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs
             ]
-        comparisons = [each.compare(got[leaf]) for each, leaf in zip(expected, leaves, strict=True)]
+        with ThreadPoolExecutor(COMPARING_THREADS) as pool:
+            comparisons = list(pool.map(Expectation.compare, expected, [got[leaf] for leaf in leaves]))
 
         # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
         noise, samples = [0.0] * len(leaves), self._rounded_differently(function, arguments, dtypes)
@@ -147,7 +159,7 @@ class Lockstep:
                 sample = rounding.movement(wanted[leaf], moved[leaf], before[leaf], moved_before[leaf])
                 noise[index] = max(noise[index], sample)
                 comparisons[index] = expected[index].compare(got[leaf], noise[index])
-        return result, comparisons
+        return comparisons
 
     def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:
         """Yields runs on one device that differ from the reference's only in rounding."""
