@@ -192,3 +192,16 @@ def test_error(got, want, error):
 
 def test_complex_types_take_the_tolerance_of_their_parts():
     assert default_rtol([np.dtype(np.complex128), np.dtype(np.int8)]) == 1e-10
+
+
+@pytest.mark.parametrize("scale", [1e-200, 1.0, 1e200])
+def test_a_large_leaf_has_the_error_of_its_whole_norm(scale):
+    want = np.random.default_rng(0).standard_normal(50_001)
+    got = want.copy()
+    got[[5, -1]] += [3, 4]
+    want[20_000] = got[20_000] = np.nan
+    expectation = Expectation("step 1", "w", want * scale, 1e-10)
+    comparison = expectation.compare(got * scale)
+    assert comparison.error == pytest.approx(5 / np.sqrt(np.nansum(want**2))) and comparison.not_finite == 1
+    got[40_000] = np.inf
+    assert expectation.compare(got * scale).error == np.inf

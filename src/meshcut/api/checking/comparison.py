@@ -21,8 +21,8 @@ NOISE_MARGIN = 4
 """A leaf may be this many times as far from the reference as rounding alone was seen to move it."""
 PURE_NOISE, PURE_NOISE_MARGIN = 0.5, 64
 """A leaf that rounding moves by half its size gets a wider margin. Adam squares such noise, and with it the margin."""
-_CHUNK = 1 << 15
-"""Leaves are measured this many elements at a time, so that the temporaries stay in the processor's cache."""
+_CHUNK = 1 << 13
+"""Leaves are measured this many elements at a time. `malloc` would map larger temporaries afresh each time."""
 
 
 @dataclass(frozen=True)

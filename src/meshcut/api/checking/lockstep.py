@@ -11,7 +11,6 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
@@ -44,8 +43,6 @@ logger = logging.getLogger(__name__)
 MeshCall = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
 """Calls the compiled function of that name on the mesh. It takes and returns whole arrays, with keys as key data."""
 
-COMPARING_THREADS = 4
-"""More would mostly wait for the interpreter's lock."""
 MOST_NOISE_SAMPLES = 16
 """The most runs on perturbed inputs for one call.
 
@@ -144,8 +141,7 @@ class Lockstep:
             expected += [
                 replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs
             ]
-        with ThreadPoolExecutor(COMPARING_THREADS) as pool:
-            comparisons = list(pool.map(Expectation.compare, expected, [got[leaf] for leaf in leaves]))
+        comparisons = [each.compare(got[leaf]) for each, leaf in zip(expected, leaves, strict=True)]
 
         # Noise is measured only for leaves that miss their tolerance, and only for as long as some still do.
         noise, samples = [0.0] * len(leaves), self._rounded_differently(function, arguments, dtypes)
