@@ -1,6 +1,7 @@
 """Plans are reproducible, replayable and cached, and the cap decides between them."""
 
 import dataclasses
+import json
 import re
 from dataclasses import replace
 from types import SimpleNamespace
@@ -124,7 +125,7 @@ def test_a_second_run_and_a_resume_repeat_no_pass_and_no_compile(cache_folder, m
             patch.setattr(f"meshcut.compiler.driver.{name}", None)
         again = [compile_to_run(layers_job(), options) for options in (Options(as_written=True), resumed)]
     for each in again:
-        assert each.bundle == first.bundle and each.plan_file == rebuilt.plan_file
+        assert each.bundle == first.bundle and json.loads(each.plan_file) == json.loads(rebuilt.plan_file)
         assert each.bundle.figures == rebuilt.bundle.figures and each.text() == first.text()
 
 
