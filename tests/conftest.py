@@ -26,7 +26,7 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("untimed")
 pytest.register_assert_rewrite("tests.support")
-pytest_plugins = ["tests.support.longest_first", "tests.support.needs"]
+pytest_plugins = ["tests.support.buckets", "tests.support.longest_first", "tests.support.needs"]
 
 
 def pytest_addoption(parser):

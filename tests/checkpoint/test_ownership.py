@@ -151,11 +151,11 @@ def test_a_directory_whose_log_is_in_etcd_may_be_moved_but_its_copy_is_known(tmp
 def test_a_label_that_the_run_itself_adds_during_the_check_is_not_another_runs(tmp_path, monkeypatch):
     """An agent records its start while the coordinator beside it claims their empty disk."""
 
-    def looks_just_too_early(disk, run_dir, run_id):
-        (run_dir / "shards").mkdir(exist_ok=True)
-        (run_dir / "shards" / ".run-abc").touch()
+    def looks_just_too_early(self, run_id):
+        (tmp_path / "shards").mkdir(exist_ok=True)
+        (tmp_path / "shards" / ".run-abc").touch()
         return False
 
-    monkeypatch.setattr(ownership, "_has_label", looks_just_too_early)
+    monkeypatch.setattr(ownership.Ownership, "_has_label", looks_just_too_early)
     assert not ownership.is_another_runs(tmp_path, "abc")
     assert ownership.is_another_runs(tmp_path, "def")
