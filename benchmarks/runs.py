@@ -1,4 +1,4 @@
-"""Runs one job under Meshcut or JAX, from the outside, and reads what happened from its events."""
+"""Runs one job under Meshcut or a peer, from the outside, and reads what happened from its events."""
 
 import contextlib
 import itertools
@@ -66,9 +66,20 @@ class Jax:
         return command + (["--restarts", "1000"] if faulty else [])
 
 
+@dataclass(frozen=True)
+class Torch:
+    name = "pytorch"
+
+    def command(self, cache: Path, commit_every: int | None, steps: int, faulty: bool) -> list[str]:
+        return [sys.executable, str(PEER / "torch_train.py")]
+
+
+System = Meshcut | Jax | Torch
+
+
 @dataclass
 class Run:
-    system: Meshcut | Jax
+    system: System
     submitted: float
     finished: float = 0
     events: list[dict] = field(default_factory=list)
@@ -153,7 +164,7 @@ def watch(process: subprocess.Popen, run: Run, log: Path, steps: int, kill_every
 
 
 def train(
-    system: Meshcut | Jax,
+    system: System,
     case: Case,
     cores: list[int],
     cache: Path,
