@@ -16,6 +16,8 @@ namespace {
 constexpr int kWakeupMs = 250;
 // A shorter wait is for a peer that is already in the same collective, so the core is not worth offering.
 constexpr int64_t kOfferAfterNs = 50'000;
+// A worker with a core to itself polls this many times as long, since a virtual core that has halted is slow to wake.
+constexpr int64_t kOwnCoreSpins = 10;
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -137,7 +139,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
     waiting_for_ = peer = blockers_.front().channel->peer();
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
-    if (spin && so_far_ns < options_.spin_ns) {
+    if (spin && so_far_ns < options_.spin_ns * (cores ? kOwnCoreSpins : 1)) {
       sched_yield();
       moved = advance();
     } else {
