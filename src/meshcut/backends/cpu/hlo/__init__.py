@@ -33,6 +33,7 @@ def rewrite(module: ir.Module) -> None:
         copies.store_broadcast_sines(module)
         copies.unstack_results(module)
         copies.store_much_sliced(module)
+        copies.store_slices_before_joins(module)
         copies.skip_filling_stacks(module)
         reduction.stage_reductions(module)
         # Chaining comes before merging, or a matmul that is recomputed on purpose would be merged with the first.

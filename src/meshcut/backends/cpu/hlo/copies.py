@@ -15,6 +15,8 @@ MIN_FUSED = 16
 """A shorter computation, or one cut into fewer than `MIN_PIECES`, is quick to compile for each piece."""
 
 _KEEPS_VALUES = {f"stablehlo.{name}" for name in ("broadcast_in_dim", "reshape", "convert", "concatenate", "transpose")}
+_ARITHMETIC = {f"stablehlo.{name}" for name in ("add", "subtract", "multiply", "negate")}
+_FUSED_ALONG = {f"stablehlo.{name}" for name in ("reshape", "slice", "convert", "select")}
 
 
 def replace_transposes(module: ir.Module) -> None:
@@ -103,6 +105,24 @@ def store_much_sliced(module: ir.Module) -> None:
         is_mostly_read = 2 * sum(map(mlir.size, pieces)) >= mlir.size(array)
         if len(pieces) >= MIN_PIECES and is_mostly_read and _is_long_computation(array):
             _store(array)
+
+
+def store_slices_before_joins(module: ir.Module) -> None:
+    """Makes XLA store a dynamic slice from which a concatenation is computed, as when a saved query is rotated again.
+
+    XLA's loop for a concatenation would read the slice's index anew for each element, and so not be vectorized.
+    """
+    joins = mlir.operations(module, "stablehlo.concatenate")
+    waiting, seen = [(part, False) for op in joins for part in op.operands], set()
+    while waiting:
+        value, is_computed_on = visit = waiting.pop()
+        if visit not in seen and mlir.size(value) >= MIN_ELEMENTS and not mlir.is_in_memory(value):
+            seen.add(visit)
+            op = ir.OpResult(value).owner.operation
+            if op.name in _ARITHMETIC or op.name in _FUSED_ALONG:
+                waiting += [(operand, is_computed_on or op.name in _ARITHMETIC) for operand in op.operands]
+            elif op.name == "stablehlo.dynamic_slice" and is_computed_on:
+                _store(value)
 
 
 def _store(value: ir.Value) -> None:
