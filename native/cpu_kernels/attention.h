@@ -34,7 +34,7 @@ struct Attention {
   float *shift, *total;  // [batch..., head, group, query]. A weight is exp(score - shift) / total.
 
   float scale, fill;
-  bool adds_fill, zeroes_empty_rows;
+  bool adds_fill, biases_fill, zeroes_empty_rows;
   ScoreArray<float> bias;
   ScoreArray<int8_t> mask;
   std::span<const Range> ranges;

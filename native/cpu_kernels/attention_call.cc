@@ -39,7 +39,7 @@ class Buffers {
 };
 
 ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::RemainingArgs operands,
-                  ffi::RemainingRets results, bool backward, float scale, float fill, bool adds_fill,
+                  ffi::RemainingRets results, bool backward, float scale, float fill, bool adds_fill, bool biases_fill,
                   bool zeroes_empty_rows, bool has_bias, bool has_mask, int64_t range_count) {
   const size_t batch_rank = k.dimensions().size() - 3;
   Attention attention{};
@@ -57,6 +57,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
   attention.scale = scale;
   attention.fill = fill;
   attention.adds_fill = adds_fill;
+  attention.biases_fill = biases_fill && has_bias;
   attention.zeroes_empty_rows = zeroes_empty_rows;
 
   Buffers buffers(operands, results);
@@ -91,7 +92,7 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutAttend, attend,
                                   .Attr<float>("scale")
                                   .Attr<float>("fill")
                                   .Attr<bool>("adds_fill")
-                                  .Attr<bool>("zeroes_empty_rows")
+                                  .Attr<bool>("biases_fill").Attr<bool>("zeroes_empty_rows")
                                   .Attr<bool>("has_bias")
                                   .Attr<bool>("has_mask")
                                   .Attr<int64_t>("ranges"));

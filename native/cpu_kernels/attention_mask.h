@@ -133,9 +133,9 @@ class Mask {
   // Returns a number that no score of the block exceeds, or NaN. It rounds as `apply` does, which keeps order.
   float ceiling(const QueryBlock& queries, const KeyBlock& keys, Allowed allowed) const {
     if (reach_ != reach_) return reach_;
-    if (allowed == Allowed::kNone && !attention_.adds_fill) return attention_.fill;
-    const float open = bias_.data ? reach_ + greatest_bias(queries, keys) : reach_;
-    const float filled = attention_.adds_fill ? open + attention_.fill : attention_.fill;
+    if (allowed == Allowed::kNone && !attention_.adds_fill && !attention_.biases_fill) return attention_.fill;
+    const float bias = bias_.data ? greatest_bias(queries, keys) : 0, open = reach_ + bias;
+    const float filled = attention_.fill + (attention_.adds_fill ? open : attention_.biases_fill ? bias : 0);
     if (allowed == Allowed::kSome) return filled > open ? filled : open;
     return allowed == Allowed::kAll ? open : filled;
   }
@@ -161,9 +161,9 @@ class Mask {
         }
       }
     }
-    for_each_vector(queries, keys, [&, fill = splat(attention_.fill), adds = attention_.adds_fill](int64_t at) {
-      const Floats score = load(scores + at), filled = adds ? score + fill : fill;
-      store(scores + at, where_allowed(at, score, filled));
+    const float* base = attention_.adds_fill ? scores : attention_.biases_fill ? biases_ : nullptr;
+    for_each_vector(queries, keys, [&, fill = splat(attention_.fill)](int64_t at) {
+      store(scores + at, where_allowed(at, load(scores + at), base ? load(base + at) + fill : fill));
     });
   }
 
