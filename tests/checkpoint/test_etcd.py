@@ -169,7 +169,6 @@ def test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack(c
     assert log_end(cluster.data_dir(1)) > max(log_end(cluster.data_dir(index)) for index in (0, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="The log in etcd is never compacted.")
 def test_the_entries_of_retired_commits_leave_etcd(cluster, tmp_path):
     log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
     for step in range(1, 101):
@@ -315,7 +314,7 @@ def test_coordinators_with_different_paths_agree_on_a_name_that_no_other_run_get
         settings = etcd_settings_with_standbys(
             tmp_path / run_dir, endpoints, "", cluster.secret_file, tmp_path / secret
         )
-        checkpoint.check_name(tmp_path / run_dir, settings, machine, claims)
+        checkpoint.storage_of(tmp_path / run_dir, settings).check_name(machine, claims)
         return settings.name
 
     name("refused/run", "m0", claims=False)

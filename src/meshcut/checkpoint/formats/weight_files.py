@@ -15,6 +15,7 @@ from meshcut.checkpoint.formats.orbax import arrays_in_orbax, item_directory
 from meshcut.checkpoint.formats.safetensors_arrays import arrays_in
 from meshcut.checkpoint.retries import with_retries
 from meshcut.errors import BadInput
+from meshcut.files import AnyPath
 from meshcut.sharding import Box
 
 T = TypeVar("T")
@@ -24,7 +25,7 @@ class StoredArray(Protocol):
     """An array in a file of weights, any box of which can be read without the rest."""
 
     @property
-    def path(self) -> Path:
+    def path(self) -> AnyPath:
         """The file or directory that holds it."""
 
     @property
@@ -53,9 +54,9 @@ class StoredArray(Protocol):
 class Layout(NamedTuple):
     """The files that make up some weights. Finding them reads none of their headers."""
 
-    parts: list[Path]
+    parts: list[AnyPath]
     """The absolute paths of the safetensors files, or else of the Orbax tree."""
-    indexed: dict[str, Path]
+    indexed: dict[str, AnyPath]
     """The file of each array that an index lists."""
     passed_over: list[str]
     """The folder's other safetensors files, such as a variant in float16."""
@@ -69,7 +70,7 @@ class Listing(NamedTuple):
     """For each tied array that is not stored, the name of the one that it equals."""
 
 
-def find_layout(path: Path) -> Layout:
+def find_layout(path: AnyPath) -> Layout:
     """Returns the files to read. A folder that has an index holds just what that lists."""
     if not path.exists():
         raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
@@ -85,15 +86,21 @@ def find_layout(path: Path) -> Layout:
     if not files and (pickles := _visible(path, "pytorch_model*.bin")):
         raise BadInput(f"{path} has {pickles[0].name} and no safetensors. Download those, or convert it to them.")
     _require_whole_series(path, plain)
-    return Layout(plain or [item_directory(path)], {}, [file.name for file in files if file not in plain])
+    return Layout(plain or [item_directory(_orbax_tree(path))], {}, [file.name for file in files if file not in plain])
 
 
-def _visible(folder: Path, pattern: str) -> list[Path]:
+def _orbax_tree(path: AnyPath) -> Path:
+    if not isinstance(path, Path):
+        raise BadInput(f"{path} holds no safetensors files. If it is an Orbax checkpoint, download it first.")
+    return path
+
+
+def _visible(folder: AnyPath, pattern: str) -> list[AnyPath]:
     """Leaves out hidden files, such as the ._model.safetensors that macOS adds to a copy."""
-    return sorted(folder.glob(f"[!.]{pattern}"))
+    return sorted(folder.glob(f"[!.]{pattern}"), key=str)
 
 
-def _is_variant(file: Path) -> bool:
+def _is_variant(file: AnyPath) -> bool:
     """Returns whether a file is like model.fp16.safetensors, and lies beside the plain one."""
     plain = re.sub(r"\.[a-z][^.]*(?=\.safetensors)", "", file.name)
     return plain != file.name and file.with_name(plain).exists()
@@ -105,12 +112,12 @@ class _Index(msgspec.Struct):
     weight_map: dict[str, str]
 
 
-def _decode(path: Path, kind: type[T]) -> T:
+def _decode(path: AnyPath, kind: type[T]) -> T:
     return msgspec.json.decode(with_retries(path.read_bytes).decode("utf-8-sig"), type=kind)
 
 
-def _by_indexes(indexes: Sequence[Path], others: Sequence[Path]) -> Layout:
-    indexed: dict[str, Path] = {}
+def _by_indexes(indexes: Sequence[AnyPath], others: Sequence[AnyPath]) -> Layout:
+    indexed: dict[str, AnyPath] = {}
     for index in indexes:
         try:
             listed = _decode(index, _Index).weight_map
@@ -119,13 +126,13 @@ def _by_indexes(indexes: Sequence[Path], others: Sequence[Path]) -> Layout:
         if repeated := listed.keys() & indexed.keys():
             raise BadInput(f"More than one index of {index.parent} lists {min(repeated)}. Name just one index.")
         indexed |= {name: index.parent / file for name, file in listed.items()}
-    parts = sorted(set(indexed.values()))
+    parts = sorted(set(indexed.values()), key=str)
     if missing := [part.name for part in parts if not part.exists()]:
         raise _unfinished(indexes[0].parent, missing)
     return Layout(parts, indexed, [file.name for file in others if file not in parts])
 
 
-def _require_whole_series(folder: Path, files: Sequence[Path]) -> None:
+def _require_whole_series(folder: AnyPath, files: Sequence[AnyPath]) -> None:
     """Without an index, names like x-00001-of-00004.safetensors tell whether a file is missing."""
     matches = (re.fullmatch(r"(.*-)[0-9]+-of-([0-9]+)\.safetensors", file.name) for file in files)
     for (stem, total), count in Counter(match.groups() for match in matches if match).items():
@@ -133,7 +140,7 @@ def _require_whole_series(folder: Path, files: Sequence[Path]) -> None:
             raise _unfinished(folder, [f"{int(total) - count} of the files {stem}*-of-{total}.safetensors"])
 
 
-def _unfinished(folder: Path, missing: Sequence[str]) -> BadInput:
+def _unfinished(folder: AnyPath, missing: Sequence[str]) -> BadInput:
     return BadInput(f"The model in {folder} lacks {some(missing)}. Finish downloading it, or name just one file.")
 
 
@@ -143,7 +150,7 @@ def list_arrays(layout: Layout) -> Listing:
     aliases: dict[str, str] = {}
     for part in layout.parts:
         found: Mapping[str, StoredArray]
-        found, tied = (arrays_in_orbax(part), {}) if part.is_dir() else arrays_in(part)
+        found, tied = (arrays_in_orbax(_orbax_tree(part)), {}) if part.is_dir() else arrays_in(part)
         found = {name: array for name, array in found.items() if layout.indexed.get(name, part) == part}
         if repeated := found.keys() & arrays.keys():
             raise BadInput(f"{min(repeated)} is in more than one file of {part.parent}. Name just one of the files.")
@@ -167,7 +174,7 @@ class _Config(msgspec.Struct):
     tie_word_embeddings: bool = True
 
 
-def _tied_head(config_file: Path, arrays: Mapping[str, StoredArray]) -> dict[str, str]:
+def _tied_head(config_file: AnyPath, arrays: Mapping[str, StoredArray]) -> dict[str, str]:
     """Transformers leaves a tied head out of the file, and says so only in the model's configuration."""
     with contextlib.suppress(OSError, ValueError, msgspec.DecodeError, RecursionError):
         if config_file.is_file() and (config := _decode(config_file, _Config)).tie_word_embeddings:

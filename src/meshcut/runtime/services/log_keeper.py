@@ -18,10 +18,7 @@ from meshcut.checkpoint import (
     LogUnavailable,
     Save,
     SaveFailed,
-    Shards,
     WrongDirectory,
-    open_log,
-    ownership,
 )
 from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.replication.recount import Census
@@ -41,7 +38,8 @@ class LogKeeper:
 
     def __init__(self, setup: CoordinatorSetup, is_running: Callable[[], bool]) -> None:
         self._setup, self._is_running = setup, is_running
-        self._shards = Shards(setup.run_dir)
+        self._storage = setup.storage
+        self._shards = self._storage.shards()
         self._shards.owner = setup.welcome.identity
         self._census = Census(setup.secret)
         self._log: CommitLog | None = None
@@ -74,12 +72,9 @@ class LogKeeper:
     def open(self) -> CommitLog:
         """Opens the log, provided that it is still the one in which the command recorded the run."""
         setup = self._setup
-        if not setup.etcd:
-            self._shards.claim()
-        elif ownership.is_another_runs(setup.run_dir, setup.welcome.identity.run):
-            raise WrongDirectory(f"{setup.run_dir} belongs to another run")
+        self._storage.confirm_log(self._shards)
         try:
-            log = open_log(setup.run_dir, setup.etcd)
+            log = self._storage.open_log()
         except BadInput as error:  # The command has opened it with the same settings, so the directory was swapped.
             raise WrongDirectory(str(error)) from None
         if log.run_id != setup.welcome.identity.run:
@@ -88,13 +83,16 @@ class LogKeeper:
 
     def _check_shards(self, log: CommitLog, request: s.WriteCommit) -> s.Event | None:
         """Returns the event that refuses a commit, if a shard is not where the commit needs it."""
-        if self._setup.etcd:
+        if not self._storage.is_shared:
             ask = functools.partial(self._census.ask_all, is_wanted=self._is_running)
             return check_copies(log, request, ask, self._is_running)
         save = Save(log.generation, request.step)
         if missing := self._shards.find_missing(save, request.checksums):
             rank, reason = missing
             return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}")
+        for base in request.bases:
+            if missing := self._shards.find_missing(base.save, base.by_rank):
+                return s.ShardMissing(*missing)
         return None
 
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
@@ -102,21 +100,18 @@ class LogKeeper:
         try:
             return answer(log, request, f"{setup.machine}:{os.getpid()}", setup.run_key, setup.proposal_at)
         except Damaged:
-            if not setup.etcd:
-                self._shards.claim()  # A directory that has just been swapped may come back.
+            self._storage.confirm_log(self._shards)  # A directory that has just been swapped may come back.
             if isinstance(request, s.BeginGeneration | s.CheckLog):
                 self._shards.note_log_extent(request.seen)  # So the next command here knows what the agents know.
             raise
 
     def _use_log(self, request: s.LogRequest) -> s.Event:
-        setup = self._setup
         try:
             log = self._log = self._log or self.open()
-            if not setup.etcd:
-                self._shards.claim()  # The directory may have been swapped or unmounted since the last request.
+            self._storage.confirm_log(self._shards)
             if isinstance(request, s.WriteCommit) and (refusal := self._check_shards(log, request)):
                 return refusal
-            if isinstance(request, s.WriteCommit) and not setup.etcd:
+            if isinstance(request, s.WriteCommit) and self._storage.is_shared:
                 room = least_room(request.room, self._shards.room([Save(log.generation, request.step)]))
                 request = msgspec.structs.replace(request, room=room)
             asked_at, result = time.time(), self._answer(log, request)
@@ -151,4 +146,4 @@ class LogKeeper:
         """
         if self._noting is None or self._noting.done():
             self._noting = asyncio.wrap_future(in_background(lambda: self._shards.note_log_extent(extent), "note"))
-            await asyncio.wait([self._noting], timeout=NOTE_PATIENCE_S if self._setup.etcd else None)
+            await asyncio.wait([self._noting], timeout=None if self._storage.is_shared else NOTE_PATIENCE_S)

@@ -10,7 +10,7 @@ import itertools
 from collections.abc import Callable
 
 from meshcut import rpc
-from meshcut.runtime.config import CoordinatorSetup, EventLines, HistoryPlace, Welcome
+from meshcut.runtime.config import CoordinatorSetup, EventLines, HistoryPlace, Welcome, events_dir_of
 from meshcut.runtime.protocol.messages import StandingBy
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import connections
@@ -72,7 +72,7 @@ class CoordinatorMirrors:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError), contextlib.ExitStack() as senders:
                 welcome = await greet(channel, patience_s, f"the coordinator on {setup.machine}")
                 self._channels[address] = channel
-                mirror = mirror_events(setup.run_dir, setup.welcome.identity.run, welcome.mirrored, channel)
+                mirror = mirror_events(events_dir_of(setup), setup.welcome.identity.run, welcome.mirrored, channel)
                 for sender in mirror, self._ping(channel):
                     senders.callback(asyncio.create_task(sender).cancel)
                 while True:  # Every message is answered. An answer that was left unread would hide the peer's end.
