@@ -92,7 +92,8 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutAttend, attend,
                                   .Attr<float>("scale")
                                   .Attr<float>("fill")
                                   .Attr<bool>("adds_fill")
-                                  .Attr<bool>("biases_fill").Attr<bool>("zeroes_empty_rows")
+                                  .Attr<bool>("biases_fill")
+                                  .Attr<bool>("zeroes_empty_rows")
                                   .Attr<bool>("has_bias")
                                   .Attr<bool>("has_mask")
                                   .Attr<int64_t>("ranges"));

@@ -35,7 +35,8 @@ def textbook(form, q, k, v, dout, *extras):
     allowed = np.True_ if mask is None else mask
     for low, high, position in ranges:
         allowed = allowed & (low <= position) & (position <= high)
-    scores = np.where(allowed, scores, scores + form.fill if form.adds_fill else form.fill).astype(np.float64)
+    filled = form.fill + (scores if form.adds_fill else bias if form.biases_fill else 0)
+    scores = np.where(allowed, scores, filled).astype(np.float64)
     weights = np.exp(scores - scores.max(-1, keepdims=True))
     weights /= weights.sum(-1, keepdims=True)
     if form.zeroes_empty_rows:
@@ -118,6 +119,12 @@ def test_rows_that_may_see_no_key(fill, zeroes, adds_fill, instruction_sets):
 def test_masked_keys_count_when_the_allowed_scores_are_lower_than_the_fill(instruction_sets):
     bias = np.where(np.arange(150)[:, None] == 3, np.float32(-2e4), np.float32(0))
     assert_right(instruction_sets, operands(), [bias, *band(150, 150, -150, 0)], has_bias=True, ranges=1, fill=-1e4)
+
+
+def test_a_bias_that_is_added_after_the_mask_can_lift_a_masked_key(instruction_sets):
+    bias = np.where(np.arange(150) == 140, np.float32(1e4), np.float32(0))
+    options = {"has_bias": True, "ranges": 1, "fill": -1e4, "biases_fill": True}
+    assert_right(instruction_sets, operands(), [bias, *band(150, 150, -150, 0)], **options)
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -9,6 +9,7 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from importlib import metadata
+from typing import Any
 
 import jax
 from jax.extend.mlir import ir
@@ -44,6 +45,9 @@ class AcceleratorPlatform:
         assert target.accelerator
         self._target, self._accelerator = target, target.accelerator
         self.name = target.platform
+
+    def kernels(self) -> Mapping[str, Callable[..., Any]]:
+        return {}
 
     def detect_numerics(self) -> dict[str, str]:
         return {

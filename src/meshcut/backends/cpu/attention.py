@@ -1,6 +1,6 @@
 """Lowers the primitives of fused attention to the C++ kernel (native/cpu_kernels/attention.h)."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import jax
@@ -43,9 +43,13 @@ def _call(operands: Sequence[jax.Array], types: Sequence[Any], form: Form, backw
         scale=np.float32(form.scale),
         fill=np.float32(form.fill),
         adds_fill=form.adds_fill,
+        biases_fill=form.biases_fill,
         zeroes_empty_rows=form.zeroes_empty_rows,
         has_bias=form.has_bias,
         has_mask=form.has_mask,
         ranges=np.int64(form.ranges),
     )
     return results
+
+
+KERNELS: dict[str, Callable[..., Any]] = {"attention": forward, "attention_backward": backward}

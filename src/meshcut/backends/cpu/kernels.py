@@ -85,8 +85,7 @@ def materialize(block: jax.Array) -> jax.Array:
 
 
 KERNELS: dict[str, Callable[..., Any]] = {
-    "attention": attention.forward,
-    "attention_backward": attention.backward,
+    **attention.KERNELS,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
     "threefry2x32": threefry2x32,

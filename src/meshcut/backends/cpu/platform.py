@@ -1,14 +1,15 @@
 """The `Platform` for CPUs with Meshcut's own kernels, allocator and pinned numerics."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
+from typing import Any
 
 import msgspec
 from jax.extend.mlir import ir
 
 from meshcut import _kernels
 from meshcut.backends import mlir
-from meshcut.backends.cpu import determinism, extensions, hlo, kernels, patches
+from meshcut.backends.cpu import attention, determinism, extensions, hlo, kernels, patches
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.compiler import Code
 from meshcut.backends.host.platform import HostPlatform
@@ -20,6 +21,9 @@ class PinnedCpuPlatform(HostPlatform):
 
     Matmuls and convolutions go to Meshcut's kernel in place of Eigen's, and XLA is held to one instruction set.
     """
+
+    def kernels(self) -> Mapping[str, Callable[..., Any]]:
+        return attention.KERNELS
 
     def detect_numerics(self) -> dict[str, str]:
         return determinism.detect()

@@ -42,6 +42,7 @@ def lower(function: DeviceFunction, platform: Platform) -> Lowered:
     mesh, uses_gloo = function.mesh, platform.name == "cpu"
     has_workers = platform.name != "tpu"
     collectives = collectives_for(mesh, function.target, platform.name, uses_gloo, checksums=has_workers)
+    collectives.kernels |= platform.kernels()
     collectives.reports = Reports(collectives, function.target, platform.name) if has_workers else None
     with lowering.settings_for(function):
         on_stacks = _on_stacks(function, collectives)
