@@ -162,6 +162,17 @@ class LocalDisks(_Directory):
         with contextlib.suppress(OSError):  # The log is in etcd, and the run needs no room on this disk.
             remember_etcd(self._path, self.etcd)
 
+    def read_file(self, name: str) -> bytes:
+        from meshcut.checkpoint.etcd.attachments import Attachment  # It needs an extra, which most runs do without.
+
+        return Attachment(self.etcd, name).read() or super().read_file(name)
+
+    def write_file(self, name: str, data: bytes) -> None:
+        """Keeps the file in etcd, since this machine's disk may be lost, or an export may run on another."""
+        from meshcut.checkpoint.etcd.attachments import Attachment
+
+        Attachment(self.etcd, name).write(data)
+
 
 def etcd_log(etcd: Etcd) -> EntryStore:
     """Returns the log's entries in etcd, or refuses the settings. It sends nothing yet."""

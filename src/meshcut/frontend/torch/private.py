@@ -50,6 +50,7 @@ class DispatchMode(TorchDispatchMode):
         return False  # `torch.compile` is off in a trace, and hiding from it costs time in each call.
 
 
+@cache
 def shape_rules() -> AbstractContextManager[Any]:
     """Returns a mode in which operators compute only shapes, strides and dtypes, as they would be on the CPU."""
     mode = FakeTensorMode(allow_fallback_kernels=False, allow_non_fake_inputs=True)
@@ -143,6 +144,12 @@ def as_compiling() -> AbstractContextManager[Any]:
 def replacing_truncated_normal(function: Callable[..., torch.Tensor]) -> AbstractContextManager[Any]:
     """Replaces the function behind `nn.init.trunc_normal_`, which models import by name."""
     return mock.patch.object(torch.nn.init, "_no_grad_trunc_normal_", function)
+
+
+def checking_by(function: Callable[[Any], Any]) -> AbstractContextManager[Any]:
+    """Passes the condition of `torch._check` and its like through a function. They accept only a real `bool`."""
+    check = torch._check_with
+    return mock.patch.object(torch, "_check_with", lambda kind, cond, message: check(kind, function(cond), message))
 
 
 def full_name(operator: Any) -> str:
