@@ -1,5 +1,6 @@
 """Replaces plain attention by the fused operation wherever that is proved and checked to compute the same."""
 
+import math
 from collections import defaultdict
 from functools import cache, partial
 from typing import NamedTuple
@@ -17,6 +18,9 @@ from meshcut.passes.attention.writing import write
 from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.simplify import sink_broadcasts
+
+FEW_QUERIES, MANY_KEYS = 64, 8192
+"""With so few queries the scores are no larger than the keys, and so many keys may need to be split."""
 
 
 class FuseAttention(Pass, frozen=True):
@@ -111,6 +115,11 @@ class _Fusion:
 
     def _fuse(self, extent: Extent) -> Renaming:
         found = match(self.index, extent)
+        queries, keys = math.prod(each.size for each in (found.axes.queries, *found.axes.group)), found.axes.keys.size
+        if queries <= FEW_QUERIES and keys >= MANY_KEYS:
+            raise NotAttention(
+                f"it has only {queries} queries for {keys:,} keys, which fusing would keep from being split"
+            )
         inputs = [view for view in found.inputs.values() if view.value.constant is None]
 
         def masks_of(result: Result) -> Masks:
