@@ -15,6 +15,13 @@ from meshcut.target import Target
 
 FUSED_FRACTION = 0.25
 """The cost on a CPU of touching an array that never reaches memory, as a fraction of the cost of one that does."""
+ACCELERATOR_FUSED_FRACTION = 0.005
+"""The same on an accelerator, where it is free. The solver pays just enough to prefer not to repeat such work."""
+
+
+def fused_fraction(target: Target) -> float:
+    """Returns what the solver charges for touching an array that is fused away, relative to one that is stored."""
+    return ACCELERATOR_FUSED_FRACTION if target.accelerator else FUSED_FRACTION
 
 
 class GraphDialect:
@@ -75,13 +82,13 @@ def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
     return [while_needed_by(problem.nodes[edge.consumer]) for edge in problem.edges]
 
 
-def touches(problem: Problem, liveness: Liveness) -> Iterator[tuple[int, int, float]]:
+def touches(problem: Problem, liveness: Liveness, target: Target) -> Iterator[tuple[int, int, float]]:
     """Yields a node, a port, and how many times in a call the block at that port is read or written."""
-    arguments = set(problem.graph.params)
+    arguments, fused = set(problem.graph.params), fused_fraction(target)
     for index, node in enumerate(problem.nodes):
         for port, value in enumerate(node.values):
             if node.op or value in arguments:
-                fraction = node.rule.touched.get(port, 1 if value in liveness.buffers else FUSED_FRACTION)
+                fraction = node.rule.touched.get(port, 1 if value in liveness.buffers else fused)
                 yield index, port, node.trips * fraction
 
 
