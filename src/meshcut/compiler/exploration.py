@@ -6,16 +6,23 @@ A variant is a point in a small space, and a *move* changes one coordinate. Move
 
 So a flag that forces an early coordinate only picks a subtree of the search.
 
-Making a variant is cheap, and solving it is not. Each therefore has a *promise*: an optimistic estimate of the time
-that it will reach, which is corrected by what its solved relatives did reach. The most promising task is done next,
-until none promises to beat the best solution that fits, or the counts of moves and of solved variants are used up.
+A step that is too large begins with its *openings*, which are what an expert would try: each level of recomputation,
+with the fewest microbatches that fit. They are solved whatever any estimate says of them.
+
+The search then improves on those. Making a variant is cheap, and solving it is not. Each therefore has a *promise*: an
+optimistic estimate of the time that it will reach, which is corrected by what the solved variants did reach. The most
+promising task is done next, until none promises to beat the best solution that fits, or the counts of moves and of
+solved variants are used up. Solves of about equal promise run side by side. None reads another's results, and the
+number of cores does not decide which they are, so it cannot change the plan.
 """
 
 import logging
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
@@ -25,7 +32,8 @@ from meshcut.compiler.proposals.keep_activations import (
     propose_keeping_activations,
 )
 from meshcut.compiler.proposals.loops import propose_loops
-from meshcut.compiler.proposals.microbatches import propose_microbatches
+from meshcut.compiler.proposals.microbatches import propose_microbatches, with_enough_microbatches
+from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput
 from meshcut.passes import Microbatch
@@ -40,6 +48,10 @@ MOST_MOVED_OPERATIONS = 200_000
 """The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
 MOST_MOVES = 60
 """The same limit for small functions, in moves."""
+MOST_LEVELS = 4
+"""The most openings. The usual ones recompute nothing, each layer, groups of layers, and tiles of a layer."""
+SIDE_BY_SIDE = 3
+"""The most variants that are solved at once after the openings. More would mostly be solved in vain."""
 UNEVENNESS = 2
 """An array is expected to take up to this multiple of what an even split over the whole mesh would leave of it."""
 
@@ -52,8 +64,8 @@ class _Entry:
     parent: "_Entry | None"
     savers: tuple[Proposer, ...]
     """The moves that save memory and may follow."""
-    made: set[Proposer] = field(default_factory=set)
-    """The moves among `savers` that have been made."""
+    made: dict[Proposer, list["_Entry"]] = field(default_factory=dict)
+    """The moves among `savers` that have been made, and their results."""
     may_keep: bool = True
     """Whether the move that keeps activations may follow, which is the last."""
     kept: list["_Entry"] | None = None
@@ -67,7 +79,8 @@ class _Entry:
 class _Task(NamedTuple):
     promise_s: float
     entry: _Entry
-    run: Callable[[], object]
+    run: Callable[[], object] | None = None
+    """What to do, unless the task is to solve the variant."""
     move: Proposer | None = None
     """The move that saves memory, if the task is one."""
 
@@ -89,10 +102,59 @@ class Exploration:
         ]
 
     def run(self) -> None:
-        while task := self._most_promising() or self._towards_the_smallest():
-            task.run()
+        openings = dict.fromkeys(each.variant for start in list(self.entries) for each in self._openings(start))
+        self.charged.update(openings)
+        self._solve([each for each in openings if each not in self.solved])
+        while tasks := self._most_promising() or self._towards_the_smallest():
+            if run := tasks[0].run:
+                run()
+                continue
+            enough_s = (1 + CLOSE_TO_BOUND) * tasks[0].promise_s
+            others = (each for each in tasks[1:] if each.run is None and each.promise_s <= enough_s)
+            together = [tasks[0], *others][: max(min(SIDE_BY_SIDE, self.variants_left // 2), 1)]
+            self._solve([each.entry.variant for each in together])
 
-    def _most_promising(self) -> _Task | None:
+    def _openings(self, start: _Entry) -> Iterator[_Entry]:
+        """Yields each level of recomputation with the fewest microbatches that fit, down to one that needs none."""
+        fixed_bytes = start.variant.fixed_bytes
+        if not fixed_bytes < self.limit_bytes < start.variant.least_bytes:
+            return
+        for depth, level in enumerate(islice(self._levels(start), MOST_LEVELS)):
+            count = (level.variant.least_bytes - fixed_bytes) / (self.limit_bytes - fixed_bytes)
+            if count <= 1:
+                yield level
+            elif propose_microbatches in start.savers:
+                # Gradients need accumulators too, so the count that the activations need may be one step short.
+                cuts = (each for least in (count, 2 * count) for each in self._in_microbatches(start, least))
+                alike = (each for cut in cuts for each in islice(self._levels(cut), depth + 1))
+                yield from islice((each for each in alike if each.variant.least_bytes <= self.limit_bytes), 1)
+
+    def _levels(self, entry: _Entry) -> Iterator[_Entry]:
+        """Yields an entry, and then ever more recomputation and tiling, until one may fit."""
+        yield entry
+        for move in (propose_remat, propose_loops):
+            while move in entry.savers and (least_bytes := entry.variant.least_bytes) > self.limit_bytes:
+                found = entry.made[move] if move in entry.made else self._move(entry, move)
+                leaner = [each for each in found if each.variant.least_bytes < (1 - LEAST_PROGRESS) * least_bytes]
+                if not leaner:
+                    break
+                entry = min(
+                    leaner, key=lambda each: (max(each.variant.least_bytes, self.limit_bytes), each.variant.least_s)
+                )
+                yield entry
+
+    def _in_microbatches(self, start: _Entry, least: float) -> list[_Entry]:
+        variants = _all_that_apply(with_enough_microbatches(start.variant, least))
+        return [self._entry(each, start, MEMORY_SAVERS) for each in variants if each.microbatches >= least]
+
+    def _entry(self, variant: Variant, parent: _Entry, savers: tuple[Proposer, ...]) -> _Entry:
+        """Returns a variant's entry, which is new unless rewrites that commute have reached it by another way."""
+        if not (entry := next((each for each in self.entries if each.variant.is_alike(variant)), None)):
+            self.entries.append(entry := _Entry(variant, parent, savers))
+        return entry
+
+    def _most_promising(self) -> list[_Task]:
+        """Returns the tasks that promise to beat the best solution that fits, the most promising first."""
         answers = ((each, each.solutions.best_found(self.budget_bytes)) for each in self.solved)
         fitting = (
             self._scale(each) * answer.seconds for each, answer in answers if answer.peak_bytes <= self.limit_bytes
@@ -105,11 +167,11 @@ class Exploration:
         )
         tasks = [task for task in scaled if task.promise_s * (1 + TIE) < best_s]
         if best_s < math.inf or (self.effort_spent < 1 / 2 and self.entries[0].variant.fixed_bytes < self.limit_bytes):
-            return min(tasks, key=lambda task: task.promise_s, default=None)
+            return sorted(tasks, key=lambda task: task.promise_s)
         # Cheap moves have not sufficed, or cannot. So each kind of move is now taken as far as it saves memory.
         order = (None, *MEMORY_SAVERS)
         tasks = [task for task in tasks if task.move is None or self._is_leanest(task.entry, task.move)]
-        return min(tasks, key=lambda task: (order.index(task.move), task.entry.variant.least_bytes), default=None)
+        return sorted(tasks, key=lambda task: (order.index(task.move), task.entry.variant.least_bytes))[:1]
 
     def _scale(self, variant: Variant) -> float:
         return timeline_scale(variant, self.solved)
@@ -127,13 +189,15 @@ class Exploration:
             yield _Task(0, entry, partial(self._keep, entry))
         is_too_large = not fits and self._expected_bytes(entry) > self.limit_bytes
         if answer is None and not is_too_large and (self.variants_left > 0 or variant in self.charged):
-            yield _Task(self._promise_s(entry), entry, partial(self._solve, variant))
+            yield _Task(self._promise_s(entry), entry)
         pays = fits and self._paid_s(entry) > 2 * TIE * self._free_s(entry)
         has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
         for move in (each for each in entry.savers if each not in entry.made and has_slack and self.effort_spent < 1):
             unlocked_s = self._unlocked_s(entry) if fits and move is propose_microbatches else 0
             if is_too_large or pays or unlocked_s > 2 * TIE * self._free_s(entry):
                 promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
+                if move is propose_microbatches:
+                    promise_s += self._added_traffic_s(variant, 2 * variant.microbatches)
                 yield _Task(promise_s - unlocked_s, entry, partial(self._move, entry, move), move)
 
     def _unlocked_s(self, entry: _Entry) -> float:
@@ -146,45 +210,50 @@ class Exploration:
             return 0
         return keepable_after_halving_s(variant, self.budget_bytes) + self._unkept_s(entry)
 
-    def _towards_the_smallest(self) -> _Task | None:
+    def _towards_the_smallest(self) -> list[_Task]:
         """If nothing fits, solves the variant that should need least, since a refusal must mean that it does not."""
         if any(each.solutions.best_found(self.budget_bytes).peak_bytes <= self.limit_bytes for each in self.solved):
-            return None
+            return []
         enough_bytes = (1 + LEAST_PROGRESS) * min(entry.variant.least_bytes for entry in self.entries)
         smallest = [entry for entry in self.entries if entry.variant.least_bytes <= enough_bytes]
         if any(map(self._answer, smallest)):
-            return None
+            return []
         entry = min(smallest, key=lambda each: each.variant.least_s * (1 + TIE) ** each.depth)
-        return _Task(0, entry, partial(self._solve, entry.variant))
+        return [_Task(0, entry)]
 
-    def _solve(self, variant: Variant) -> None:
-        """Solves with free memory, or if that has been done, within the budget. The first may rule the second out."""
-        self.variants_left -= variant not in self.charged
-        self.charged.add(variant)
-        if variant not in self.solved:
-            add_solved(variant, self.solved, self.budget_bytes)
-            solution = variant.solutions.fastest
-        else:
-            solution = variant.solutions.roughly_within(self.budget_bytes)
-        logger.debug("With %s: %.5g s in %s", variant.rewrites, solution.seconds, describe_bytes(solution.peak_bytes))
+    def _solve(self, variants: list[Variant]) -> None:
+        """Solves each with free memory, or if that has been done, within the budget, which the first may rule out."""
+        self.variants_left -= len(set(variants) - self.charged)
+        self.charged.update(variants)
+        solves: list[Callable[[], object]] = [
+            partial(each.solutions.roughly_within, self.budget_bytes)
+            if each in self.solved
+            else first_solve(each, self.solved, self.budget_bytes)
+            for each in variants
+        ]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda solve: solve(), solves))
+        self.solved += [each for each in variants if each not in self.solved]
+        for each in variants:
+            found = each.solutions.best_found(self.budget_bytes)
+            logger.debug("With %s: %.5g s in %s", each.rewrites, found.seconds, describe_bytes(found.peak_bytes))
 
-    def _move(self, entry: _Entry, move: Proposer) -> None:
-        entry.made.add(move)
+    def _move(self, entry: _Entry, move: Proposer) -> list[_Entry]:
+        made = entry.made[move] = list[_Entry]()
         if move is propose_loops or move not in entry.variant.proposed:  # Only loops depend on the budget.
             entry.variant.proposed[move] = _all_that_apply(move(entry.variant, self.limit_bytes / self._shortfall()))
         variants = entry.variant.proposed[move]
         operations = sum(len(each.problem.nodes) for each in (entry.variant, *variants))
         self.effort_spent += max(operations / MOST_MOVED_OPERATIONS, 1 / MOST_MOVES)
         for variant in variants:
-            # Rewrites that commute reach the same point by two ways.
-            if any(each.variant.is_alike(variant) for each in self.entries):
-                continue
             # A move may follow itself only if it has saved something. Microbatches have their own test.
             has_saved = variant.least_bytes < (1 - LEAST_PROGRESS) * entry.variant.least_bytes
             first = MEMORY_SAVERS.index(move) + (not has_saved and move is not MEMORY_SAVERS[0])
-            self.entries.append(_Entry(variant, entry, MEMORY_SAVERS[first:]))
-            added_s, situation = max(variant.least_s - entry.variant.least_s, 0), _situation(entry, move)
-            self.added_s[situation] = min(self.added_s.get(situation, math.inf), added_s)
+            made.append(self._entry(variant, entry, MEMORY_SAVERS[first:]))
+            if made[-1].parent is entry:
+                added_s, situation = max(variant.least_s - entry.variant.least_s, 0), _situation(entry, move)
+                self.added_s[situation] = min(self.added_s.get(situation, math.inf), added_s)
+        return made
 
     def _keep(self, entry: _Entry) -> None:
         variants = _all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
@@ -230,8 +299,18 @@ class Exploration:
         for each in (each for each in known if each.pipeline == variant.pipeline):
             # Arithmetic that is saved may take its share of the traffic with it. Added arithmetic may bring none.
             seconds, saved_s = each.solutions.fastest.seconds, each.least_s - variant.least_s
-            estimates.append(seconds - (saved_s * seconds / each.least_s if saved_s > 0 else saved_s))
-        return min(estimates, default=variant.least_s)
+            seconds -= saved_s * seconds / each.least_s if saved_s > 0 else saved_s
+            estimates.append(seconds + self._added_traffic_s(each, variant.microbatches))
+        return max(min(estimates, default=0), variant.least_s)
+
+    def _added_traffic_s(self, variant: Variant, microbatches: int) -> float:
+        """Estimates the traffic that another number of microbatches would add, from the numbers that are solved."""
+        known: dict[int, float] = {}
+        for each in (each for each in self.solved if each.pipeline == variant.pipeline):
+            traffic_s = each.solutions.fastest.seconds - each.least_s
+            known[each.microbatches] = min(known.get(each.microbatches, math.inf), traffic_s)
+        points = sorted(known.items())
+        return _growth_s(points, microbatches) - _growth_s(points, variant.microbatches)
 
     def _paid_s(self, entry: _Entry) -> float:
         """Estimates the time that the budget costs a variant, beyond its time with unlimited memory."""
@@ -258,17 +337,29 @@ class Exploration:
         return max(keepable_s(entry.variant, self.budget_bytes) - max(own.seconds - reached_s, 0), 0)
 
 
-def add_solved(variant: Variant, solved: list[Variant], budget_bytes: float | None) -> None:
-    """Adds a variant to those that are solved, starting from the nearest of them if any is near."""
+def _growth_s(points: list[tuple[int, float]], count: int) -> float:
+    """Estimates from below how much traffic grows from the first of some (microbatches, seconds) up to a count.
+
+    Each microbatch fetches the weights again, but the shardings adapt to that. So the curve is concave, and a line
+    between two points lies below it. Beyond the last point, it is taken to keep half its slope for one doubling.
+    """
+    total_s = beyond_s = 0.0
+    for (low, low_s), (high, high_s) in pairwise(points):
+        slope_s = max(high_s - low_s, 0) / (high - low)
+        total_s += slope_s * (min(max(count, low), high) - low)
+        beyond_s = slope_s / 2 * min(max(count - high, 0), high)
+    return total_s + beyond_s
+
+
+def first_solve(variant: Variant, solved: list[Variant], budget_bytes: float | None) -> Callable[[], None]:
+    """Returns a function that solves a variant with free memory, starting from the nearest of the solved ones."""
     if variant.rewrites:
         logger.info("Trying %s", ", ".join(dict.fromkeys(each.activity for each in variant.rewrites)))
-    if not variant.is_solved and (kin := [each for each in solved if _is_kin(each, variant)]):
-        relative = variant.parent if variant.parent and variant.parent in kin else kin[-1]
-        variant.start_from(relative, budget_bytes)
-        expected_s = relative.solutions.fastest.seconds + variant.least_s - relative.least_s
-        if variant.solutions.fastest.seconds > (1 + 2 * CLOSE_TO_BOUND) * expected_s:
-            variant.solutions.within(None)  # The relative's shardings do not suit it after all.
-    solved.append(variant)
+    if variant.is_solved:
+        return lambda: None
+    kin = [each for each in solved if _is_kin(each, variant)]
+    near = (each for each in reversed(kin) if 1 / 2 <= each.microbatches / variant.microbatches <= 2)
+    return variant.first_solve(variant.parent if variant.parent in kin else next(near, None), budget_bytes)
 
 
 def timeline_scale(variant: Variant, solved: list[Variant]) -> float:

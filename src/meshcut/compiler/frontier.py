@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from meshcut.compiler.exploration import Exploration, add_solved, timeline_scale
+from meshcut.compiler.exploration import Exploration, first_solve, timeline_scale
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals.stages import proposed_pipeline
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
@@ -114,10 +114,14 @@ class Frontier:
             budget_bytes = (1 + LEAST_PROGRESS) * smallest_bytes
         fitting = (point for point in points if budget_bytes is None or point.solution.peak_bytes <= budget_bytes)
         distinct = {f"{self._seconds(point):.4e}": point for point in sorted(fitting, key=self._seconds, reverse=True)}
-        fastest = sorted(distinct.values(), key=self._seconds)[:FINALISTS]
-        # The order of the instructions changes only the time that is spent on reshards.
-        enough_s = (1 + TIE) * self._seconds(fastest[0]) + fastest[0].solution.reshard_seconds / FINALISTS
-        return sorted((point for point in fastest if self._seconds(point) <= enough_s), key=_received_bytes)
+        ranked = sorted(distinct.values(), key=self._seconds)
+        # The order of the instructions changes only the time that is spent on reshards. It changes that far more from
+        # one variant to another than among the solutions of one, so the best of each variant has a wider margin.
+        tie_s, traffic_s = (1 + TIE) * self._seconds(ranked[0]), ranked[0].solution.reshard_seconds
+        leaders = sorted({point.variant: point for point in reversed(ranked)}.values(), key=self._seconds)
+        close = [point for point in leaders[: FINALISTS // 2] if self._seconds(point) <= tie_s + traffic_s / 2]
+        close += [point for point in ranked if self._seconds(point) <= tie_s + traffic_s / FINALISTS]
+        return sorted(list(dict.fromkeys(close))[:FINALISTS], key=_received_bytes)
 
     def _candidate(self, point: Point, budget_bytes: float | None) -> Candidate:
         """Returns a point as a candidate. One that is a finalist under several budgets is lowered only once."""
@@ -129,7 +133,8 @@ class Frontier:
     def include(self, variant: Variant) -> None:
         """Adds a variant's fastest solution, although the search has passed it over."""
         if variant not in self._solved:
-            add_solved(variant, self._solved, None)
+            first_solve(variant, self._solved, None)()
+            self._solved.append(variant)
 
     def best_of_each(self, budget_bytes: float | None) -> list[Candidate]:
         """Returns what `best_found` would for each solved variant by itself."""

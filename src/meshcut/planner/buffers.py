@@ -4,7 +4,7 @@ Live ranges do not depend on shardings, so they are found once. The solver then 
 of the blocks that it chooses.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 
 from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Carry
@@ -27,8 +27,9 @@ def fused_fraction(target: Target) -> float:
 class GraphDialect:
     """Tells the liveness analysis how to read a single-device graph."""
 
-    def __init__(self, problem: Problem):
-        self._fusible = {node.op for node in problem.nodes if node.op and not node.rule.is_heavy}
+    def __init__(self, problem: Problem, unfused: Container[str] = (MATERIALIZE,)):
+        light = (node.op for node in problem.nodes if node.op and not node.rule.is_heavy)
+        self._fusible = {op for op in light if op.name not in unfused}
 
     def operations(self, code: Region) -> Sequence[Op]:
         return code.ops
@@ -40,7 +41,7 @@ class GraphDialect:
         return op if isinstance(op, Loop) else None
 
     def storage(self, op: Op) -> Storage:
-        if op in self._fusible and op.name != MATERIALIZE:
+        if op in self._fusible:
             return Storage.FUSIBLE
         return Storage.OPERAND if isinstance(op, Identity) else Storage.OWN
 
@@ -83,7 +84,12 @@ def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
 
 
 def touches(problem: Problem, liveness: Liveness, target: Target) -> Iterator[tuple[int, int, float]]:
-    """Yields a node, a port, and how many times in a call the block at that port is read or written."""
+    """Yields a node, a port, and how many times in a call the block at that port is read or written.
+
+    It must count what the timeline does (spmd/timeline.py), or the search would not minimise the time it reports.
+    """
+    if target.accelerator:
+        liveness = Liveness(problem.graph, GraphDialect(problem, unfused=()))
     arguments, fused = set(problem.graph.params), fused_fraction(target)
     for index, node in enumerate(problem.nodes):
         for port, value in enumerate(node.values):
