@@ -4,9 +4,9 @@ Live ranges do not depend on shardings, so they are found once. The solver then 
 of the blocks that it chooses.
 """
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 
-from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
+from meshcut.ir import Identity, Loop, Op, Region, ReshardPoint, Scan, Value
 from meshcut.ir.control_flow import Carry
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
@@ -27,9 +27,8 @@ def fused_fraction(target: Target) -> float:
 class GraphDialect:
     """Tells the liveness analysis how to read a single-device graph."""
 
-    def __init__(self, problem: Problem, unfused: Container[str] = (MATERIALIZE,)):
-        light = (node.op for node in problem.nodes if node.op and not node.rule.is_heavy)
-        self._fusible = {op for op in light if op.name not in unfused}
+    def __init__(self, fusible: Iterable[Op]):
+        self._fusible = set(fusible)
 
     def operations(self, code: Region) -> Sequence[Op]:
         return code.ops
@@ -48,12 +47,28 @@ class GraphDialect:
 
 def liveness_of(problem: Problem) -> Liveness:
     """Returns the live ranges of the problem's values."""
-    liveness = Liveness(problem.graph, GraphDialect(problem), donated=problem.boundary.carried)
+    dialect = GraphDialect(op for op in _light_operations(problem) if op.name != MATERIALIZE)
+    liveness = Liveness(problem.graph, dialect, donated=problem.boundary.carried)
     if in_place := {node.op for node in problem.nodes if node.op and node.rule.is_in_place}:
         for loop in (op for op in problem.graph.walk() if isinstance(op, Scan)):
             for value in (each for carry in loop.carries for each in _updates_in_place(loop, carry, in_place)):
                 liveness.buffers.pop(value, None)
     return liveness
+
+
+def _light_operations(problem: Problem) -> list[Op]:
+    return [node.op for node in problem.nodes if node.op and not node.rule.is_heavy]
+
+
+def _stored_by_timeline(problem: Problem) -> set[Value]:
+    """Returns the values that the timeline takes to reach memory. It sees no reshard point that reshards nothing."""
+    points = [op for op in problem.graph.walk() if isinstance(op, ReshardPoint)]
+    liveness = Liveness(problem.graph, GraphDialect([*_light_operations(problem), *points]))
+    stored = {*liveness.buffers, *liveness.aliases, *(each for r in problem.graph.walk_regions() for each in r.params)}
+    for point in (*reversed(points), *points):
+        if not stored.isdisjoint(names := (*point.operands, *point.results)):
+            stored.update(names)
+    return stored
 
 
 def _updates_in_place(scan: Scan, carry: Carry, in_place: set[Op]) -> list[Value]:
@@ -88,13 +103,12 @@ def touches(problem: Problem, liveness: Liveness, target: Target) -> Iterator[tu
 
     It must count what the timeline does (spmd/timeline.py), or the search would not minimise the time it reports.
     """
-    if target.accelerator:
-        liveness = Liveness(problem.graph, GraphDialect(problem, unfused=()))
+    stored: Container[Value] = _stored_by_timeline(problem) if target.accelerator else liveness.buffers
     arguments, fused = set(problem.graph.params), fused_fraction(target)
     for index, node in enumerate(problem.nodes):
         for port, value in enumerate(node.values):
             if node.op or value in arguments:
-                fraction = node.rule.touched.get(port, 1 if value in liveness.buffers else fused)
+                fraction = node.rule.touched.get(port, 1 if value in stored else fused)
                 yield index, port, node.trips * fraction
 
 
