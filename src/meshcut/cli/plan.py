@@ -28,7 +28,7 @@ def plan(
     """Compile a job without running it, and say whether it fits and what it sends."""
     from meshcut.api.arguments import plan_job
     from meshcut.compiler.dump import dump_stages
-    from meshcut.report.plan import Plan
+    from meshcut.report.plan import Plan, plan_with_advice
     from meshcut.report.planning_progress import planning_progress
 
     for path in filter(None, (save, html, stablehlo)):
@@ -36,7 +36,7 @@ def plan(
             raise BadInput(f"{path} cannot be written. Name a file in a folder that exists.")
     options = given.options()
     with planning_progress():
-        found = Plan(plan_job(given.load_job(), options, given.weights()), given.job.name)
+        found = plan_with_advice(lambda: plan_job(given.load_job(), options, given.weights()), given.job.name)
     answers = [found.why(array) for array in why or []]
     if against:
         other = plan_job(given.load_job(flags.parse_mesh(against)), options, given.weights())

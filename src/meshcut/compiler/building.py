@@ -2,8 +2,10 @@
 
 import logging
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -31,6 +33,19 @@ SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
+
+Watcher = Callable[[PlannedFunction, int | None], None]
+_watchers = ContextVar[tuple[Watcher, ...]]("watchers", default=())
+
+
+@contextmanager
+def watching_builds(watcher: Watcher) -> Iterator[None]:
+    """Calls a function with each plan and its cap just before XLA compiles it. The plan may yet be turned down."""
+    token = _watchers.set((*_watchers.get(), watcher))
+    try:
+        yield
+    finally:
+        _watchers.reset(token)
 
 
 class Built(NamedTuple):
@@ -96,6 +111,8 @@ class Builder:
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         main = planned[main_name(planned)]
+        for watcher in _watchers.get():
+            watcher(main, self.cap_bytes)
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             functions[name] = (

@@ -5,18 +5,17 @@ import json
 import linecache
 from collections import defaultdict
 from importlib import resources
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from meshcut.ir import Value
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.report import plan_summary, plan_time, text
+from meshcut.report.plan_facts import PlanFacts
+from meshcut.report.plan_time import describe_seconds
 from meshcut.sharding import Sharding, describe_sub_axes
 from meshcut.spmd.timeline import Lane, Timeline
-
-if TYPE_CHECKING:
-    from meshcut.report.plan import Plan
 
 CHART_POINTS = 600
 TIMELINE_SLICES = 300
@@ -26,7 +25,7 @@ EXPLAINED_COLLECTIVES = 80
 """How many collectives show what a plan without them would cost, which takes a search. The rest show only a cause."""
 
 
-def render(plan: "Plan") -> str:
+def render(plan: PlanFacts) -> str:
     """Returns the page."""
 
     def asset(name: str) -> str:
@@ -42,21 +41,21 @@ def framed(page: str) -> str:
     return f'<iframe srcdoc="{html.escape(page)}" style="width:100%;height:720px;border:0"></iframe>'
 
 
-def _data(plan: "Plan") -> dict[str, Any]:
+def _data(plan: PlanFacts) -> dict[str, Any]:
     explanation, mesh = plan.compiled.explanation, plan.compiled.bundle.mesh
     reasons = plan.reasons(plan.transfers[:EXPLAINED_COLLECTIVES])
     reasons += [each.cause for each in plan.transfers[len(reasons) :]]
     memory = explanation.solution.memory
     return {
         "title": f"{plan.title} on {mesh}",
-        "headline": " ".join([text.speed(plan), *plan.parallelism, text.headline(plan)]),
+        "headline": " ".join([*text.speed(plan), *plan.parallelism, text.headline(plan)]),
         "hash": plan.plan_hash,
         "mesh": mesh.axes,
         "warnings": plan.warnings,
         "cap": plan.compiled.cap_bytes,
         "memory": [float(chunk.max()) for chunk in np.array_split(memory, min(CHART_POINTS, len(memory)))],
-        "step": text.describe_seconds(plan.predicted_step_s),
-        "timeSpent": [(name, seconds, text.describe_seconds(seconds)) for name, seconds in plan.time_spent.rows],
+        "step": describe_seconds(plan.predicted_step_s),
+        "timeSpent": [(name, seconds, describe_seconds(seconds)) for name, seconds in plan.time_spent.rows],
         "lanes": _lanes(plan.compiled.main.timeline),
         "memoryByKind": plan_summary.memory_by_kind(plan.compiled),
         "peakArrays": [
@@ -74,7 +73,7 @@ def _lanes(timeline: Timeline) -> list[dict[str, Any]]:
     """Returns each lane that is used. A slice is its busy fraction, its busiest line, and whether that is backward."""
     return [
         {
-            "name": f"{lane}: {text.describe_seconds(timeline.busy_s(lane))}",
+            "name": f"{lane}: {describe_seconds(timeline.busy_s(lane))}",
             "slices": [
                 (round(busy, 2), str(source or ""), bool(source and source.is_backward))
                 for busy, source in plan_time.lane_profile(timeline, lane, TIMELINE_SLICES)

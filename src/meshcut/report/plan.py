@@ -1,75 +1,46 @@
 """Defines the `Plan` that `meshcut.plan` returns: a compiled job, with the questions that a user may ask of it."""
 
-from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from meshcut.compiler import Compiled
-from meshcut.compiler.captured import captured_warnings
-from meshcut.compiler.proposals.remat import recomputation_instead
+from meshcut.compiler.building import watching_builds
+from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
 from meshcut.permissions import write_own_file
 from meshcut.planner.explain import advice
-from meshcut.planner.explain.parallelism import describe_parallelism
-from meshcut.report import page, plan_summary, plan_time, text
+from meshcut.planner.explain.explanation import Explanation
+from meshcut.report import page, plan_summary, text
+from meshcut.report.plan_facts import PlanFacts
 from meshcut.sharding import describe_sub_axes
 from meshcut.units import describe_bytes, parse_bytes
 
 MOST_ANSWERS = 12
+MOST_ADVISED = 3
+"""How many plans get their advice early. A search that builds more is near a refusal, which needs none."""
 
 
-class Plan:
+def plan_with_advice(compile: Callable[[], Compiled], title: str) -> "Plan":
+    """Compiles, and works out the warnings while XLA is busy. They take further runs of the solver."""
+    started: dict[str, Future[list[str]]] = {}
+
+    def start(planned: PlannedFunction, cap_bytes: int | None) -> None:
+        if len(started) < MOST_ADVISED and planned.hash not in started:
+            explain = partial(Explanation, planned.problem, planned.target, planned.strategies, cap_bytes)
+            started[planned.hash] = pool.submit(lambda: advice.warnings(explain()))
+
+    with ThreadPoolExecutor() as pool, watching_builds(start):
+        compiled = compile()
+    return Plan(compiled, title, started.get(compiled.main.hash) if started else None)
+
+
+class Plan(PlanFacts):
     """The result of planning. It prints as a summary, and shows as an interactive page in a notebook.
 
     Its byte figures are for one step on the worst device.
     """
-
-    def __init__(self, compiled: Compiled, title: str):
-        self.compiled, self.title = compiled, title
-        self.mesh = compiled.bundle.mesh.sizes
-        self.plan_hash = compiled.bundle.plan_hash
-        self.predicted_step_s = compiled.bundle.predicted_step_s
-        self.peak_bytes = compiled.bundle.peak_bytes
-        self.process_bytes = compiled.bundle.process_bytes
-        self.sent_bytes = compiled.bundle.sent_bytes
-        self.machine_sent_bytes = compiled.bundle.machine_sent_bytes
-        self.collectives = compiled.bundle.collectives
-        self.optimality_gap = compiled.bundle.optimality_gap
-
-    @cached_property
-    def parallelism(self) -> list[str]:
-        """Sentences that name the plan in the field's terms, such as FSDP and tensor parallelism."""
-        return describe_parallelism(self.compiled.explanation)
-
-    @cached_property
-    def time_spent(self) -> plan_time.TimeSpent:
-        """The predicted step, divided into useful and repeated arithmetic, memory traffic, and waiting."""
-        return plan_time.time_spent(self.compiled.main)
-
-    @cached_property
-    def warnings(self) -> list[str]:
-        """Sentences about annotations, constants and operations that cost more than the user may expect."""
-        functions = self.compiled.functions
-        ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
-        return [*ignored, *captured_warnings(functions), *advice.warnings(self.compiled.explanation)]
-
-    @cached_property
-    def instead_of_microbatches(self) -> list[str]:
-        """The recomputation that a plan's microbatches spare it, if any, and the time that it would add."""
-        if not (found := recomputation_instead(self.compiled.main)):
-            return []
-        sentences, added_s = found
-        return [*sentences[:-1], f"{sentences[-1]}, which adds {text.describe_seconds(added_s)} of arithmetic"]
-
-    @cached_property
-    def transfers(self) -> list[plan_summary.Collective]:
-        """The collectives, costliest first, each with its line, bytes, trips and the annotations behind it."""
-        return plan_summary.collectives_of(self.compiled)
-
-    def reasons(self, transfers: list[plan_summary.Collective]) -> list[str]:
-        """Says what caused each collective, and what the best plan without it would cost. This runs the solver."""
-        with ThreadPoolExecutor() as pool:
-            return list(pool.map(self._reason, transfers))
 
     def why(self, array: str) -> str:
         """Explains the sharding of a leaf ("params/embed"), or of what a source line makes ("model.py:88")."""
@@ -124,17 +95,3 @@ class Plan:
 
     def _repr_html_(self) -> str:
         return page.framed(self.html())
-
-    def _reason(self, transfer: plan_summary.Collective) -> str:
-        plan, cause = self.compiled.explanation, transfer.cause
-        if transfer.edge is None:
-            return cause
-        if (other := plan.next_best(transfer.edge)) is None:
-            return f"{cause} The annotations leave no way round it."
-        seconds, memory = other.seconds - plan.predicted_s, other.peak_bytes - plan.estimated_peak_bytes
-        held = f", and hold {describe_bytes(abs(memory))} {'more' if memory > 0 else 'less'}"
-        is_notable = abs(memory) > 0.02 * plan.estimated_peak_bytes
-        if abs(seconds) < 1e-6 and not is_notable:
-            return f"{cause} Another plan would do as well without it."
-        change = f"{text.describe_seconds(abs(seconds))} {'longer' if seconds >= 0 else 'less'}"
-        return f"{cause} The next best plan without it would take {change} a step{held * is_notable}."

@@ -1,5 +1,6 @@
 """Says where a plan's predicted time goes, from the timeline that the compiler simulated (spmd/timeline.py)."""
 
+import math
 from collections import defaultdict
 from collections.abc import Hashable
 from itertools import takewhile
@@ -11,12 +12,15 @@ from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Barrier, Cond, Op, Region, Source
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import signature
-from meshcut.passes import MergeRowSlices, Reroll
+from meshcut.passes import MergeRowSlices, Microbatch, Reroll
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
 from meshcut.spmd import Instruction, Reshard
 from meshcut.spmd.timeline import Lane, Timeline
 from meshcut.target import Target, Work
+
+FAR = 2
+"""A report says why a step takes more than this multiple of its arithmetic."""
 
 
 class TimeSpent(NamedTuple):
@@ -33,6 +37,17 @@ class TimeSpent(NamedTuple):
     def utilization(self) -> float:
         """The fraction of the step that useful arithmetic takes. It is the MFU, but against the sustained rate."""
         return self.useful_s / sum(self) if any(self) else 0.0
+
+    def describe(self, target: Target) -> str:
+        """Returns the sentence that opens every report."""
+        devices = f"{target.accelerator.name} devices" if target.accelerator else "CPU cores"
+        opening = f"A step should take {describe_seconds(sum(self))} on {devices}"
+        if not self.useful_s:
+            return f"{opening}. It has no matmuls or other heavy arithmetic."
+        return (
+            f"{opening}, at {self.utilization:.0%} of the rate that they sustain in matmuls: "
+            f"{1 / self.utilization:,.1f} times the floor of {describe_seconds(self.useful_s)} for its arithmetic."
+        )
 
     @property
     def rows(self) -> list[tuple[str, float]]:
@@ -59,6 +74,37 @@ def time_spent(function: PlannedFunction) -> TimeSpent:
     planned_s = min(_arithmetic_s(function.problem.graph, target, {}) / devices, busy_s)
     useful_s = min(max(_arithmetic_s(written, target, {}) - checkpointed_s, 0) / devices, planned_s)
     return TimeSpent(useful_s, planned_s - useful_s, busy_s - planned_s, max(timeline.seconds - busy_s, 0))
+
+
+def why_slow(function: PlannedFunction, spent: TimeSpent) -> list[str]:
+    """Returns a sentence for each large part of a step that is far above its arithmetic, with what would shrink it."""
+    if not 0 < FAR * spent.useful_s < sum(spent):
+        return []
+    target, intervals = function.target, function.timeline.intervals
+    touching, sending = defaultdict[str, float](float), defaultdict[str, float](float)
+    for each in intervals:
+        lines = touching if each.lane is Lane.ARITHMETIC else sending
+        lines[str(_source_of(each.instruction))] += each.stop_s - each.start_s
+    for node in function.problem.nodes:
+        touching[str(node.source)] -= node.trips * target.seconds(node.rule.work) / function.problem.mesh.size
+    busiest = [max(lines, key=lines.__getitem__, default="") for lines in (touching, sending)]
+    remedy = "More work for each device, or faster links, would hide more of it."
+    if (count := math.prod(each.count for each in function.rewrites if isinstance(each, Microbatch))) > 1:
+        remedy = f"It is repeated for each of {count} microbatches, and more memory would allow fewer."
+    reasons = (
+        "arithmetic that is recomputed, or done in idle stages. More memory would leave less of it.",
+        f"reading and writing memory, and uneven splits, most of all at {busiest[0]}.",
+        f"waiting for communication, most of all at {busiest[1]}. {remedy}",
+    )
+    parts = sorted(zip(spent[1:], reasons, strict=True), reverse=True)
+    return [f"Of the rest, {describe_seconds(seconds)} is {why}" for seconds, why in parts if 2 * seconds > parts[0][0]]
+
+
+def describe_seconds(seconds: float) -> str:
+    """Writes a duration in seconds or milliseconds."""
+    if seconds >= 100:
+        return f"{seconds:,.0f} s"
+    return f"{seconds:.2f} s" if seconds >= 0.099 else f"{seconds * 1e3:.2g} ms"
 
 
 def _arithmetic_s(region: Region, target: Target, known: dict[Hashable, float]) -> float:

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from meshcut.units import describe_bytes
+
 QUIET_FOR_S = 10
 """Without a terminal, stages are printed only once planning has taken this long."""
 
@@ -27,8 +29,13 @@ class _Stages(logging.Handler):
 def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None]:
     """Shows the current stage beside a spinner if standard error is a terminal, and otherwise as lines there.
 
-    A command that has a display of its own passes `say`, which is then given those lines.
+    A command that has a display of its own passes `say`, which is then given those lines. An accelerator's compiler
+    takes a minute to certify a plan, so the plan's estimates are shown first.
     """
+    # These import JAX, which a command may not need.
+    from meshcut.compiler.building import watching_builds
+    from meshcut.compiler.planned_function import PlannedFunction
+    from meshcut.report.plan_time import time_spent
 
     def say_now(line: str) -> None:
         (say or partial(print, file=sys.stderr))(line)
@@ -37,8 +44,15 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
         if elapsed_s > QUIET_FOR_S:
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
+    def say_estimate(planned: PlannedFunction, cap_bytes: int | None) -> None:
+        if planned.target.accelerator and planned.estimated_bytes:  # A stored plan has no estimate.
+            size = describe_bytes(planned.estimated_bytes)
+            speed = time_spent(planned).describe(planned.target)
+            say_now(f"Estimate: {speed} A device should hold about {size}, which XLA is now checking.")
+
     loggers = [logging.getLogger(f"meshcut.{package}") for package in ("job", "frontend", "compiler")]
     with ExitStack() as stack:
+        stack.enter_context(watching_builds(say_estimate))
         if not loggers[0].isEnabledFor(logging.INFO):  # With -v, the same messages are shown already.
             handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow, say_now)
             for logger in loggers:

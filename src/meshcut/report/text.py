@@ -2,29 +2,23 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from meshcut.report import plan_summary
+from meshcut.report.plan_facts import PlanFacts
+from meshcut.report.plan_time import describe_seconds, why_slow
 from meshcut.units import describe_bytes
-
-if TYPE_CHECKING:
-    from meshcut.report.plan import Plan
 
 ROWS = 5
 BAR_WIDTH = 24
 
 
-def speed(plan: "Plan") -> str:
-    """Returns one sentence with the predicted time and the utilization."""
-    target = plan.compiled.bundle.target
-    devices = f"{target.accelerator.name} devices" if target.accelerator else "CPU cores"
-    return (
-        f"A step should take {describe_seconds(plan.predicted_step_s)} on {devices}, "
-        f"at {plan.time_spent.utilization:.0%} of the rate that they sustain in matmuls."
-    )
+def speed(plan: PlanFacts) -> list[str]:
+    """Returns the predicted step over the arithmetic's floor, and if it is far above that, the reasons."""
+    return [plan.time_spent.describe(plan.compiled.bundle.target), *why_slow(plan.compiled.main, plan.time_spent)]
 
 
-def headline(plan: "Plan") -> str:
+def headline(plan: PlanFacts) -> str:
     """Returns one sentence with the plan's memory and traffic."""
     cap = plan.compiled.cap_bytes
     room = "with no cap" if cap is None else f"of the {describe_bytes(cap)} cap"
@@ -34,12 +28,12 @@ def headline(plan: "Plan") -> str:
     )
 
 
-def summary(plan: "Plan") -> str:
+def summary(plan: PlanFacts) -> str:
     """Returns the report that `meshcut plan` prints."""
     mesh, costliest = plan.compiled.bundle.mesh, plan.transfers[:3]
     sections = {
         f"{plan.title} on {mesh} ({mesh.size:,} devices), plan {plan.plan_hash}": [
-            speed(plan),
+            *speed(plan),
             *plan.parallelism,
             headline(plan),
             *_between_machines(plan),
@@ -57,7 +51,7 @@ def summary(plan: "Plan") -> str:
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
 
 
-def optimality(plan: "Plan") -> str:
+def optimality(plan: PlanFacts) -> str:
     """Returns one sentence on how far the plan can be from the best. docs/planner.md says what the bound covers."""
     step = "the rewritten step" if plan.compiled.bundle.rewrites else "this step"
     room = "" if plan.compiled.cap_bytes is None else " in the same memory"
@@ -65,7 +59,7 @@ def optimality(plan: "Plan") -> str:
     return f"No other sharding of {step} could save more than {percent:.1f}% of its time{room}, before overlap."
 
 
-def _between_machines(plan: "Plan") -> list[str]:
+def _between_machines(plan: PlanFacts) -> list[str]:
     bundle = plan.compiled.bundle
     if not 1 < (devices := bundle.target.devices_per_machine) < bundle.mesh.size:
         return []
@@ -80,7 +74,7 @@ def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Se
         yield f"      {reason}"
 
 
-def comparison(one: "Plan", other: "Plan") -> str:
+def comparison(one: PlanFacts, other: PlanFacts) -> str:
     """Returns a table of two plans' figures, and of the source lines whose traffic differs most."""
 
     def row(name: str, first: int, second: int, counted: bool = False) -> str:
@@ -99,13 +93,6 @@ def comparison(one: "Plan", other: "Plan") -> str:
     for line in sorted(filter(changes.get, changes), key=changes.__getitem__, reverse=True)[:ROWS]:
         lines.append(row(f"sent at {line}", first.get(line, 0), second.get(line, 0)))
     return "\n".join(lines)
-
-
-def describe_seconds(seconds: float) -> str:
-    """Writes a duration in seconds or milliseconds."""
-    if seconds >= 100:
-        return f"{seconds:,.0f} s"
-    return f"{seconds:.2f} s" if seconds >= 0.099 else f"{seconds * 1e3:.2g} ms"
 
 
 def _bars(rows: Sequence[tuple[str, Any]], describe: Callable[[Any], str] = describe_bytes) -> list[str]:
