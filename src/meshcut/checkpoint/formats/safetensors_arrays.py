@@ -1,7 +1,6 @@
 """Reads boxes of the arrays in a safetensors file."""
 
 import math
-import os
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -14,6 +13,7 @@ from meshcut.checkpoint.disk import Bytes, Disk
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.shards.shard_file import STRIP_BYTES
 from meshcut.errors import BadInput
+from meshcut.files import AnyPath, size_of
 from meshcut.sharding import Box, boxes
 
 _DTYPES = {code: dtype for dtype, code in safetensors_header.DTYPE_CODES.items()} | {
@@ -32,7 +32,7 @@ _OTHER_FILES = {
 class FileArray(NamedTuple):
     """A `StoredArray` in a safetensors file, whose data begins at the offset `place`."""
 
-    path: Path
+    path: AnyPath
     place: int
     shape: tuple[int, ...]
     dtype: str
@@ -67,7 +67,11 @@ class FileArray(NamedTuple):
             yield piece
 
     def _fill(self, start: int, buffer: memoryview) -> None:
-        if with_retries(partial(self.disk.read_into, self.path, self.place + start, buffer)) < len(buffer):
+        if isinstance(self.path, Path):
+            read = partial(self.disk.read_into, self.path, self.place + start, buffer)
+        else:
+            read = partial(self.disk.read_through, partial(self.path.read_into, self.place + start, buffer))
+        if with_retries(read) < len(buffer):
             raise BadInput(f"{self.path} is shorter than when the command read it. Start the run again.")
 
 
@@ -78,15 +82,15 @@ def _contiguous(box: Box, exact: int, max_elements: int) -> Iterator[Box]:
         yield from boxes.strips((*index, *box[outer:]), max_elements)
 
 
-def arrays_in(path: Path) -> tuple[dict[str, FileArray], dict[str, str]]:
+def arrays_in(path: AnyPath) -> tuple[dict[str, FileArray], dict[str, str]]:
     """Returns a file's arrays by name, and the name of the stored array for each tied one that was left out.
 
     An array of a type that is not known here has "unknown" in its dtype, and cannot be read.
     """
 
     def read() -> tuple[dict[str, FileArray], dict[str, str]]:
-        with open(path, "rb") as file:
-            size, head = os.fstat(file.fileno()).st_size, file.peek(32)
+        with path.open("rb") as file:
+            size, head = size_of(path), file.peek(32)
             length = int.from_bytes(file.read(safetensors_header.LENGTH.size), "little")
             if length > min(size, safetensors_header.MAX_HEADER_BYTES):
                 if cause := next((cause for magic, cause in _OTHER_FILES.items() if head.startswith(magic)), None):
@@ -105,7 +109,7 @@ def arrays_in(path: Path) -> tuple[dict[str, FileArray], dict[str, str]]:
 
 
 def _placed(
-    path: Path, size: int, data_start: int, name: str, tensor: safetensors_header.Tensor, metadata: dict[str, str]
+    path: AnyPath, size: int, data_start: int, name: str, tensor: safetensors_header.Tensor, metadata: dict[str, str]
 ) -> FileArray:
     """Returns the array that a header's entry describes, or raises ValueError if the entry is impossible."""
     dtype, shape = _DTYPES.get(tensor.dtype), tensor.shape

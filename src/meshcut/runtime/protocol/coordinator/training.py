@@ -14,7 +14,7 @@ from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End,
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
-from meshcut.runtime.protocol.coordinator.pacing import CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.slow_machines import Move, SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
@@ -33,7 +33,7 @@ class Training:
         log_queue: LogWriteQueue,
         effects: list[s.Effect],
     ) -> None:
-        self.interval = CheckpointInterval(now)
+        self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
