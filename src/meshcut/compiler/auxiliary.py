@@ -5,10 +5,11 @@ shardings, `evaluate` must take it in them, and `derive` must do both.
 """
 
 from dataclasses import replace
+from functools import partial
 
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
-from meshcut.compiler.proposals.attention import fused
+from meshcut.compiler.proposals.attention import rerolled_and_fused
 from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
@@ -34,5 +35,6 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: float | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
     as_written = auxiliary_variant(name, function, step)
-    root = fused(rerolled(as_written, cap_bytes, is_auxiliary=True)) if step.may_rewrite else as_written.frozen()
+    reroll = partial(rerolled, cap_bytes=cap_bytes, is_auxiliary=True)
+    root = rerolled_and_fused(as_written, reroll) if step.may_rewrite else as_written.frozen()
     return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 
 from meshcut.compiler.options import Options
-from meshcut.compiler.proposals.attention import fused
+from meshcut.compiler.proposals.attention import rerolled_and_fused
 from meshcut.compiler.proposals.loops import propose_loops
 from meshcut.compiler.proposals.microbatches import propose_microbatches, with_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
@@ -29,8 +29,9 @@ def starting_point(
     as_written: Variant, options: Options, cap_bytes: int | None = None, may_roll: bool = True
 ) -> Variant:
     """Returns the variant from which the search starts: rerolled, fused, and with the rewrites that the user forces."""
-    start = rerolled(as_written, cap_bytes) if may_roll and not options.as_written else as_written
-    start = start if options.as_written else fused(start)
+    start = as_written
+    if not options.as_written:
+        start = rerolled_and_fused(start, lambda variant: rerolled(variant, cap_bytes) if may_roll else variant)
     if options.stages not in (None, 1):
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:

@@ -1,12 +1,30 @@
-"""Fuses attention once, before the search, because that saves both time and memory.
+"""Fuses attention once, before the search, because that saves both time and memory (journal/fused-attention.md)."""
 
-journal/fused-attention.md has the measurements, down to the smallest sizes.
-"""
+from collections.abc import Callable
 
 from meshcut.compiler.variant import Variant
+from meshcut.ir import Region
+from meshcut.ir.control_flow import trips_of
 from meshcut.passes import FuseAttention
+from meshcut.passes.attention import count_plain_attentions
+from meshcut.rules.attention.operation import attention_p
 
 
-def fused(variant: Variant) -> Variant:
-    """Returns the variant with its attention fused, or as it is if it has none that can be."""
-    return (FuseAttention.may_apply_to(variant.graph) and variant.attempt(FuseAttention())) or variant
+def rerolled_and_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
+    """Returns the variant after `reroll`, with as much of its attention fused as can be.
+
+    Rerolling first leaves only one layer to prove. But it may cut an attention in two, and then fusing goes first.
+    """
+    if not (count := count_plain_attentions(variant.graph)):
+        return reroll(variant)
+    rolled = reroll(variant)
+    fused = rolled.attempt(FuseAttention()) or rolled
+    if rolled is not variant and _count_fused(fused.graph) < count and (other := variant.attempt(FuseAttention())):
+        return reroll(other) if _count_fused(other.graph) > _count_fused(fused.graph) else fused
+    return fused
+
+
+def _count_fused(region: Region) -> int:
+    """Returns how often the forward pass runs a fused attention."""
+    own = sum(op.primitive is attention_p and not op.source.is_backward for op in region.ops)
+    return own + sum(trips_of(op) * _count_fused(inner) for op in region.ops for inner in op.regions)

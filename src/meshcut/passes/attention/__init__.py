@@ -15,6 +15,6 @@ that reads the softmax, or its gradient, is proved by itself to be one of the fo
     fuse.py        the pass
 """
 
-from meshcut.passes.attention.fuse import FuseAttention, LeftAlone, left_alone
+from meshcut.passes.attention.fuse import FuseAttention, LeftAlone, count_plain_attentions, left_alone
 
-__all__ = ["FuseAttention", "LeftAlone", "left_alone"]
+__all__ = ["FuseAttention", "LeftAlone", "count_plain_attentions", "left_alone"]

@@ -28,12 +28,6 @@ class FuseAttention(Pass, frozen=True):
 
     activity = "fusing attention"
 
-    @staticmethod
-    def may_apply_to(graph: Region) -> bool:
-        """Returns quickly whether a graph has anything that looks like attention."""
-        index = Index(graph)
-        return any(_looks_like_attention(index, extent_of(index, seed)) for seed in find_seeds(index))
-
     def apply(self, graph: Region) -> None:
         fusion = _Fusion(graph)
         if not fusion.fused:
@@ -63,7 +57,7 @@ class LeftAlone(NamedTuple):
 
 def left_alone(graph: Region) -> list[LeftAlone]:
     """Returns the attentions that `FuseAttention` cannot fuse, with one entry for each line of code."""
-    if not FuseAttention.may_apply_to(graph):
+    if not count_plain_attentions(graph):
         return []
     fusion, found = _Fusion(graph.copy(), is_for_report=True), dict[Source, LeftAlone]()
     for seed, reason in fusion.reasons.items():
@@ -71,6 +65,13 @@ def left_alone(graph: Region) -> list[LeftAlone]:
             known = found.get(seed.source, LeftAlone(seed.source, reason, seed.results[0].type, 0))
             found[seed.source] = known._replace(trips=known.trips + fusion.index.trips(seed))
     return list(found.values())
+
+
+def count_plain_attentions(graph: Region) -> int:
+    """Returns quickly how often the forward pass runs something that looks like attention."""
+    index = Index(graph)
+    seeds = (seed for seed in find_seeds(index) if not seed.source.is_backward)
+    return sum(index.trips(seed) for seed in seeds if _looks_like_attention(index, extent_of(index, seed)))
 
 
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
