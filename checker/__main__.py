@@ -14,9 +14,10 @@ from checker.system import System
 
 def _campaign(args: argparse.Namespace) -> int:
     from checker.campaign import default_lanes, run_campaign
-    from checker.schedule import draw_scenarios
+    from checker.schedule import draw_for_a_bucket, draw_scenarios
 
-    scenarios = draw_scenarios(args.rounds, args.seed, args.only, args.layouts, args.engine)
+    draw = draw_for_a_bucket if args.bucket else draw_scenarios
+    scenarios = draw(args.rounds, args.seed, args.only, args.layouts, args.engine)
     verdict = run_campaign(_system(args), scenarios, args.out.resolve(), args.lanes or default_lanes())
     print(report.summary(verdict))
     return int(bool(verdict.violations))
@@ -90,6 +91,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--lanes", type=int, help="runs side by side; by default 3 for every 4 cores, up to 14")
     add("--only", type=lambda text: text.split(","), help="kinds of fault, or `combined`")
     add("--layouts", type=lambda text: text.split(","), help="some of those in schedule.py")
+    add("--bucket", action="store_true", help="keep every run in a bucket, on a MinIO of its own")
     add = command("soak", _soak, "Train without faults on twice as many busy workers as cores.", tested)
     add("--minutes", type=float, default=60)
     add("--cores", type=int, default=2)

@@ -128,4 +128,9 @@ KINDS = {
     "lose-etcd-majority": _ETCD_TROUBLE,
     "long-etcd-outage": HARMLESS,
     "outvote-etcd": _ETCD_TROUBLE,
+    "bucket-outage": Kind(Abort.MAY),  # A leader that cannot reach the log lets its standby try.
+    "slow-bucket": HARMLESS,
+    "lost-answers": HARMLESS,
+    "cut-from-bucket": Kind(Abort.MAY),
+    "replace-every-machine": _MACHINE_DIES,
 }

@@ -1,5 +1,6 @@
 """Watches a run from outside and writes down what it sees. It judges nothing, and needs only the standard library."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -7,6 +8,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -93,9 +95,11 @@ class Recorder:
         self.log = log
         self.events: list[Line] = []
         self.reading = threading.RLock()
-        self._files = [EventFile(run_dir / "events.jsonl") for run_dir in run_dirs]
+        self.temporary_folders: list[Path] = []
+        """For a run in a bucket, where each command makes a directory for its machine's events."""
+        self._files = {run_dir: EventFile(run_dir / "events.jsonl") for run_dir in run_dirs}
         if not history:
-            for file in self._files:
+            for file in self._files.values():
                 file.new_lines()
         self._is_local = is_local
         self._seen: set[int] = set()
@@ -120,7 +124,11 @@ class Recorder:
 
     def read_events(self) -> None:
         with self.reading:
-            for text in [text for file in self._files for text in file.new_lines()]:
+            for folder in self.temporary_folders:
+                with contextlib.suppress(OSError):
+                    for found in folder.glob("meshcut-events-*"):
+                        self._files.setdefault(found, EventFile(found / "events.jsonl"))
+            for text in [text for file in self._files.values() for text in file.new_lines()]:
                 if hash(text) not in self._seen:
                     self._seen.add(hash(text))
                     self._note(text)
@@ -157,8 +165,13 @@ class Recorder:
 
 def record_history(log: Log, host: str, run_dir: Path) -> None:
     """Records which lines of a finished run's events.jsonl a plain JSON parser rejects."""
-    rejected = []
-    for text in (run_dir / "events.jsonl").read_bytes().splitlines():
+    record_lines(log, host, (run_dir / "events.jsonl").read_bytes())
+
+
+def record_lines(log: Log, host: str, history: bytes, may_repeat: bool = True) -> None:
+    counts = Counter(history.splitlines())
+    rejected = [f"twice: {text[:80]!r}" for text, count in counts.items() if count > 1 and not may_repeat]
+    for text in history.splitlines():
         try:
             json.loads(text.decode())
         except ValueError:

@@ -1,7 +1,9 @@
 """Drives one run through its faults. It runs as the first process of namespaces of its own, which end with it."""
 
 import contextlib
+import dataclasses
 import json
+import os
 import signal
 import sys
 import threading
@@ -15,7 +17,7 @@ from checker.faults.processes import stop
 from checker.kinds import KINDS, Abort, Victims
 from checker.lab.cluster import PATIENCE_S, Cluster, Stuck
 from checker.lab.shell import run
-from checker.recorder import record_history
+from checker.recorder import record_history, record_lines
 from checker.schedule import LAYOUTS, Move, Scenario
 from checker.system import System
 
@@ -136,7 +138,9 @@ def _finish(cluster: Cluster) -> None:
     cluster.wait(lambda: not any(machine.is_up for machine in last), 10)
     if not cluster.etcd:
         cluster.export()
-    for machine in last:
+    if cluster.store:
+        record_lines(cluster.log, "the bucket", cluster.store.history(), may_repeat=False)
+    for machine in () if cluster.store else last:
         record_history(cluster.log, machine.name, machine.run_dir)
 
 
@@ -164,9 +168,12 @@ def main(out: Path) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)  # If it came to us ignored, commands would inherit that.
     order = json.loads((out / "scenario.json").read_text())
     system, scenario = System(**order["system"]), Scenario(**order["scenario"])
+    for name in [name for name in os.environ if name.startswith("AWS_")]:  # Only the lab's store may be reached.
+        del os.environ[name]
     (scratch := out / "lab").mkdir()
     run("mount", "-t", "tmpfs", "lab", scratch)
-    play(Cluster(system, scenario.workload, LAYOUTS[scenario.layout], scratch, out, scenario.name), scenario.moves)
+    layout = dataclasses.replace(LAYOUTS[scenario.layout], bucket=scenario.in_bucket)
+    play(Cluster(system, scenario.workload, layout, scratch, out, scenario.name), scenario.moves)
 
 
 if __name__ == "__main__":

@@ -86,6 +86,9 @@ REWRITE_FAULTS = ["kill-worker", "pause-worker", "cut-data-link", "flip-bit", "k
 """These strike each rewritten plan."""
 MOVE_FAULTS = ["slow-machine"]
 """Ranks move only once in a while, so each of these has a run to itself."""
+BUCKET_FAULTS = ["bucket-outage", "slow-bucket", "lost-answers", "cut-from-bucket", "replace-every-machine"]
+NOT_ON_A_BUCKET = {"full-disk", "failing-disk", "stuck-disk", "stalled-save", *READ_FAULTS, *DIRECTORY_FAULTS}
+"""These aim at the shards on a machine's disk, or at its run directory."""
 
 Move = list[str]
 """One fault, or two: the second strikes while the run recovers from the first, or lives with it."""
@@ -96,6 +99,7 @@ class Scenario:
     name: str
     layout: str
     moves: list[Move]
+    in_bucket: bool = False
 
     @property
     def workload(self) -> Workload:
@@ -159,15 +163,32 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-passing", outages, passing)
     racks = random.Random(f"{seed}-racks")
     scenarios += _in_runs(str(seed), _draw_singles(RACK_FAULTS, rounds, only, racked, racks), racks)
+    if "stall-shared" in stalling:
+        scenarios += _draw_bucket_faults(seed, rounds, only)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
-    scenarios = _for_engine(scenarios, engine)
+    scenarios = _without(NOT_ON_ENGINE[engine], scenarios)
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
 
 
-def _for_engine(scenarios: list[Scenario], engine: str) -> list[Scenario]:
-    """Leaves out the moves that cannot strike this engine, and the runs that then have none."""
-    kept = [replace(each, moves=list(filter(NOT_ON_ENGINE[engine].isdisjoint, each.moves))) for each in scenarios]
+def draw_for_a_bucket(
+    rounds: int, seed: int, only: list[str] | None, layouts: list[str] | None, engine: str = "native"
+) -> list[Scenario]:
+    """Draws the faults of the layouts that have one run directory, and puts that in a bucket."""
+    shared = [name for name in layouts or LAYOUTS if not LAYOUTS[name].local_disks]
+    scenarios = _without(NOT_ON_A_BUCKET, draw_scenarios(rounds, seed, only, shared, engine))
+    return [replace(scenario, in_bucket=True) for scenario in scenarios]
+
+
+def _draw_bucket_faults(seed: int, rounds: int, only: list[str] | None) -> list[Scenario]:
+    moves = [[kind] for kind in BUCKET_FAULTS if not only or kind in only] * rounds
+    runs = _in_runs(f"{seed}-bucket", {"stall-shared": moves}, random.Random(f"{seed}-bucket"))
+    return [replace(scenario, in_bucket=True) for scenario in runs]
+
+
+def _without(kinds: set[str], scenarios: list[Scenario]) -> list[Scenario]:
+    """Leaves out the moves that have any of these faults, and the runs that then have none."""
+    kept = [replace(each, moves=list(filter(kinds.isdisjoint, each.moves))) for each in scenarios]
     return [scenario for scenario in kept if scenario.moves]
 
 

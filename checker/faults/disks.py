@@ -7,7 +7,17 @@ from collections.abc import Callable
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, local_disks, on_machine, trapped
+from checker.faults.injection import (
+    Missed,
+    Strike,
+    any_machine,
+    any_worker,
+    fault,
+    local_disks,
+    on_machine,
+    trapped,
+    trapped_in_save,
+)
 from checker.lab import shim
 from checker.lab.cluster import PATIENCE_S, Cluster, Layout, Stuck
 from checker.lab.disks import Disk
@@ -113,7 +123,7 @@ def power_loss_everywhere(cluster: Cluster):
         strike.time = time.time()
     elif cluster.random.random() < 0.5:
         worker = any_worker(cluster)
-        strike.time = trapped(cluster, worker.machine, worker.pid, shim.SYNC, SIGSTOP)
+        strike.time = trapped_in_save(cluster, worker, SIGSTOP)
     else:
         cluster.await_commits(1)
         strike.time = time.time()
@@ -248,7 +258,8 @@ def damage_every_copy(cluster: Cluster):
         machine.freeze()
     for machine in cluster.machines:
         machine.kill()
-    intact = {path: path.read_bytes() for disk in cluster.disks for path in _shards(disk, name)}
+    files = [path for disk in cluster.disks for path in _shards(disk, name)]
+    intact = {path: path.read_bytes() for path in (cluster.store.shards(name) if cluster.store else files)}
     _spoil(cluster, intact, spoil)
     cluster.start_what_is_down()
     since = cluster.mark()

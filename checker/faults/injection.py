@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from checker.lab import shim
 from checker.lab.cluster import Cluster, Layout, Worker
 from checker.lab.machines import Machine
 from checker.record import Line
@@ -70,6 +71,20 @@ def on_machine(cluster: Cluster, machine: Machine) -> Strike:
 def trapped(cluster: Cluster, machine: Machine, pid: int, call: int, action: int, ports: range = range(1)) -> float:
     """Act on a process at one of its next few system calls of some kind, and return the time."""
     sprung = machine.controls.trap(pid, call, action, cluster.random.randrange(6), ports)
+    if sprung is None:
+        raise Missed
+    return sprung
+
+
+def trapped_in_save(cluster: Cluster, worker: Worker, signal: int) -> float:
+    """Signal a worker while it makes its shard durable, and return the time."""
+    if cluster.store:
+        return trapped_in_upload(cluster, worker.machine, f"rank-{worker.rank:05}", worker.pid, signal)
+    return trapped(cluster, worker.machine, worker.pid, shim.SYNC, signal)
+
+
+def trapped_in_upload(cluster: Cluster, machine: Machine, name: str, pid: int, signal: int) -> float:
+    sprung = cluster.store.trap(machine, name, pid, signal, cluster.random)
     if sprung is None:
         raise Missed
     return sprung

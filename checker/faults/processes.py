@@ -13,6 +13,8 @@ from checker.faults.injection import (
     on_machine,
     several_machines,
     trapped,
+    trapped_in_save,
+    trapped_in_upload,
 )
 from checker.lab import shim, threads
 from checker.lab.cluster import DATA_PORTS, ETCD_PORTS, PATIENCE_S, Cluster, Stuck, Worker
@@ -34,7 +36,7 @@ def kill_worker(cluster: Cluster):
 @fault("kill-worker-in-save")
 def kill_worker_in_save(cluster: Cluster):
     worker = any_worker(cluster)
-    killed = trapped(cluster, worker.machine, worker.pid, shim.SYNC, SIGKILL)
+    killed = trapped_in_save(cluster, worker, SIGKILL)
     yield Strike(ranks=[worker.rank], time=killed, lasts=False)
 
 
@@ -223,7 +225,8 @@ def standby_with_other_flags(cluster: Cluster):
 def clock_jump(cluster: Cluster):
     machine = cluster.random.choice([cluster.leader(), any_machine(cluster)])
     offset_s = cluster.random.choice([-DAY_S, DAY_S])
-    strike = Strike([machine], survivable=True, details={"offset_s": offset_s})
+    # A store refuses requests that are signed with a wrong time, so there the commits must wait for the clock.
+    strike = Strike([machine], survivable=not cluster.store, details={"offset_s": offset_s})
     machine.controls.clock_offset_s = offset_s
     yield strike
     machine.controls.clock_offset_s = 0
@@ -250,6 +253,8 @@ def _signal_role(cluster: Cluster, role: str, machine: Machine, number: int) -> 
 
 def _signal_in_commit(cluster: Cluster, leader: Machine, number: int) -> float:
     pid = cluster.pid_of("coordinator", leader)
+    if cluster.store:
+        return trapped_in_upload(cluster, leader, "/log/", pid, number)
     return trapped(cluster, leader, pid, shim.SEND if cluster.etcd else shim.LOG_SYNC, number, ETCD_PORTS)
 
 

@@ -1,5 +1,6 @@
 """A running job on the lab's machines, as its operator sees it: through commands and events."""
 
+import os
 import random
 import secrets
 import threading
@@ -12,6 +13,7 @@ from checker import processes
 from checker.lab import network, shim
 from checker.lab.disks import Disk
 from checker.lab.machines import Machine
+from checker.lab.store import RUN_URL, Store
 from checker.record import Line, Log
 from checker.recorder import Command, Recorder, record_export
 from checker.system import System, Workload
@@ -41,6 +43,8 @@ class Layout:
     coordinators: int = 2
     racks: str = ""
     """A letter for each machine's failure domain. Such a run is no rehearsal, and keeps all its commits for good."""
+    bucket: bool = False
+    """Whether the run is in a bucket. A machine's disk then holds only its temporary files."""
 
 
 @dataclass(frozen=True)
@@ -67,11 +71,16 @@ class Cluster:
         self._secret.write_text(secrets.token_hex(32))
         self.witness = Witness(self.log, self._secret.read_text())
         network.become_router()
-        shared = None if layout.local_disks else Disk(scratch / "shared", layout.disk_bytes)
+        shared = None if layout.local_disks or layout.bucket else Disk(scratch / "shared", layout.disk_bytes)
         self.machines = [self._machine(f"m{n}", 1 + n, shared) for n in range(layout.machines + layout.spares)]
         self.coordinators = self.machines[: layout.coordinators]
         self.etcd = [self._machine(f"e{n}", 101 + n, None) for n in range(3 * layout.local_disks)]
         self.recorder = Recorder(self.log, list({machine.run_dir for machine in self.machines}))
+        self.store = Store(scratch / "store", self.machines) if layout.bucket else None
+        if self.store:
+            os.environ.update(self.store.environment)
+            self._environment |= self.store.environment
+            self.recorder.temporary_folders = [disk.path for disk in self.disks]
 
     def start(self, machine: Machine, *flags: str) -> None:
         if not machine.is_up:
@@ -79,7 +88,8 @@ class Cluster:
 
     def launch(self, machine: Machine, *flags: str) -> Command:
         argv = [*self.system.command, *self._arguments(machine), *flags]
-        return machine.start(argv, self.log, self._out, self._environment)
+        temporary = {"TMPDIR": str(machine.disk.path)} if self.store else {}
+        return machine.start(argv, self.log, self._out, self._environment | temporary)
 
     def start_what_is_down(self) -> None:
         for machine in (*self.etcd, *self.machines):
@@ -91,7 +101,7 @@ class Cluster:
             (run_dir := self.scratch / "reader").mkdir(exist_ok=True)
             flags = [*self._etcd_flags(), f"--secret-file={self._secret}"]
         else:
-            run_dir, flags = self.machines[0].run_dir, []
+            run_dir, flags = RUN_URL if self.store else self.machines[0].run_dir, []
         flags += [] if step is None else ["--step", str(step)]
         command = [*self.system.command, "export", str(run_dir)]
         record_export(self.log, lambda path: [*command, str(path), *flags], env=self.system.environment())
@@ -157,7 +167,8 @@ class Cluster:
             members = _addresses(self.etcd, ETCD_PORTS)
             flags = [f"--members={members}", f"--me={_addresses([machine], ETCD_PORTS)}"]
             return ["etcd", str(machine.run_dir), *flags, f"--secret-file={self._secret}"]
-        common = [f"--run-dir={machine.run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
+        run_dir = RUN_URL if self.store else machine.run_dir
+        common = [f"--run-dir={run_dir}", f"--machine={machine.name}", f"--engine={self.system.engine}"]
         train = ["train", *self.workload.arguments(), *self.system.train_flags(self.workload), "--json"]
         train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
         if self.layout.stall_limit_s:

@@ -15,7 +15,7 @@ needs_etcd = pytest.mark.needs("etcd")
 needs_slurm = pytest.mark.needs("munged", "slurmctld", "slurmd", "sbatch")
 needs_namespaces = pytest.mark.needs("unshare", "nsenter", "ip", "nft", "network namespaces")
 needs_checker = pytest.mark.needs(
-    "etcd", "ip", "mkfs.ext4", "mount", "nft", "nsenter", "tc", "unshare", *machine.PRIVILEGES
+    "etcd", "ip", "minio", "mkfs.ext4", "mount", "nft", "nsenter", "tc", "unshare", *machine.PRIVILEGES
 )
 
 _NO_PACKAGE = "needs system packages"
