@@ -22,6 +22,7 @@ from meshcut.deploy.etcd import supervisor, wal
 from meshcut.deploy.etcd.data_dir import DataDir
 from meshcut.deploy.etcd.log_comparison import serving_log_end
 from meshcut.deploy.etcd.members import Members, has_majority
+from meshcut.deploy.etcd.moving import Origin, first_to_move
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
 from meshcut.rpc.trust import TRUST_VARIABLE
@@ -642,3 +643,28 @@ def test_a_killed_member_of_the_trial_cluster_is_started_again(cluster, tmp_path
         os.kill(killed := process_of(0), signal.SIGKILL)
         eventually(lambda: process_of(0) not in (None, killed))
         cluster.wait_for(0)
+
+
+def test_a_cluster_moves_to_new_addresses_although_one_disk_is_old(cluster, tmp_path):
+    log = start_run(tmp_path, small_schema(), etcd=cluster.settings())
+    log.commit(1, CHECKSUMS, keep=None)
+    cluster.wait_for(2)
+    cluster.kill(2)
+    log.commit(2, CHECKSUMS, keep=None)
+    cluster.kill(0, 1)
+    addresses = tuple(address._replace(host="127.0.0.2") for address in cluster.members.addresses)
+    cluster.members = Members(addresses, cluster.secret_file)
+    for _ in range(2):  # The second time, each disk must count as its member's own.
+        with supervised(cluster, 0, 1, 2):
+            cluster.wait_for(0, 1, 2)
+            assert all(steps(tmp_path, cluster.settings(index)) == [1, 2] for index in range(3))
+
+
+def test_a_cluster_moves_only_with_every_voters_own_disk():
+    def first(*writers, voters=3, histories=(7, 7, 7)):
+        ends = [wal.LogEnd(2, 9 - at, voters, history=history) for at, history in enumerate(histories)]
+        return first_to_move({at: writer and Origin(writer, ends[at]) for at, writer in enumerate(writers)}, "xyz")
+
+    assert (first("a", "b", "c"), first("x", "b", "c"), first("a", "b", "c", histories=(0, 7, 7))) == (0, 0, 1)
+    assert first("a", "a", "c") is first("a", None, "c") is first("y", "x", "c") is None
+    assert first("a", "b", "c", voters=5) is first("a", "b", "c", histories=(7, 7, 8)) is None

@@ -185,7 +185,7 @@ def test_a_directory_that_is_copied_to_a_bucket_opens_there(bucket, tmp_path):
 
 
 def test_a_run_is_in_use_just_while_its_lease_is_renewed(bucket, monkeypatch):
-    monkeypatch.setattr(leases, "RENEW_EVERY_S", 0.1)
+    monkeypatch.setattr(leases, "RENEW_EVERY_S", 0.5)
     storage = checkpoint.storage_of(bucket)
     for first, second in itertools.product((False, True), repeat=2):
         refusal = contextlib.nullcontext() if first and second else pytest.raises(BadInput, match="is in use")
@@ -196,6 +196,8 @@ def test_a_run_is_in_use_just_while_its_lease_is_renewed(bucket, monkeypatch):
     subprocess.run([sys.executable, "-c", killed], check=True)
     monkeypatch.setattr(leases, "WATCH_S", 1000)
     assert Bucket(bucket).walk() and not storage.is_live()
+    with storage.lock(shared=False):
+        assert len(Bucket(bucket).walk()) == 1
     monkeypatch.setattr(leases, "WATCH_S", 0.3)
     Bucket(bucket).write("leases/train-elsewhere", b"{}")
     with storage.lock(shared=False):

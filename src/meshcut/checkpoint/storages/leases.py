@@ -9,6 +9,7 @@ lease that is wrongly taken for dead costs no commit.
 """
 
 import contextlib
+import math
 import os
 import secrets
 import threading
@@ -89,32 +90,37 @@ class Leases:
 
     def __init__(self, folder: Bucket) -> None:
         self._folder = folder
-        self._dead: dict[str, Found] = {}
+        self._first_seen: dict[tuple[str, Found], float] = {}
+        self._dead: list[str] = []
 
     @contextlib.contextmanager
     def training(self, shared: bool) -> Iterator[None]:
         """Holds a command's lease, or raises BadInput. It looks for rivals after writing, so no two both miss."""
         with contextlib.closing(Lease(self._folder, "standby" if shared else "train")) as lease:
             lease.take()
-            if self.is_any_live(("train",) if shared else ("train", "standby"), but=lease.name):
+            if self.is_any_live(("train",) if shared else ("train", "standby"), lease.name, is_final=True):
                 raise in_use(self._folder.url.rpartition("/")[0])
-            while self._dead:
-                self._folder.delete(self._dead.popitem()[0])
+            for name in self._dead:
+                self._folder.delete(name)
             yield
 
-    def is_any_live(self, kinds: tuple[str, ...] = ("train", "standby"), but: str = "") -> bool:
-        """Returns whether any lease of these kinds is being renewed."""
-        listed = self._folder.walk().items() - self._dead.items()
-        watched = {name: found for name, found in listed if name.startswith(kinds) and name != but}
-        doubtful = {name for name in watched if not self._holder(name).has_ended}
-        deadline = time.monotonic() + WATCH_S
-        while doubtful and time.monotonic() < deadline:
+    def is_any_live(self, kinds: tuple[str, ...] = ("train", "standby"), but: str = "", is_final: bool = False) -> bool:
+        """Returns whether any lease of these kinds is being renewed.
+
+        It waits for about one renewal. A look that `is_final` also waits until `WATCH_S` after the first sight of each.
+        """
+        listed = self._folder.walk().items()
+        watched = {each for each in listed if each[0].startswith(kinds) and each[0] != but}
+        for name, found in watched - self._first_seen.keys():
+            self._first_seen[name, found] = -math.inf if self._holder(name).has_ended else time.monotonic()
+        patience_s = WATCH_S if is_final else WATCH_S / 2
+        while any(time.monotonic() < self._first_seen[each] + patience_s for each in watched):
             time.sleep(RENEW_EVERY_S / 10)
             now = self._folder.walk()
-            doubtful &= now.keys()
-            if any(now[name] != watched[name] for name in doubtful):
+            watched = {each for each in watched if each[0] in now}
+            if watched - now.items():
                 return True
-        self._dead |= watched
+        self._dead = [name for name, _ in watched]
         return False
 
     def pin(self) -> Lease:

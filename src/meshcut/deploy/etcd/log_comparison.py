@@ -32,11 +32,13 @@ import msgspec
 from meshcut.checkpoint.etcd.certificates import TlsFiles
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
 from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.deploy.etcd.moving import Origin
 from meshcut.deploy.etcd.wal import LogEnd
 from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
 
 _LOG_END_PATH = "/meshcut/log-end"
+_ORIGIN_PATH = "/meshcut/origin"
 _FOUNDER_PATH = "/meshcut/founder/"
 _APPROVAL_PATH = "/meshcut/approval/"
 MAX_CONNECTIONS = 64
@@ -60,7 +62,9 @@ class _BoundedServer(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[str] | None) -> Iterator[set[str]]:
+def serving_log_end(
+    end: LogEnd, address: Address, tls: TlsFiles, founders: set[str] | None, origin: Origin | None = None
+) -> Iterator[set[str]]:
     """Tells other members where this one's log ends while the block lasts, and yields the names of those that approve.
 
     It listens on the port that etcd will take, so an answer also proves that this member's etcd is not running.
@@ -81,12 +85,13 @@ def serving_log_end(end: LogEnd, address: Address, tls: TlsFiles, founders: set[
                 founders.add(self.path.rpartition("/")[2])
             elif _APPROVAL_PATH in self.path:
                 approvers.add(self.path.rpartition("/")[2])
-            elif not self.path.endswith(_LOG_END_PATH):
+            elif not self.path.endswith((_LOG_END_PATH, _ORIGIN_PATH)):
                 return self.send_error(503, "This member is waiting for the others")
             self.rfile.read(len(b"{}"))  # Closing with the request unread would reset the connection.
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(msgspec.json.encode({"header": end._asdict()}))
+            told = {"origin": origin} if self.path.endswith(_ORIGIN_PATH) else end._asdict()
+            self.wfile.write(msgspec.json.encode({"header": told}))
 
         def log_message(self, *_: object) -> None:
             pass
@@ -112,6 +117,14 @@ def ask_log_end(member: EtcdCluster) -> LogEnd | None:
     try:
         return LogEnd(**member.call(_LOG_END_PATH, {}).header)
     except (LogUnavailable, TypeError):
+        return None
+
+
+def ask_origin(member: EtcdCluster) -> Origin | None:
+    """Returns whose log another waiting member has on its disk, if any."""
+    try:
+        return msgspec.convert(member.call(_ORIGIN_PATH, {}).header.get("origin"), Origin)
+    except (LogUnavailable, msgspec.ValidationError):
         return None
 
 

@@ -29,8 +29,10 @@ journal/etcd.md explains why etcd's own tools do not suffice for the second.
 import base64
 import contextlib
 import functools
+import re
 import shutil
 import socket
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
@@ -43,7 +45,8 @@ from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.deploy.etcd import turns, wal
 from meshcut.deploy.etcd.data_dir import DataDir
-from meshcut.deploy.etcd.log_comparison import approve, ask_log_end, greet_founder, serving_log_end
+from meshcut.deploy.etcd.log_comparison import approve, ask_log_end, ask_origin, greet_founder, serving_log_end
+from meshcut.deploy.etcd.moving import Origin, first_to_move, is_moving
 from meshcut.deploy.etcd.wal import GIVEN_UP, NO_LOG, LogEnd
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
@@ -60,6 +63,7 @@ _NO_DATA = (
     "If none has ever had data, start all of them with --new."
 )
 _REBUILDS = "Too few members have data to form a majority. This one has every commit, and the others will join it."
+_MOVES = "The cluster has moved to new addresses. This member has every commit, and the others will join it."
 _LEFT_OUT = (
     "The others have founded a new cluster, which lacks this member's runs. This member keeps its log, and they will "
     "stop and join it once every member is up."
@@ -77,7 +81,8 @@ _UNREADABLE = (
 )
 _NOT_ITS_OWN = (
     "This directory holds the data of the member at {writer}, and not that of {me}, so it counts as empty. If the "
-    "directories or the addresses are mixed up, stop this member, and give the --members and --me that it had before."
+    "directories or the addresses are mixed up, stop this member, and give the --members and --me that it had before. "
+    "If the whole cluster has moved, start every member on its own disk."
 )
 _MAYBE_OLD = (
     "There is no majority, and this member's disk might be old, so it waits for the others. "
@@ -118,7 +123,9 @@ class Members:
         if wal.is_unreadable(data_dir) and not data.is_rejoining():
             say(_UNREADABLE)
         self.check_data(data_dir)
-        if (writer := wal.writer_url(data_dir)) not in (None, self._peer_url(me)):
+        writer = wal.writer_url(data_dir)
+        origin = Origin(writer, data.log_end()) if writer and has_log else None
+        if writer not in (None, self._peer_url(me)):
             has_log = False
             say(_NOT_ITS_OWN.format(writer=writer, me=self._peer_url(me)))
         say = functools.cache(say)  # Each thing is said once, however long this member waits.
@@ -128,7 +135,7 @@ class Members:
             end = self.log_end(data)
             if end.exists and not has_log:
                 end = NO_LOG
-            with serving_log_end(end, listen_address(me), self.tls, founders) as approvers:
+            with serving_log_end(end, listen_address(me), self.tls, founders, origin) as approvers:
                 while True:
                     if has_majority(cluster):
                         with contextlib.suppress(LogUnavailable):
@@ -137,6 +144,8 @@ class Members:
                             say(_LEFT_OUT)
                     elif founders and self._may_found(me, founders, may_have_data):
                         return self.command(me, data_dir)
+                    elif origin and self._moves_first(me, origin):
+                        return self._rebuild(me, data, say, _MOVES)
                     elif self._is_outnumbered(me, end):
                         say(_OUTNUMBERED)
                         has_log = False
@@ -146,7 +155,7 @@ class Members:
                     else:
                         say(_MAYBE_OLD if end.exists else _NO_DATA)
                     time.sleep(0.3)
-            founders = None  # There is a cluster already.
+            founders = origin = None  # There is a cluster already.
             with contextlib.suppress(LogUnavailable):
                 if command := self._rejoin(cluster, me, data, say):
                     return command
@@ -181,11 +190,12 @@ class Members:
         After a rebuild, it first makes voters of those that are still out, as soon as the rest are a majority of all.
         """
         cluster = self.client([me])
+        if is_moving(listed := cluster.call("/cluster/member/list", {}).members, self._peer_urls):
+            cluster.call("/cluster/member/update", {"ID": listed[0].id, "peerURLs": [self._peer_url(me)]})
         if not self._takes_turns or not (turn := turns.held_by(cluster, member_name(me))):
             return
-        listed = cluster.call("/cluster/member/list", {}).members
         if len(listed) > len(self.addresses) // 2:
-            for url in set(map(self._peer_url, self.addresses)) - {url for each in listed for url in each.peer_urls}:
+            for url in self._peer_urls - {url for each in listed for url in each.peer_urls}:
                 cluster.call("/cluster/member/add", {"peerURLs": [url]})
         turns.end(cluster, turn)
 
@@ -239,7 +249,8 @@ class Members:
             "log-level": "error",
         }
         if self.credentials:
-            flags["experimental-peer-skip-client-san-verification"] = "true"  # A peer may call from another address.
+            stage = "experimental-" * (_version_of(program) < (3, 6))
+            flags[f"{stage}peer-skip-client-san-verification"] = "true"  # A peer may call from another address.
             for prefix in ("", "peer-"):
                 flags[f"{prefix}client-cert-auth"] = "true"
                 flags[f"{prefix}trusted-ca-file"] = self.tls.ca
@@ -283,9 +294,18 @@ class Members:
             return None
         if data.is_rejoining() and not end.voters:
             return None  # Its log does not yet reach the entry that added it.
+        return self._rebuild(me, data, say, _REBUILDS)
+
+    def _moves_first(self, me: Address, origin: Origin) -> bool:
+        if origin.writer in self._peer_urls and origin.end.voters > 1:
+            return False
+        origins = {at: origin if at == me else ask_origin(self.client([at])) for at in self.addresses}
+        return first_to_move(origins, self._peer_urls) == me
+
+    def _rebuild(self, me: Address, data: DataDir, say: Callable[[str], None], news: str) -> list[str]:
         if not wal.mark_all_committed(data.path):
             return self._start_from_disk(me, data)  # etcd mends the torn record, and is then stopped again.
-        say(_REBUILDS)
+        say(news)
         return [*self._start_from_disk(me, data), "--force-new-cluster"]
 
     def _approve(self, me: Address, ends: dict[Address, LogEnd]) -> None:
@@ -385,6 +405,8 @@ class Members:
                 "may be its only copy. A cluster cannot be grown with --new. To use this data, give the --members that "
                 "it had before. To join the others without it, name an empty directory."
             )
+        if is_moving(listed.members, self._peer_urls):
+            return None
         if self._takes_turns and (holder := turns.take(cluster, member_name(me))) != member_name(me):
             say(f"Members rejoin one at a time, and this one waits for {holder}. Start that one if it is down.")
             return None
@@ -399,11 +421,21 @@ class Members:
         urls = {url for member in added.members for url in member.peer_urls}
         return self.command(me, data.path, [peer for peer in self.addresses if self._peer_url(peer) in urls])
 
+    @property
+    def _peer_urls(self) -> set[str]:
+        return set(map(self._peer_url, self.addresses))
+
     def _url(self, address: Address) -> str:
         return f"{'https' if self.credentials else 'http'}://{address}"
 
     def _peer_url(self, address: Address) -> str:
         return self._url(address._replace(port=address.port + 1))
+
+
+@functools.cache
+def _version_of(program: str) -> tuple[int, ...]:
+    said = subprocess.run([program, "--version"], capture_output=True, errors="replace").stdout
+    return tuple(map(int, found.groups())) if (found := re.search(r"(\d+)\.(\d+)", said)) else ()
 
 
 def has_majority(cluster: EtcdCluster) -> bool:

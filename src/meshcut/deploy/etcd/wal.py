@@ -27,7 +27,7 @@ _KINDS = _KIND_METADATA, _KIND_ENTRY, _KIND_STATE, _KIND_CHECKSUM_SO_FAR, _KIND_
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _TYPE_MEMBERSHIP_CHANGE = 1
 _CHANGE_ACTION, _CHANGE_MEMBER, _CHANGE_DETAILS = 2, 3, 4
-_ACTION_ADD, _ACTION_REMOVE = 0, 1
+_ACTION_ADD, _ACTION_REMOVE, _ACTION_UPDATE = 0, 1, 2
 _STATE_TERM, _STATE_COMMIT = 1, 3
 _METADATA_MEMBER, _METADATA_CLUSTER = 1, 2
 # And these are from snappb.Snapshot, and raftpb.Snapshot and SnapshotMetadata.
@@ -272,7 +272,11 @@ def _membership(data_dir: Path) -> tuple[int | None, list[dict[int, Any]]]:
                 entries[entry.get(_ENTRY_INDEX, 0)] = entry[_ENTRY_DATA] if is_change else None
     covered = snapshot_end(data_dir).position
     later = (_fields(data) for position, data in entries.items() if data and covered < position <= committed)
-    return me, [*_members_in_snapshot(data_dir), *later]
+    changes = [*_members_in_snapshot(data_dir), *later]
+    moves = {each[_CHANGE_MEMBER]: each for each in changes if each.get(_CHANGE_ACTION) == _ACTION_UPDATE}
+    for change in (each for each in changes if each[_CHANGE_MEMBER] in moves):  # As if it had always been there.
+        change[_CHANGE_DETAILS] = moves[change[_CHANGE_MEMBER]][_CHANGE_DETAILS]
+    return me, changes
 
 
 def _members_in_snapshot(data_dir: Path) -> Iterator[dict[int, Any]]:

@@ -36,7 +36,7 @@ _ERRAND_NAME = "meshcut-nodes-for-"
 _FILTERS = ("SQUEUE_", "SINFO_", "SCANCEL_")
 """Variables with these prefixes hold a user's own filters and formats."""
 _RUNNING_STATES = ("RUNNING", "CONFIGURING", "RESIZING", "SIGNALING", "STOPPED", "SUSPENDED")
-_UP_STATE = re.compile(r"(idle|mixed|allocated|completing|planned|reserved|maint)[-+~#%!$@^]*")
+_UP_STATE = re.compile(r"(idle|mixed|allocated|completing|planned|reserved|maint|blocked|degraded)[-+~#%!$@^?]*")
 """The states, as sinfo spells them, of a node that will take jobs with nobody's help. A `*` marks a silent one."""
 
 
@@ -93,9 +93,10 @@ class Request:
         """The user's own choice of nodes, which Meshcut never changes."""
         return self.option("--nodelist", "-w") or self.option("--nodefile", "-F")
 
-    def option(self, long: str, short: str) -> str:
+    def option(self, long: str, short: str = "") -> str:
         """Returns the value that the user has given one of sbatch's options, or else an empty string."""
-        return ["", *re.findall(rf"(?:^|\s)(?:{long}[= ]|{short})\s*(\S+)", " ".join(self.sbatch_options))][-1]
+        spellings = "|".join(filter(None, (f"{long}[= ]", short)))
+        return ["", *re.findall(rf"(?:^|\s)(?:{spellings})\s*(\S+)", " ".join(self.sbatch_options))][-1]
 
 
 def job_name(run_dir: Path) -> str:
@@ -108,14 +109,18 @@ def job_name(run_dir: Path) -> str:
 def batch_script(request: Request) -> str:
     """Returns the text of the script to give to sbatch."""
     memory_mib = (request.workers_per_machine * request.process_bytes + NODE_OVERHEAD_BYTES) >> 20
+    # Slurm refuses these beside our own ways of asking for the same.
+    has_memory = any(map(request.option, ("--mem-per-cpu", "--mem-per-gpu")))
+    has_gpus = "gpu" in request.option("--gres") or request.option("--gpus", "-G") or request.option("--gpus-per-task")
+    asks_for_gpus = request.uses_gpus and not has_gpus
     options = [
         (f"--job-name={job_name(request.run_dir)}", ""),
         (f"--nodes={request.machines + request.spare_machines}", f"{request.spare_machines} of them spare"),
         *[(f"--nodelist={','.join(request.holders)}", "they hold the latest commit")] * bool(request.holders),
         ("--ntasks-per-node=1", "an agent, which starts the node's workers"),
         (f"--cpus-per-task={request.workers_per_machine * request.cpus_per_worker}", ""),
-        *[(f"--gpus-per-node={request.workers_per_machine}", "one for each worker")] * request.uses_gpus,
-        (f"--mem={memory_mib}M", "from the plan's bound on each worker"),
+        *[(f"--gpus-per-node={request.workers_per_machine}", "one for each worker")] * asks_for_gpus,
+        *[(f"--mem={memory_mib}M", "from the plan's bound on each worker")] * (not has_memory),
         ("--no-kill", "a node that fails is replaced by a spare"),
         ("--requeue", "after preemption, resume from the last commit"),
         (f"--signal=TERM@{request.warning_s}", "commit before the time limit"),
@@ -141,6 +146,7 @@ def batch_script(request: Request) -> str:
             "",
             "trap '' TERM  # Until Python has a handler for it.",
             f"cd {shlex.quote(os.getcwd())} || exit 2",
+            "export SLURM_EXPORT_ENV=ALL  # Otherwise srun would follow sbatch's --export.",
             *[f"export {TRUST_VARIABLE}=1"] * trusts_network(),
             *[f"export {REHEARSAL_VARIABLE}=1"] * is_rehearsal(),
             "# With `srun --no-kill`: `meshcut train` on two nodes (one stands by), `meshcut agent` on the others.",
@@ -238,7 +244,7 @@ def job_state(job: str) -> JobState | None:
     return JobState(
         restarts=int(restarts),
         is_running=is_running,
-        is_waiting=state in ("PENDING", "COMPLETING", "REQUEUED", "REQUEUE_HOLD"),
+        is_waiting=state in ("PENDING", "COMPLETING", "REQUEUED", "REQUEUE_HOLD", "EXPEDITING"),
         has_timed_out=reason == "TimeLimit",
         was_preempted=preempted_at not in ("N/A", "None"),
         may_be_requeued=requeue != "0",
