@@ -70,7 +70,7 @@ class Lockstep:
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
-        self._last_step: tuple[Any, ...] = ()
+        self._last_step = _Run((), None)
 
     def compare_run(self, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
         """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
@@ -83,8 +83,9 @@ class Lockstep:
         with job.original() if job.original else nullcontext() as original:
             compare = partial(self._compare, on_mesh, original=original)
             for step in range(steps):
-                self._last_step = (state, _batch(job.batch, step, bundle.batch))
-                (state, _), compared = compare(f"step {step + 1}", "step", *self._last_step)
+                arguments = state, _batch(job.batch, step, bundle.batch)
+                result, compared = compare(f"step {step + 1}", "step", *arguments)
+                self._last_step, state = _Run(arguments, result), result[0]
                 comparisons += compared
             if job.evaluate and job.eval_batch:
                 batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
@@ -108,7 +109,7 @@ class Lockstep:
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
-        return self._compare(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", *self._last_step)[1]
+        return self._judge(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", self._last_step)
 
     def _compare(
         self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, original: Original | None = None
@@ -117,9 +118,16 @@ class Lockstep:
 
         With an `original`, each leaf that it knows is compared with that as well.
         """
+        result = self._references[function](*arguments)
+        return result, self._judge(on_mesh, stage, function, _Run(arguments, result), original)
+
+    def _judge(
+        self, on_mesh: MeshCall, stage: str, function: str, reference: _Run, original: Original | None = None
+    ) -> list[Comparison]:
+        """Makes the call of `reference` on the mesh, and returns a comparison for each leaf."""
         logger.debug("Comparing %s", stage)
-        reference = self._references[function]
-        result, dtypes = reference(*arguments), reference.float_dtypes(*arguments)
+        arguments, result = reference
+        dtypes = self._references[function].float_dtypes(*arguments)
         got = on_mesh(_arrays(arguments), function)
         wanted, before = _arrays(result), self._state_before(function, arguments)
         expected = [
@@ -147,7 +155,7 @@ class Lockstep:
                 sample = rounding.movement(wanted[leaf], moved[leaf], before[leaf], moved_before[leaf])
                 noise[index] = max(noise[index], sample)
                 comparisons[index] = expected[index].compare(got[leaf], noise[index])
-        return result, comparisons
+        return comparisons
 
     def _rounded_differently(self, function: str, arguments: Any, dtypes: set[np.dtype]) -> Iterator[_Run]:
         """Yields runs on one device that differ from the reference's only in rounding."""
