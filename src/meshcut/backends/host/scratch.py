@@ -3,7 +3,6 @@
 The figures were measured (journal/worker-memory.md), and tests/backends/test_cpu_memory.py holds each to the kernel's.
 """
 
-import ctypes
 import functools
 import math
 import operator
@@ -16,17 +15,6 @@ from meshcut.jax_compat import SORTS_IN_PLACE
 from meshcut.sharding.mesh import prime_factors
 
 MIB = 1 << 20
-LARGE_BLOCK_BYTES = 64 << 10
-_M_MMAP_THRESHOLD = -3
-
-
-def unmap_when_freed() -> None:
-    """Makes glibc give every large block of this process a mapping of its own, which it unmaps when that is freed.
-
-    By default it raises that threshold up to 32 MiB, and each thread then keeps freed blocks that no bound counts.
-    """
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES)
 
 
 def scratch_bytes(module: ir.Module) -> int:

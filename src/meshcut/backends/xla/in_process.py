@@ -16,6 +16,7 @@ from jax.extend.core.primitives import convert_element_type_p
 from jax.extend.mlir import ir
 from jax.sharding import NamedSharding, PartitionSpec
 
+from meshcut import heap
 from meshcut.backends import lowering, xla_options
 from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
@@ -114,7 +115,7 @@ class InProcessBackend:
     def prepare_for_cap(self) -> None:
         """Keeps XLA's threads on CPUs from each holding on to freed scratch. It affects the whole process's malloc."""
         if platform_of(self.mesh) == "cpu":
-            scratch.unmap_when_freed()
+            heap.unmap_when_freed()
 
     def _compile(self, lowered: jax.stages.Lowered, platform_name: str, numerics: Numerics) -> jax.stages.Compiled:
         if platform_name != "cuda":

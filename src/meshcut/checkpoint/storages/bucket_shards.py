@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from meshcut import heap
 from meshcut.checkpoint.disk import Disk
 from meshcut.checkpoint.failures import SaveFailed
 from meshcut.checkpoint.log.entries import EntryStore
@@ -54,7 +55,8 @@ class BucketShards(Shards):
         return self.patiently(lambda: self.store.patience.outlast(attempt))
 
     def restore(self, *arguments: Any, **keywords: Any) -> Any:
-        return self.patiently(functools.partial(super().restore, *arguments, **keywords))
+        with heap.reusing_buffers():
+            return self.patiently(functools.partial(super().restore, *arguments, **keywords))
 
     def cpu_s(self) -> float:
         """Adds the time of the client's threads, which sign and send what this one hands them."""
