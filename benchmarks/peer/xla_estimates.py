@@ -4,6 +4,7 @@ import math
 import re
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import hlo_traffic
 from hlo_traffic import Instruction
@@ -12,6 +13,8 @@ SCHEDULER_LOG = {"TF_CPP_MIN_LOG_LEVEL": "0", "TF_CPP_VMODULE": "latency_hiding_
 """The environment in which the GPU compiler logs its own model of the time that each computation takes."""
 MATMUL_FLOPS_PER_S, ATTENTION_FLOPS_PER_S, MEMORY_BYTES_PER_S = 750e12, 500e12, 3e12
 """About the best that an H100 sustains in cuBLAS, in fused attention and from its memory. None is fitted to XLA."""
+LIBRARIES = {"matmuls_s": "__cublas", "attention_s": "__cudnn$fmha", "other_s": ""}
+MACHINE_DEVICES = 8
 
 
 def _total(hlo: str, own: Callable[[str, list[Instruction]], float]) -> float:
@@ -40,7 +43,12 @@ def gpu_seconds(hlo: str, log: str) -> float:
 
 
 def roofline_seconds(hlo: str) -> float:
-    """Returns a floor for an H100's step that owes nothing to XLA's model. Communication is taken to be free.
+    """Returns a floor for an H100's step that owes nothing to XLA's model. Communication is taken to be free."""
+    return sum(roofline_parts(hlo).values())
+
+
+def roofline_parts(hlo: str) -> dict[str, float]:
+    """Returns the floor's seconds in matmuls, in fused attention and in all other kernels.
 
     Each kernel takes as long as its flops or its memory traffic would at the peak rate, whichever is longer.
     """
@@ -56,7 +64,42 @@ def roofline_seconds(hlo: str) -> float:
         moved_bytes = sum(each.bytes() for each in (without_workspace, *kernel.operands))
         return max(_arithmetic_seconds(kernel), moved_bytes / MEMORY_BYTES_PER_S)
 
-    return _total(hlo, lambda name, body: 0 if name in fused else sum(map(seconds, body)))
+    def part_of(kernel: Instruction) -> str:
+        return next(part for part, library in LIBRARIES.items() if library in kernel.attributes)
+
+    def own(part: str, name: str, body: list[Instruction]) -> float:
+        return 0 if name in fused else sum(seconds(each) for each in body if part_of(each) == part)
+
+    return {part: _total(hlo, partial(own, part)) for part in LIBRARIES}
+
+
+def gpu_collectives(hlo: str, devices: int) -> dict[str, float]:
+    """Counts collectives, their groups, and what a device sends to other machines if each ring crosses once."""
+
+    def collectives(body: list[Instruction]) -> list[Instruction]:
+        return [each for each in body if _kind(each) in hlo_traffic.COLLECTIVES and not each.callees("calls")]
+
+    def leaving_bytes(collective: Instruction) -> float:
+        given = sum(each.bytes() for each in collective.operands)
+        if _kind(collective) == "collective-permute":
+            pairs = hlo_traffic.pairs_of(collective)
+            return given * sum(a // MACHINE_DEVICES != b // MACHINE_DEVICES for a, b in pairs) / devices
+        groups.add(group := hlo_traffic.first_group(collective, devices))
+        size, machines = len(group), len({device // MACHINE_DEVICES for device in group})
+        if machines == 1 or _kind(collective) == "all-to-all":
+            return given * (1 - 1 / machines)
+        return given * {"all-gather": size, "all-reduce": 2}.get(_kind(collective), 1) * (size - 1) * machines / size**2
+
+    groups: set[frozenset[int]] = set()
+    return {
+        "between_gb": _total(hlo, lambda _, body: sum(map(leaving_bytes, collectives(body)))) / 1e9,
+        "collectives": _total(hlo, lambda _, body: len(collectives(body))),
+        "groups": len(groups),
+    }
+
+
+def _kind(instruction: Instruction) -> str:
+    return instruction.opcode.removesuffix("-start")
 
 
 def _arithmetic_seconds(call: Instruction) -> float:
@@ -65,10 +108,10 @@ def _arithmetic_seconds(call: Instruction) -> float:
         terms = math.prod(_dims(call.operands[0])[int(dim)] for dim in summed)
         return 2 * terms * math.prod(_dims(call)) / MATMUL_FLOPS_PER_S
     if "__cudnn$fmha" in call.attributes:
-        # The causal mask halves each matmul. The forward pass has two, and the backward pass five.
-        batch, length, heads, features = _dims(call.operands[0])
-        matmuls = 5 if "Backward" in call.attributes else 2
-        return matmuls * batch * heads * length**2 * features / ATTENTION_FLOPS_PER_S
+        # A causal mask halves each matmul. The forward pass has two, and the backward pass five.
+        queries, keys = math.prod(_dims(call.operands[0])), _dims(call.operands[1])[1]
+        matmuls = (5 if "Backward" in call.attributes else 2) * (1 if "CAUSAL" in call.attributes else 2)
+        return matmuls * queries * keys / ATTENTION_FLOPS_PER_S
     return 0
 
 
@@ -114,7 +157,7 @@ def sent_bytes(hlo: str, devices: int) -> float:
     """Returns what one device sends in the compiled program, whose collectives the compiler may have changed."""
 
     def sent(computation: str, each: Instruction) -> float:
-        kind = each.opcode.removesuffix("-start")
+        kind = _kind(each)
         if kind not in hlo_traffic.COLLECTIVES:
             return 0
         result = each.users[0] if kind != each.opcode else each  # A start's own shape includes its operands.
