@@ -19,6 +19,7 @@ H100 = cuda.VisibleGpu("H100", (9, 0), 80 * 10**9)
 @pytest.fixture
 def driver(monkeypatch):
     monkeypatch.setattr(os, "environ", {"MESHCUT_TRUST_NETWORK": "1"})
+    monkeypatch.setattr(drivers, "os", SimpleNamespace(environ=os.environ, dup2=lambda *_: None))
     monkeypatch.setattr(cuda, "visible_gpus", lambda: [H100, H100])
     monkeypatch.setattr(AcceleratorPlatform, "check_machine", lambda *_: None)
     monkeypatch.setattr(jax_compat, "plugin_client", lambda name, options, coordination: options)

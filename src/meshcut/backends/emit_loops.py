@@ -11,8 +11,10 @@ flight is only its arrays, so the loop carries the gathered weights as they arri
 been summed inside the machine.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import accumulate, compress
 from typing import Any, Protocol, TypeVar
 
 import jax
@@ -25,6 +27,13 @@ from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, Pipelined
 
 Block = jax.Array
 T = TypeVar("T")
+
+PREFETCH_DEADLINE, DRAIN_DEADLINE = 0.25, 0.7
+"""The fractions of an iteration's work by which the side bodies' collectives must end on GPUs.
+
+XLA runs one collective at a time, as late as it can. It would put these at the very end, behind the sums of the
+iteration's own gradients, where no arithmetic is left to hide them.
+"""
 
 
 def emit_skippable_scan(loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration) -> tuple[Any, list[Any]]:
@@ -97,19 +106,19 @@ class _PartialBody:
         if self.finishes:
             self.advance(self.finishes[min(int(fraction_done * len(self.finishes)), len(self.finishes) - 1)])
 
-    def await_halfway(self, arrays: T) -> T:
-        """Emits half of the work, and makes the other half wait for some arrays.
+    def set_deadline(self, fraction: float, arrays: T) -> T:
+        """Emits a fraction of the work, and makes whatever reads its results wait for some other arrays too.
 
-        XLA runs one collective at a time, as late as it can. It would put those of the side bodies at the very end,
-        behind the sums of this iteration's own gradients, where no arithmetic is left to hide them.
+        Only the results of heavy instructions are held back. They are stored anyway, so no fusion is cut in two.
         """
         work = _work(self.body)
-        for position, instruction in enumerate(self.body.instructions):
-            if work[position] and position >= self.position and sum(work[:position]) >= sum(work) / 2:
-                self.advance(position)
-                arrays, held = lax.optimization_barrier((arrays, [self.blocks[each] for each in instruction.operands]))
-                self.blocks.update(zip(instruction.operands, held, strict=True))
-                break
+        self.advance(bisect_left(list(accumulate(work)), fraction * sum(work)) + 1)
+        instructions = self.body.instructions
+        read = {array for each in instructions[self.position :] for array in each.operands}
+        made = (array for each in compress(instructions[: self.position], work) for array in each.results)
+        waiting = [array for array in made if array in read]
+        arrays, blocks = lax.optimization_barrier((arrays, [self.blocks[each] for each in waiting]))
+        self.blocks.update(zip(waiting, blocks, strict=True))
         return arrays
 
     def results(self) -> list[Block]:
@@ -149,15 +158,18 @@ def emit_pipelined_scan(
         (token, carried, in_flight, outputs), (iteration, rows) = state, stacked
         emitter, (arriving, leaving) = new_emitter(token), jax.tree.unflatten(structure, in_flight)
         prefetched = _PartialBody(emitter, fetched, arriving).results()
-        prefetching, draining = fetch(emitter, iteration + 1), _PartialBody(emitter, sent, leaving, when=iteration > 0)
         computing = _PartialBody(emitter, _Cut(main), [*consts, *carried, *rows, *prefetched])
+        draining = _PartialBody(emitter, sent, leaving, when=iteration > 0)
         if carries_transfers:
-            computing.advance(1)  # That instruction compares checksums, and must not wait for this iteration's.
+            # The first instruction compares the checksums so far. That collective goes first, since it is the shortest.
+            computing.advance(1)
+            emitter.token, following = lax.optimization_barrier((emitter.token, iteration + 1))
+            arriving = fetch(emitter, following).stop_at(fetched)
+            arriving = computing.set_deadline(PREFETCH_DEADLINE, arriving) if drain.results else arriving
+            drained = computing.set_deadline(DRAIN_DEADLINE, draining.results()) if drain.results else []
         else:
-            _interleave(computing, [prefetching, draining])
-        arriving, drained = prefetching.stop_at(fetched), draining.results()
-        if carries_transfers and drained:
-            emitter.token, arriving, drained = computing.await_halfway((emitter.token, arriving, drained))
+            _interleave(computing, [prefetching := fetch(emitter, iteration + 1), draining])
+            arriving, drained = prefetching.stop_at(fetched), draining.results()
         # The first iteration has nothing to write. What it puts in the first layer is replaced by the second.
         results, outputs = computing.results(), written(outputs, drained, iteration - 1)
         in_flight = jax.tree.leaves((arriving, send(emitter, results[num_kept:])))
@@ -194,14 +206,19 @@ def _scan_in_pairs(
     def half(iteration: Block, state: Any, written: list[Block]) -> tuple[Block, Any, list[Block]]:
         iteration, state, written = lax.optimization_barrier((iteration, state, written))
         row = scan.length - 1 - iteration if scan.reverse else iteration
-        rows = [lax.dynamic_index_in_dim(each, row, keepdims=False, allow_negative_indices=False) for each in stacks]
+        read = partial(lax.dynamic_index_in_dim, index=row, allow_negative_indices=False)
+        rows = [read(each).reshape(stack.shape[1:]) for each, stack in zip(flat_stacks, stacks, strict=True)]
         state, made = one_iteration(state, (iteration, rows))
         write = partial(lax.dynamic_update_index_in_dim, index=row, axis=0, allow_negative_indices=False)
-        return iteration + 1, state, list(map(write, written, made))
+        return iteration + 1, state, list(map(write, written, map(jnp.ravel, made)))
 
-    begun = jnp.int32(0), start, _zeros(outputs)
+    # The stacks' rows are flat. Otherwise XLA may give a stack another layout in each loop, and copy all of it.
+    flat_stacks = [each.reshape(scan.length, each.size // scan.length) for each in stacks]
+    types = [each.block_type for each in outputs]
+    begun = jnp.int32(0), start, [lax.empty((scan.length, each.size // scan.length), each.dtype) for each in types]
     ended, _ = lax.scan(lambda carried, _: (half(*half(*carried)), None), begun, length=scan.length // 2)
-    return (half(*ended) if scan.length % 2 else ended)[1:]
+    _, state, written = half(*ended) if scan.length % 2 else ended
+    return state, [stack.reshape(each.shape) for stack, each in zip(written, types, strict=True)]
 
 
 def _work(body: Body) -> list[float]:

@@ -121,6 +121,9 @@ class CudaDriver:
             os.environ.setdefault(name, value)
         if os.environ.get(SHARING_VARIABLE) == "1":  # NCCL refuses two ranks on one GPU, unless their hosts differ.
             os.environ["NCCL_HOSTID"] = f"meshcut-rank-{group.rank}"
+        # A CPU worker has one thread, which fixes the order of its sums. Here the threads only copy and wait.
+        os.environ["PJRT_NPROC"] = "4"
+        os.dup2(2, 1)  # NCCL_DEBUG writes to standard output, which a worker otherwise discards.
         options = {
             "platform_name": "cuda",
             "visible_devices": [index],

@@ -64,7 +64,7 @@ def _report_excess(bundle: Bundle, needed_bytes: int) -> None:
     """Says if a real GPU's compiler needs more than was certified. The pool still holds the worker to the cap."""
     if needed_bytes > bundle.peak_bytes:
         logger.warning(
-            "Compiled for this GPU, the job needs %s, and it was certified at %s. Please report this. "
-            "If it runs out of memory, save a plan under a lower cap, and give that to --plan.",
+            "Compiled for this GPU, the job needs %s, and it was certified at %s. It may run out of memory. "
+            "Install nvidia-cudnn-cu12 9.25 or later, whose attention needs less. If you have, please report this.",
             *map(describe_bytes, (needed_bytes, bundle.peak_bytes)),
         )

@@ -16,6 +16,7 @@ from typing import NamedTuple
 import jax
 import jax.numpy as jnp
 import numpy as np
+from jax import lax
 
 from meshcut.backends.xla.tile_layout import Stage
 from meshcut.sharding import num_shards
@@ -44,12 +45,19 @@ class _Part(NamedTuple):
 
     position: int
     order: tuple[int, ...]
-    """The block's dimensions as they travel, with the split one first."""
+    """The block's dimensions as they lie in memory."""
+    split: int
+    """The place in that order of the dimension that is split."""
     piece: tuple[int, ...]
     """The shape of one member's piece, in that order."""
 
+    def to_rows(self, block: jax.Array) -> jax.Array:
+        grid = block.transpose(self.order).reshape(*self.piece[: self.split], -1, *self.piece[self.split :])
+        return jnp.moveaxis(grid, self.split, 0).reshape(-1, math.prod(self.piece))
+
     def from_rows(self, rows: jax.Array) -> jax.Array:
-        return rows.reshape(-1, *self.piece[1:]).transpose(np.argsort(self.order).tolist())
+        grid = jnp.moveaxis(rows.reshape(-1, *self.piece), 0, self.split)
+        return lax.collapse(grid, self.split, self.split + 2).transpose(np.argsort(self.order).tolist())
 
 
 def pack(
@@ -60,8 +68,8 @@ def pack(
     for position, (block, stage) in enumerate(zip(blocks, stages, strict=True)):
         if stage:
             order, count = _order(block.shape, stage), num_shards(stage.group)
-            first, *rest = (block.shape[dim] for dim in order)
-            part = _Part(position, order, (first // count if scatters else first, *rest))
+            piece = tuple(block.shape[dim] // (count if scatters and dim == stage.dim else 1) for dim in order)
+            part = _Part(position, order, order.index(stage.dim), piece)
             is_small = count * math.prod(part.piece) * block.dtype.itemsize <= join_bytes
             contents.setdefault((Stage(stage.group, 0), None if is_small else position), []).append(part)
     staying = [position for position, stage in enumerate(stages) if not stage]
@@ -73,10 +81,9 @@ def pack(
             arrived |= {part.position: part.from_rows(rows) for part, rows in zip(parts, columns, strict=True)}
         return [arrived[position] for position in range(len(arrived))]
 
-    def to_rows(part: _Part) -> jax.Array:
-        return blocks[part.position].transpose(part.order).reshape(-1, math.prod(part.piece))
-
-    messages = [jnp.concatenate(list(map(to_rows, parts)), axis=1) for parts in contents.values()]
+    messages = [
+        jnp.concatenate([part.to_rows(blocks[part.position]) for part in parts], axis=1) for parts in contents.values()
+    ]
     packing = Packing([*(stage for stage, _ in contents), *[None] * len(staying)], unpack)
     return [*messages, *(blocks[position] for position in staying)], packing
 
@@ -87,8 +94,7 @@ def split_columns(matrix: jax.Array, widths: Sequence[int]) -> list[jax.Array]:
 
 
 def _order(shape: Sequence[int], stage: Stage) -> tuple[int, ...]:
-    """Returns the order in which a block's dimensions travel. It is as close as possible to that of the other stage."""
+    """Returns the order in which a block's dimensions lie in memory. A stage between machines keeps the other's."""
     first = stage.dim if stage.follows is None else stage.follows
     before, after = range(first), range(first + 1, len(shape))
-    rest = (*after, *before) if first and shape[first - 1] >= SHORTEST_LAST_DIM else (*before, *after)
-    return tuple(dict.fromkeys((stage.dim, first, *rest)))
+    return (first, *after, *before) if first and shape[first - 1] >= SHORTEST_LAST_DIM else (first, *before, *after)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from meshcut.spmd.memory import block_bytes
-from meshcut.spmd.program import Instruction, Reshard
+from meshcut.spmd.program import Array, Instruction, Reshard
 from meshcut.spmd.timeline import Costs, Lane
 
 ROUND_TRIPS_TO_GAIN = 4
@@ -36,6 +36,12 @@ class Estimates:
         """
         is_on_gpus = self.costs.target.platform == "cuda"
         return self.is_slow(instruction) or (is_on_gpus and type(instruction) is Reshard and not instruction.is_local)
+
+    def carried_bytes(self, prefetched: list[Array], to_drain: list[Array]) -> float:
+        """Returns what a pipelined loop holds between its trips. GPUs first sum their gradients inside the machine."""
+        target = self.costs.target
+        shrinks = target.platform == "cuda" and all(each.sharding.partial for each in to_drain)
+        return block_bytes(prefetched) + block_bytes(to_drain) / (target.devices_per_machine if shrinks else 1)
 
     def bulk_s(self, reshard: Reshard) -> float:
         """Returns the time that a reshard's bytes take, leaving out latency."""

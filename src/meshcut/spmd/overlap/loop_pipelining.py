@@ -14,7 +14,6 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 
-from meshcut.spmd.memory import block_bytes
 from meshcut.spmd.overlap.async_reshards import async_pair, skip_barriers
 from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.overlap.stacks import sink_inputs, sink_outputs
@@ -64,7 +63,7 @@ def _pipelined(scan: ScanLoop, estimates: Estimates) -> PipelinedScan | None:
     results = [*(body.results[position] for position in kept), *to_drain]
     made_early = _results(each for each in early if not isinstance(each, Constant))
     prefetched = [array for array in dict.fromkeys([*_operands(rest), *results]) if array in made_early]
-    if not (early or late) or block_bytes([*prefetched, *to_drain]) > estimates.room_bytes:
+    if not (early or late) or estimates.carried_bytes(prefetched, to_drain) > estimates.room_bytes:
         return None
     bodies = [
         _side_body([*consts, *rows], early, prefetched, estimates),
