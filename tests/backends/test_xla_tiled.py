@@ -11,7 +11,7 @@ import pytest
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.xla import axes
+from meshcut.backends.xla import axes, renumbering
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.backends.xla.traffic import sent_bytes
 from meshcut.hardware import TARGETS
@@ -98,6 +98,17 @@ def test_a_transfer_travels_in_its_own_dtype_with_groups_in_mesh_order(kind):
 def test_a_bucket_of_matrices_across_machines(kind, name, shape):
     target = replace(TARGETS[name], devices_per_machine=2)
     check([(transfer, jnp.float32) for transfer in some_transfers(kind, shape, 30)], target)
+
+
+@pytest.mark.parametrize("kind", [Kind.ALL_GATHER, Kind.REDUCE_SCATTER])
+@pytest.mark.parametrize("shape", [(12, 24), (11, 7)])
+def test_large_blocks_are_renumbered_at_their_small_end(monkeypatch, kind, shape):
+    monkeypatch.setattr(renumbering, "SMALLEST_BYTES", 0)
+    monkeypatch.setattr(renumbering, "LEAST_RATIO", 0)
+    check([(transfer, jnp.float32) for transfer in some_transfers(kind, shape, 30)])
+    module = exported(Transfer((24, 5), Sharding(((X, Y, Z), ())), WHOLE), jnp.bfloat16, 1, TWO_MACHINES, 3)
+    assert len(mlir.operations(module, "stablehlo.collective_permute")) == 1
+    assert not mlir.operations(module, "stablehlo.transpose")
 
 
 def test_a_bucket_crosses_between_machines_in_one_collective():

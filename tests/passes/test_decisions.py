@@ -287,7 +287,7 @@ def test_the_distance_from_an_example_to_itself_is_zero_across_microbatches():
 
 def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeypatch):
     monkeypatch.setattr("meshcut.passes.floats.decisions.examined_by", lambda op: [])
-    monkeypatch.setattr("meshcut.passes.floats.decisions.find_meetings", lambda flow: [])
+    monkeypatch.setattr("meshcut.passes.floats.conflicts.find_meetings", lambda flow: [])
     monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
     monkeypatch.setattr("meshcut.passes.floats.materialize.find_forks", lambda flow: [])
     function = tied_gradient(TIES["maximum"], scanned)

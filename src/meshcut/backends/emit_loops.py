@@ -107,18 +107,20 @@ class _PartialBody:
             self.advance(self.finishes[min(int(fraction_done * len(self.finishes)), len(self.finishes) - 1)])
 
     def set_deadline(self, fraction: float, arrays: T) -> T:
-        """Emits a fraction of the work, and makes whatever reads its results wait for some other arrays too.
+        """Emits a fraction of the work, and makes its last result wait for the others and for some more arrays.
 
-        Only the results of heavy instructions are held back. They are stored anyway, so no fusion is cut in two.
+        That result is a heavy instruction's, which is stored anyway, so no fusion is cut in two.
         """
-        work = _work(self.body)
-        self.advance(bisect_left(list(accumulate(work)), fraction * sum(work)) + 1)
-        instructions = self.body.instructions
-        read = {array for each in instructions[self.position :] for array in each.operands}
-        made = (array for each in compress(instructions[: self.position], work) for array in each.results)
-        waiting = [array for array in made if array in read]
-        arrays, blocks = lax.optimization_barrier((arrays, [self.blocks[each] for each in waiting]))
-        self.blocks.update(zip(waiting, blocks, strict=True))
+        work, instructions = _work(self.body), self.body.instructions
+        last_read = {array: position for position, each in enumerate(instructions) for array in each.operands}
+        first = max(bisect_left(list(accumulate(work)), fraction * sum(work)), self.position)
+        for position, instruction in enumerate(instructions[first:], first):
+            if work[position] and (result := instruction.results[0]) in last_read:
+                self.advance(position + 1)
+                made = (array for each in compress(instructions[:position], work) for array in each.results)
+                earlier = [self.blocks[array] for array in made if last_read.get(array, 0) > position]
+                arrays, self.blocks[result], _ = lax.optimization_barrier((arrays, self.blocks[result], earlier))
+                break
         return arrays
 
     def results(self) -> list[Block]:
@@ -159,15 +161,17 @@ def emit_pipelined_scan(
         emitter, (arriving, leaving) = new_emitter(token), jax.tree.unflatten(structure, in_flight)
         prefetched = _PartialBody(emitter, fetched, arriving).results()
         computing = _PartialBody(emitter, _Cut(main), [*consts, *carried, *rows, *prefetched])
-        draining = _PartialBody(emitter, sent, leaving, when=iteration > 0)
         if carries_transfers:
             # The first instruction compares the checksums so far. That collective goes first, since it is the shortest.
             computing.advance(1)
             emitter.token, following = lax.optimization_barrier((emitter.token, iteration + 1))
             arriving = fetch(emitter, following).stop_at(fetched)
-            arriving = computing.set_deadline(PREFETCH_DEADLINE, arriving) if drain.results else arriving
-            drained = computing.set_deadline(DRAIN_DEADLINE, draining.results()) if drain.results else []
+            drained = []
+            if drain.results:
+                arriving, leaving = computing.set_deadline(PREFETCH_DEADLINE, (arriving, leaving))
+                drained = computing.set_deadline(DRAIN_DEADLINE, _PartialBody(emitter, sent, leaving).results())
         else:
+            draining = _PartialBody(emitter, sent, leaving, when=iteration > 0)
             _interleave(computing, [prefetching := fetch(emitter, iteration + 1), draining])
             arriving, drained = prefetching.stop_at(fetched), draining.results()
         # The first iteration has nothing to write. What it puts in the first layer is replaced by the second.

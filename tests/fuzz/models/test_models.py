@@ -61,7 +61,7 @@ def test_the_search_chooses_every_rewrite_on_a_mesh_and_the_answer_is_right(rewr
 def test_the_fuzzer_finds_a_gradient_that_a_recomputed_maximum_loses(rewrite, monkeypatch):
     """The test above passes with the same cases. Here the compiler sees no decisions and no meetings."""
     monkeypatch.setattr("meshcut.passes.floats.decisions.examined_by", lambda op: [])
-    monkeypatch.setattr("meshcut.passes.floats.decisions.find_meetings", lambda flow: [])
+    monkeypatch.setattr("meshcut.passes.floats.conflicts.find_meetings", lambda flow: [])
     monkeypatch.setattr("meshcut.passes.remat.scans._statistics", lambda *_: set())
     monkeypatch.setattr("meshcut.passes.floats.materialize.find_forks", lambda flow: [])
     assert first_outcome_with(rewrite).kind == Kind.WRONG

@@ -32,6 +32,7 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.collectives import beyond
 from meshcut.backends.xla.messages import JOIN_BYTES, Packing, Stages, pack, split_columns
 from meshcut.backends.xla.primitives import Primitives
+from meshcut.backends.xla.renumbering import renumber, with_inside_first
 from meshcut.backends.xla.tile_layout import Stage, from_tiles, in_mesh_order, to_tiles
 from meshcut.backends.xla.transfers import SPARE_ELEMENTS, InFlight, ShardMapCollectives, Token, is_mostly_padding
 from meshcut.sharding import Kind, Mesh, ReduceOp, SubAxes, Transfer, num_shards
@@ -116,7 +117,8 @@ class TiledCollectives(ShardMapCollectives):
         return _Stages(stages, crossing._replace(follows=stages[-1].dim) if crossing and stages else crossing)
 
     def _gather_all(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
-        transfers, blocks = zip(*moves, strict=True)
+        transfers, renumberings = self._renumbered(moves)
+        blocks = renumber(primitives, [block for _, block in moves], renumberings)
         stages = [self._stages_for(_splits(transfer)) for transfer in transfers]
 
         def untiled(arrived: list[jax.Array]) -> list[jax.Array]:
@@ -128,12 +130,19 @@ class TiledCollectives(ShardMapCollectives):
         return self._gather_in_stages(primitives, blocks, stages).then(untiled)
 
     def _scatter_all(self, primitives: Primitives, moves: list[_Move]) -> InFlight:
-        stages = [self._stages_for(_splits(transfer)) for transfer, _ in moves]
+        transfers, renumberings = self._renumbered(moves)
+        stages = [self._stages_for(_splits(transfer)) for transfer in transfers]
         tiles = [
             to_tiles(block, transfer, _splits(transfer), [*inside, between])
-            for (transfer, block), (inside, between) in zip(moves, stages, strict=True)
+            for transfer, (_, block), (inside, between) in zip(transfers, moves, stages, strict=True)
         ]
-        return self._scatter_in_stages(primitives, tiles, stages)
+        return self._scatter_in_stages(primitives, tiles, stages).then_send(partial(renumber, permutes=renumberings))
+
+    def _renumbered(self, moves: list[_Move]) -> tuple[list[Transfer], list[Transfer | None]]:
+        """Splits each gather or scatter into one that transposes no large block, and perhaps a permute."""
+        inside = self._inside if self._packs_blocks else ()
+        parts = [with_inside_first(transfer, block.dtype.itemsize, inside) for transfer, block in moves]
+        return [transfer for transfer, _ in parts], [permute for _, permute in parts]
 
     def _gather_in_stages(self, primitives: Primitives, blocks: Sequence[jax.Array], stages: list[_Stages]) -> InFlight:
         """Makes every stage, and leaves only the unpacking of the last. XLA itself joins gathers without a copy."""
@@ -184,12 +193,11 @@ class TiledCollectives(ShardMapCollectives):
             return InFlight(joined, lambda later, terms: [later.add(later.all_gather(terms, group))]).then(unjoined)
         stages = [self._stages_for([group])]
         scatter = self._scatter_in_stages(primitives, [jnp.pad(joined, (0, -joined.size % count))], stages)
-        scattered = scatter.arrive
 
-        def arrive(primitives: Primitives, messages: list[jax.Array]) -> list[jax.Array]:
-            return self._gather_in_stages(primitives, scattered(primitives, messages), stages).finish(primitives)
+        def gather(primitives: Primitives, shares: list[jax.Array]) -> list[jax.Array]:
+            return self._gather_in_stages(primitives, shares, stages).finish(primitives)
 
-        return InFlight(scatter.arrays, arrive).then(unjoined)
+        return scatter.then_send(gather).then(unjoined)
 
 
 def _levels(stages: Sequence[_Stages]) -> list[Stages]:

@@ -56,8 +56,12 @@ class InFlight:
 
     def then(self, rearrange: Callable[[list[jax.Array]], list[jax.Array]]) -> "InFlight":
         """Returns the same transfers, with some local work added to their end."""
+        return self.then_send(lambda _, blocks: rearrange(blocks))
+
+    def then_send(self, send: Callable[[Primitives, list[jax.Array]], list[jax.Array]]) -> "InFlight":
+        """Returns the same transfers, with more collectives added to their end."""
         arrive = self.arrive
-        return InFlight(self.arrays, lambda primitives, arrays: rearrange(arrive(primitives, arrays)))
+        return InFlight(self.arrays, lambda primitives, arrays: send(primitives, arrive(primitives, arrays)))
 
 
 class ShardMapCollectives:
