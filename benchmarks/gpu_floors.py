@@ -1,8 +1,8 @@
 """Estimates the step of plain jobs on H100s, beside JAX as an expert would tune it. Nothing runs on a GPU.
 
 Both sides are compiled by XLA for described H100s, with the same options. The *floor* is a roofline over the compiled
-kernels, with communication free (peer/xla_estimates.py). Meshcut's jobs have no checkpoint and no fused attention, and
-its modules include their checksums. JAX gets the best of several choices of what to keep that fits in 32 GB.
+kernels, with communication free (peer/xla_estimates.py). Meshcut gets the plain code, and its modules include their
+checksums. JAX gets the best of several choices of what to keep that fits in 32 GB.
 
 It needs meshcut[cuda], and for the libraries' models published/requirements.txt.
 """
@@ -74,11 +74,11 @@ CASES = [
         ("attention+residual", "attention+residual+slots+hidden", "everything"),
     ),
     Case(
-        "Penzai's Llama 8B on 512",
-        "published/penzai_llama.py --set size=8b --mesh data=512",
+        "MaxText's Llama 8B on 512",
+        "published/maxtext_decoder.py --set size=8b --mesh data=512",
         f"peer/expert_llama.py {FSDP} --set model=llama --set keep=",
         ("q+k+v+residual", "q+k+v+residual+gate", "k+v+gate+up", "q+k+v+residual+gate+up"),
-        "penzai",
+        "maxtext",
     ),
     Case(
         "Transformers' Gemma 8B on 512",

@@ -14,7 +14,7 @@ been summed inside the machine.
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import accumulate, compress
+from itertools import accumulate
 from typing import Any, Protocol, TypeVar
 
 import jax
@@ -28,7 +28,7 @@ from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, Pipelined
 Block = jax.Array
 T = TypeVar("T")
 
-PREFETCH_DEADLINE, DRAIN_DEADLINE = 0.25, 0.7
+PREFETCH_DEADLINE, DRAIN_DEADLINE = 0.4, 0.8
 """The fractions of an iteration's work by which the side bodies' collectives must end on GPUs.
 
 XLA runs one collective at a time, as late as it can. It would put these at the very end, behind the sums of the
@@ -107,19 +107,17 @@ class _PartialBody:
             self.advance(self.finishes[min(int(fraction_done * len(self.finishes)), len(self.finishes) - 1)])
 
     def set_deadline(self, fraction: float, arrays: T) -> T:
-        """Emits a fraction of the work, and makes its last result wait for the others and for some more arrays.
+        """Emits a fraction of the work, and puts its last result through one barrier with some other arrays.
 
         That result is a heavy instruction's, which is stored anyway, so no fusion is cut in two.
         """
         work, instructions = _work(self.body), self.body.instructions
-        last_read = {array: position for position, each in enumerate(instructions) for array in each.operands}
+        read = {array for each in instructions for array in each.operands}
         first = max(bisect_left(list(accumulate(work)), fraction * sum(work)), self.position)
         for position, instruction in enumerate(instructions[first:], first):
-            if work[position] and (result := instruction.results[0]) in last_read:
+            if work[position] and (result := instruction.results[0]) in read:
                 self.advance(position + 1)
-                made = (array for each in compress(instructions[:position], work) for array in each.results)
-                earlier = [self.blocks[array] for array in made if last_read.get(array, 0) > position]
-                arrays, self.blocks[result], _ = lax.optimization_barrier((arrays, self.blocks[result], earlier))
+                arrays, self.blocks[result] = lax.optimization_barrier((arrays, self.blocks[result]))
                 break
         return arrays
 
