@@ -14,7 +14,8 @@ from meshcut.passes import FuseAttention
 from meshcut.passes.attention import left_alone, masks, ranges
 from meshcut.passes.attention.algebra import Formula
 from meshcut.rules.attention.operation import Band
-from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, scanned
+from tests.fuzz.attention import run_seed
+from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, scanned, textbook
 from tests.passes.support import as_written, assert_unchanged
 from tests.support.partitioned import assert_all_close, run_on_one_device
 
@@ -67,6 +68,21 @@ def test_in_any_surroundings(surroundings):
 @pytest.mark.parametrize("name", ["float32 softmax", "a gradient through the maximum", "jax.nn"])
 def test_in_bfloat16_under_checkpoints(name):
     assert_fused(name, SURROUNDINGS["checkpoints in a scan"], jnp.bfloat16)
+
+
+@pytest.mark.parametrize("as_floats", [False, True])
+def test_a_mask_that_is_added_in_bfloat16_still_rounds_away_the_scores_of_an_empty_row(as_floats):
+    attention = textbook(lambda scores, real: scores + ((1 - real[:, None, None]) * -1e4).astype(scores.dtype))
+    arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES)).astype(jnp.bfloat16)
+    arguments = *arrays, (TOKENS > 0).astype(np.float32 if as_floats else bool)
+    graph = as_written(attention, *arguments).then(FuseAttention()).graph
+    got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, graph), attention))
+    assert_all_close(got, wanted, 0.02, "")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_drawn_spellings(seed):
+    assert run_seed(seed) is None
 
 
 @pytest.mark.parametrize("name", LEFT_ALONE)

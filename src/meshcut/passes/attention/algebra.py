@@ -43,6 +43,8 @@ class Biasing(NamedTuple):
 
     view: View
     factor: float
+    coarseness: float = 1.0
+    """How many times as coarsely as in float32 the sum is rounded."""
 
 
 @dataclass(frozen=True)

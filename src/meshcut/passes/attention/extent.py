@@ -9,7 +9,7 @@ from meshcut.rules.rounding import is_elementwise, is_float
 
 MOST_STEPS = 24
 """The most operations between a matmul and the exponential of its softmax."""
-MOST_VALUES = 400
+MOST_VALUES = 160
 """The most arrays that are followed from one matmul. No softmax has as many, and the limit keeps the pass linear."""
 _MOVES = ("broadcast_in_dim", "reshape", "squeeze", "transpose")
 _REDUCTIONS = ("reduce_max", "reduce_or", "reduce_sum")

@@ -105,6 +105,8 @@ class _Fusion:
                     calls |= {seeds[0].source.stack} if is_for_report else set()
                 except NotAttention as refusal:
                     self.reasons |= dict.fromkeys(seeds, str(refusal))
+                except (ArithmeticError, LookupError, RecursionError, ValueError) as error:  # It must not end planning.
+                    self.reasons |= dict.fromkeys(seeds, f"of a fault in Meshcut, which you might report: {error!r}")
 
     def _fuse_all(self, extents: list[Extent]) -> dict[Op, Renaming]:
         """Fuses an attention together with its recomputations, unless any of their scores would still be needed."""

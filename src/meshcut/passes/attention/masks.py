@@ -5,7 +5,7 @@ Libraries pass masks around as booleans, as ones and zeros, or as zeros and -1e9
 """
 
 import itertools
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from meshcut.passes.attention.layouts import NotAttention, View, of_operand, vie
 from meshcut.passes.attention.matching import Axes
 from meshcut.passes.attention.ranges import Between, RangeReader
 from meshcut.passes.attention.sampling import ELEMENTWISE, apply, static_array
-from meshcut.rules.attention.operation import ABSORBING_FILL, Band, Form
+from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, Band, Form
 
 MOST_DEPTH = 32
 Condition = Band | Between | Test
@@ -105,7 +105,7 @@ class MaskReader:
         if not op or op.name not in ("add", "sub") or not depth:
             return [step]
         factors = step.factor, step.factor if op.name == "add" else -step.factor
-        terms = map(Biasing, self._operands(op, step.view), factors)
+        terms = map(Biasing, self._operands(op, step.view), factors, [step.coarseness] * 2)
         return [part for term in terms for part in self._parts(term, depth - 1)]
 
     def _replacing(self, step: Masking) -> _Mask:
@@ -121,6 +121,9 @@ class MaskReader:
             for tests, inside, outside in choice.spellings() if choice else ():
                 if inside == 0 and (fill := float(outside) * bias.factor) < 0:
                     masks[number] = _Mask(self._described(tests), fill)
+        if len(biases) > 1 or any(self._may_have_empty_rows(mask.conditions) for mask in masks.values()):
+            for number, (conditions, fill) in masks.items():
+                masks[number] = _Mask(conditions, fill * biases[number].coarseness if is_low(fill) else fill)
         if not self._can_join(list(masks.values()), are_added=True):
             largest = max(masks, key=lambda number: biases[number].view.has(self._axes.queries))
             masks = {largest: masks[largest]}
@@ -169,7 +172,8 @@ class MaskReader:
         return self._choices[view.value, view]
 
     def _known_choice(self, view: View) -> Choice | None:
-        if (array := static_array(self._index, view.value)) is None:
+        corner = static_array(self._index, view.value, most=8)
+        if corner is None or len(set(corner.flat)) > 2 or (array := static_array(self._index, view.value)) is None:
             return None
         first = np.asarray(array.flat[0])
         if (is_first := array == first).all():
@@ -177,6 +181,14 @@ class MaskReader:
         second, test = np.asarray(array.flat[is_first.argmin()]), constant(is_first)
         is_either = (is_first | (array == second)).all()
         return Choice((Test(View(test, view.layout, test), True),), first, second) if is_either else None
+
+
+def is_low(bias: Any) -> Any:
+    """Returns whether a bias hides a key, and rounds its score away in 16 bits but not in float32.
+
+    Such a bias is multiplied by its `coarseness`. In a row that sees no key, the scores are then rounded as written.
+    """
+    return (bias > ABSORBING_FILL) & (bias <= HIDING_FILL)
 
 
 def _combined(op: Op, operands: list[Choice]) -> Choice | None:

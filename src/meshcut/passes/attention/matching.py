@@ -165,6 +165,8 @@ def _followed(index: Index, result: Result, shared: list[View] | None) -> Result
     """Follows a result through the casts that are its only use, and through sums over digits that `shared` lack."""
     ahead = result
     while len(users := index.users(ahead.value)) == 1 and (op := users[0]) and ahead.value in op.operands:
+        if op.regions or op.results[0].type.size > ahead.value.type.size:
+            break
         if (moved := after_move(op, ahead.layout)) is not None:
             ahead = replace(ahead, value=op.results[0], layout=moved)
         elif op.name == "mul" and (number := number_in(index, op.operands[op.operands[0] is ahead.value])):

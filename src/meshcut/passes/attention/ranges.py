@@ -86,7 +86,11 @@ class RangeReader:
         if keys and queries and keys[0] * queries[0] == -1:
             limits = sorted(keys[0] * (limit - offset - keys[1] - queries[1]) for limit in (lowest, highest))
             return self._band(*limits) if lowest <= highest else None
-        if len(by_key) == 1 and lowest <= highest and all(np.can_cast(x.value.dtype, np.int32) for _, x in terms):
+        if (
+            len(by_key) == 1
+            and lowest <= highest
+            and all(np.can_cast(x.value.dtype, np.int32) for _, x in by_key + by_query)
+        ):
             ((sign, position),) = by_key
             limits = sorted(sign * (limit - offset) for limit in (lowest, highest))
             return Between(position, [(-sign * each, view) for each, view in by_query], *limits)

@@ -6,6 +6,7 @@ An operation that is not understood becomes an atom of its own. It then spoils t
 import math
 from dataclasses import replace
 
+import jax.numpy as jnp
 import numpy as np
 
 from meshcut.ir import Op, Value
@@ -191,7 +192,7 @@ class Reader:
             sign = -1 if op.name == "sub" else 1
             if not self._depends_on_scores(other):
                 bias = Biasing(view_of(self._index, other, other_layout), sign)
-                return replace(scores, steps=(*scores.steps, bias)), shift
+                return _scaled(replace(scores, steps=(*scores.steps, bias)), 1.0, op.results[0]), shift
             if not (added := self.read(other, other_layout)).is_of_row:
                 raise NotAttention("its softmax is not over the keys")
             return scores, shift + added * Formula.of(times=sign)
@@ -211,10 +212,11 @@ def _unchanged_from(op: Op, layout: Layout) -> Layout | None:
 
 def _scaled(scores: Exponential, factor: float, result: Value) -> Exponential:
     """Multiplies scores, with the biases and the fills in them. A fill is rounded, and may overflow, as written."""
+    coarseness = float(jnp.finfo(result.dtype).eps) / float(np.finfo(np.float32).eps)
     steps = (
         step._replace(fill=_rounded(step.fill * factor, result))
         if isinstance(step, Masking)
-        else step._replace(factor=step.factor * factor)
+        else Biasing(step.view, step.factor * factor, max(step.coarseness, coarseness))
         for step in scores.steps
     )
     return Exponential(scores.product, scores.scale * factor, tuple(steps))

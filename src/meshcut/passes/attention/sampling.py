@@ -145,13 +145,14 @@ def reduced(elements: np.ndarray, summed: Indices, reduce: Callable[..., Any] = 
     return np.asarray(reduce(full.astype(np.float64), axis=tuple(range(len(summed)))))
 
 
-def static_array(index: Index, value: Value) -> np.ndarray | None:
-    """Returns the whole of an array that is known when compiling, unless it is too large."""
-    if value.type.size > MOST_STATIC_ELEMENTS:
+def static_array(index: Index, value: Value, most: float = math.inf) -> np.ndarray | None:
+    """Returns up to `most` positions of each dimension of an array, if it is known when compiling and not huge."""
+    shape = [int(min(size, most)) for size in value.shape]
+    if math.prod(shape) > MOST_STATIC_ELEMENTS:
         return None
     try:
         Sampler(index).elements(value, [np.zeros((), int)] * value.rank)  # One element is enough to find it unknown.
-        return np.broadcast_to(Sampler(index).elements(value, np.indices(value.shape, sparse=True)), value.shape)
+        return np.broadcast_to(Sampler(index).elements(value, np.indices(shape, sparse=True)), shape)
     except Unknown:
         return None
 

@@ -25,7 +25,7 @@ from meshcut.passes.attention.layouts import (
     digits_of,
     overlaps,
 )
-from meshcut.passes.attention.masks import Masks
+from meshcut.passes.attention.masks import Masks, is_low
 from meshcut.passes.attention.matching import Axes, Match, Result
 from meshcut.passes.attention.ranges import Between
 from meshcut.passes.base import shared_table
@@ -70,7 +70,8 @@ def _dtype_of(found: Match) -> Any:
     """Returns the type of the operands. It is narrow only if every input is, and every result is rounded to it."""
     inputs = [view.dtype for view in found.inputs.values()]
     inside = [value.dtype for value in found.extent.layouts]
-    if other := next((dtype for dtype in inside if dtype.name not in DTYPES), None):
+    wide = [dtype for dtype in (*inputs, *(each.dtype for each in found.results)) if dtype.itemsize > 4]
+    if other := next((dtype for dtype in (*inside, *wide) if dtype.name not in DTYPES), None):
         raise NotAttention(f"it computes in {other}")
     if min(dtype.itemsize for dtype in inside) < min(dtype.itemsize for dtype in inputs):
         raise NotAttention("it rounds its scores or weights to a narrower type than any of its operands")
@@ -103,7 +104,7 @@ class _Writer:
             traces[function, option, types] = trace(lambda *arrays: function(option, *arrays), types)
         ops: list[Op] = []
         names = [self._index.name_in(self._region, operand) for operand in operands]
-        results = instantiate(traces[function, option, types], names, self._source, ops)
+        results = instantiate(traces[function, option, types], names, self._source, ops, origin=object())
         self._index.add(self._region, ops)
         return results
 
@@ -135,7 +136,7 @@ class _Writer:
         axes, bias, mask = self._found.axes, None, None
         if masks.biases:
             arrays = [self._beside_scores(each.view, np.float32) for each in masks.biases]
-            (bias,) = self.call(_sum, (tuple(each.factor for each in masks.biases), np.float32), *arrays)
+            (bias,) = self.call(_bias, tuple((each.factor, each.coarseness) for each in masks.biases), *arrays)
         if masks.tests:
             arrays = [self._beside_scores(each.view, np.bool_) for each in masks.tests]
             (mask,) = self.call(_all_hold, tuple(each.holds for each in masks.tests), *arrays)
@@ -194,6 +195,14 @@ def _sum(weighting: tuple[tuple[float, ...], Any], *arrays: Array) -> Array:
     factors, dtype = weighting
     pairs = zip(factors, (array.astype(dtype) for array in arrays), strict=True)
     return reduce(jnp.add, (array if factor == 1 else array * dtype(factor) for factor, array in pairs))
+
+
+def _bias(weighting: tuple[tuple[float, float], ...], *arrays: Array) -> Array:
+    terms = []
+    for (factor, coarseness), array in zip(weighting, arrays, strict=True):
+        term = _sum(((factor,), np.float32), array)
+        terms.append(jnp.where(is_low(term), term * np.float32(coarseness), term) if coarseness > 1 else term)
+    return reduce(jnp.add, terms)
 
 
 def _all_hold(wanted: tuple[bool, ...], *arrays: Array) -> Array:

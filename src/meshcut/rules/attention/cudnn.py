@@ -7,7 +7,7 @@ cuDNN gives a masked key no weight at all. That is also what a finite fill does,
 
 - In a row that is allowed no key, all keys have the same weight. `_EmptyRows` adds that afterwards.
 - In a row whose allowed scores are all about as low as the fill, masked keys would count. Its result is made NaN.
-  The fill is at most `HIGHEST_FILL`, so only a model that has diverged has such rows.
+  The fill is at most `HIDING_FILL`, so only a model that has diverged has such rows.
 """
 
 from collections.abc import Callable, Sequence
@@ -21,11 +21,10 @@ from jax import lax
 from meshcut import jax_compat
 from meshcut.rules.attention import blockwise, plain
 from meshcut.rules.attention.blockwise import Block
-from meshcut.rules.attention.operation import ABSORBING_FILL, VANISHING, Form
+from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, VANISHING, Form
 from meshcut.rules.attention.plain import Array, Rows, beside_out
 from meshcut.target import Gpu
 
-HIGHEST_FILL = -9900
 SMALLEST_SIDE, LARGEST_SIDE = 2048, 8192
 """The limits of a block's side. A bias grows with its square, and so does the workspace of the deterministic backward
 kernel before cuDNN 9.25."""
@@ -58,7 +57,7 @@ def objection(gpu: Gpu, operands: Sequence[Any], form: Form) -> str | None:
         return "it needs even lengths for this mask"
     if form.has_bias:
         return "it would round the bias to 16 bits"
-    if _is_masked(form) and form.fill > HIGHEST_FILL:
+    if _is_masked(form) and form.fill > HIDING_FILL:
         return f"it needs masked scores of -1e4 or less, and not {form.fill:g}"
     if _is_masked(form) and form.may_have_empty_rows and form.adds_fill and form.fill > ABSORBING_FILL:
         return f"it needs an added mask that may hide a whole row to be -1e9 or less, and not {form.fill:g}"

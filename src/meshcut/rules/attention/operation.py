@@ -25,8 +25,10 @@ DTYPES = ("float32", "bfloat16", "float16")
 """The types that `q`, `k` and `v` may have. All three have the same, and the scores are always float32."""
 VANISHING = 104
 """A score that lies this far below the largest of its row has a weight of exactly zero in float32."""
-ABSORBING_FILL = -9e8
-"""A fill as low as this is below any ordinary score, and rounds one away if it is added to it."""
+HIDING_FILL = -9900
+"""A fill as low as this gives a weight of zero beside any ordinary score. It allows for -1e4 in bfloat16."""
+ABSORBING_FILL = -(2.0**29)
+"""A fill as low as this also rounds an ordinary score away, if it is added to it in float32."""
 
 
 class Range(NamedTuple, Generic[T]):
