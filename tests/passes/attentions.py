@@ -83,6 +83,17 @@ def group_in_rows(q, k, v, tokens):
     return (weights.reshape(*rows.shape[:3], -1) @ v).reshape(len(q), 4, LENGTH, -1).swapaxes(1, 2)
 
 
+def divided_last(q, k, v, tokens, total=lambda weights: weights.sum(-1, keepdims=True)):
+    scores = causal(jnp.einsum("bshk,bthk->bhst", q, k) / 3)
+    weights = jnp.exp(scores - scores.max(-1, keepdims=True))
+    return jnp.einsum("bhst,bthk->bshk", weights, v) / total(weights).swapaxes(1, 2)
+
+
+def widened_and_scaled(q, k, v, tokens):
+    weights = nn.dot_product_attention_weights(q, k, mask=jnp.tri(LENGTH), dtype=np.float32)
+    return jnp.einsum("bhst,bthk->bshk", weights.astype(v.dtype), v)
+
+
 def in_flax(library, q, k, v, tokens):
     masks = library.make_causal_mask(tokens), library.make_attention_mask(tokens > 0, tokens > 0)
     return library.dot_product_attention(q, k, v, mask=library.combine_masks(*masks) > 0)
@@ -110,6 +121,8 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "log-sum-exp": (textbook(softmax=lambda x: jnp.exp(x - jax.nn.logsumexp(x, -1, keepdims=True))), CAUSAL, 0),
     "a right custom rule": (with_rule(lambda p, g: p * (g - (p * g).sum(-1, keepdims=True))), CAUSAL, 0),
     "softmax's own mask": (textbook(lambda x, t: jax.nn.softmax(x, where=is_real(t)), lambda p: p), NO_BAND, 0),
+    "divided last": (divided_last, CAUSAL, 0),
+    "widened and scaled": (widened_and_scaled, CAUSAL, 0),
     "merged heads": (merged_heads, CAUSAL, 0),
     "keys first": (keys_first, CAUSAL, 0),
     "repeated": (repeated, CAUSAL, 0),
@@ -124,6 +137,7 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "a sliced table": (where(lambda t: jnp.tril(jnp.ones((32, 32)))[:LENGTH, :LENGTH] != 0), CAUSAL, 0),
     "strictly causal": (where(lambda t: behind() > 0), (1 - LENGTH, -1), 0),
     "padded": (where(lambda t: (behind() >= 0) & is_real(t)), CAUSAL, 0),
+    "broadcast padding": (where(lambda t: jnp.broadcast_to(t[:, None, None], (len(t), 1, LENGTH, LENGTH))), NO_BAND, 0),
     "packed": (where(lambda t: (behind() >= 0) & same_document(t)), CAUSAL, 0),
     "chunks": (where(lambda t: jnp.arange(LENGTH)[:, None] // 4 >= jnp.arange(LENGTH) // 4), NO_BAND, 0),
     "a prefix": (where(lambda t: (behind() >= 0) | is_real(t)), NO_BAND, 1),
@@ -176,6 +190,11 @@ LEFT_ALONE = {  # Each has some words of the reason.
     "plus one": (normalised_by(lambda p: 1 + p.sum(-1, keepdims=True)), "not exactly a softmax"),
     "a high floor": (normalised_by(lambda p: jnp.maximum(p.sum(-1, keepdims=True), 2)), "not exactly a softmax"),
     "a constant total": (normalised_by(lambda p: lax.stop_gradient(p.sum(-1, keepdims=True))), "backward pass"),
+    "divided last by a constant": (
+        partial(divided_last, total=lambda p: lax.stop_gradient(p.sum(-1)[..., None])),
+        "backward pass",
+    ),
+    "divided last by other totals": (partial(divided_last, total=lambda p: p.sum(-2)[..., None]), "over the keys"),
     "straight through": (with_rule(lambda p, g: p * g), "backward pass"),
     "a clipped gradient": (with_rule(lambda p, g: (p * (g - (p * g).sum(-1)[..., None])).clip(-1e3)), "backward pass"),
     "no maximum": (textbook(softmax=lambda x: jnp.exp(x) / jnp.exp(x).sum(-1, keepdims=True)), "overflow"),

@@ -9,6 +9,8 @@ import pytest
 
 import meshcut
 from meshcut.compiler.forced import KINDS
+from meshcut.compiler.options import Options
+from meshcut.compiler.proposals import starting_point
 from meshcut.ir.evaluate import evaluate
 from meshcut.passes import FuseAttention
 from meshcut.passes.attention import left_alone, masks, ranges
@@ -65,7 +67,7 @@ def test_in_any_surroundings(surroundings):
     assert_fused("packed", SURROUNDINGS[surroundings])
 
 
-@pytest.mark.parametrize("name", ["float32 softmax", "a gradient through the maximum", "jax.nn"])
+@pytest.mark.parametrize("name", ["float32 softmax", "divided last", "widened and scaled", "jax.nn"])
 def test_in_bfloat16_under_checkpoints(name):
     assert_fused(name, SURROUNDINGS["checkpoints in a scan"], jnp.bfloat16)
 
@@ -78,6 +80,14 @@ def test_a_mask_that_is_added_in_bfloat16_still_rounds_away_the_scores_of_an_emp
     graph = as_written(attention, *arguments).then(FuseAttention()).graph
     got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, graph), attention))
     assert_all_close(got, wanted, 0.02, "")
+
+
+def test_a_gradient_that_needs_no_result_is_fused_too():
+    gradient = jax.grad(lambda arrays: textbook()(*arrays, None).sum())
+    arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32)
+    variant = starting_point(as_written(gradient, arrays), Options())
+    assert variant.rewrites == (FuseAttention(),)
+    assert_unchanged(variant, gradient, [arrays])
 
 
 @pytest.mark.parametrize("seed", range(6))

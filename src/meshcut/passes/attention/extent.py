@@ -1,17 +1,28 @@
 """Finds the matmuls whose results may be the scores of attention, and everything that is computed from each."""
 
+from collections import deque
 from dataclasses import dataclass, field
 
 from meshcut.ir import Constrain, Op, Value
 from meshcut.passes.attention.index import Index
-from meshcut.passes.attention.layouts import BATCH, KEY, QUERY, Layout, MatmulDims, after_move, has_axis, whole
+from meshcut.passes.attention.layouts import (
+    BATCH,
+    KEY,
+    QUERY,
+    Layout,
+    MatmulDims,
+    after_move,
+    has_axis,
+    is_move,
+    keeps_numbers,
+    whole,
+)
 from meshcut.rules.rounding import is_elementwise, is_float
 
 MOST_STEPS = 24
 """The most operations between a matmul and the exponential of its softmax."""
 MOST_VALUES = 160
 """The most arrays that are followed from one matmul. No softmax has as many, and the limit keeps the pass linear."""
-_MOVES = ("broadcast_in_dim", "reshape", "squeeze", "transpose")
 _REDUCTIONS = ("reduce_max", "reduce_or", "reduce_sum")
 
 
@@ -25,10 +36,14 @@ class Extent:
     """The layouts of those values that are floats with one element for each score."""
     ends: list[Op] = field(default_factory=list)
     """The matmuls that read any of the values, in program order."""
+    normalizations: dict[Op, list[Op]] = field(default_factory=dict)
+    """For a matmul whose result is divided by the total only afterwards, the operations up to that division."""
     escapes: list[Op | None] = field(default_factory=list)
     """Their other users. None stands for a result of the function, or a stack that is used as a whole."""
     reduces_queries: bool | None = None
     """Whether the first reduction is over what the layouts take for the queries."""
+    has_softmax: bool = False
+    """Whether it takes a maximum of the scores, or a sum of exponentials."""
 
 
 def find_seeds(index: Index) -> list[Op]:
@@ -40,7 +55,7 @@ def find_seeds(index: Index) -> list[Op]:
             arrays = (each for op in front for each in op.operands if each.type.size == size and is_float(each))
             earlier = set(filter(None, map(index.producer, arrays)))
             seeds |= {op for op in earlier if op.name == "dot_general" and op.phase is exponential.phase}
-            front = {op for op in earlier if _acts_in_place(op) or op.name in _MOVES}
+            front = {op for op in earlier if _acts_in_place(op) or is_move(op)}
     return sorted(seeds, key=index.position.__getitem__)
 
 
@@ -55,28 +70,68 @@ def _followed(index: Index, seed: Op, sides: tuple[str, str]) -> Extent:
     first, second = len(dims.batch), len(dims.batch) + len(dims.free)
     sizes = scores.shape[:first], scores.shape[first:second], scores.shape[second:]
     extent = Extent(seed, {scores}, {scores: sum(map(whole, (BATCH, *sides), sizes), ())})
-    waiting = [scores]
-    for value in waiting:
-        for op in index.users(value):
-            if op and op.name == "dot_general":
-                extent.ends.append(op)
-            elif op and _is_followed(op) and len(extent.values) < MOST_VALUES:
-                result, layout = op.results[0], _layout_after(op, value, extent)
-                if result not in extent.values or (layout is not None and result not in extent.layouts):
-                    waiting.append(result)
-                    extent.values.add(result)
-                    extent.layouts.update({} if layout is None else {result: layout})
-            else:
+    waiting = deque([scores])
+
+    def reach(value: Value, layout: Layout | None = None) -> None:
+        if layout is not None and value not in extent.layouts:
+            extent.layouts[value] = layout
+            waiting.appendleft(value)  # The weights are thus all known before any total is followed.
+        elif value not in extent.values:
+            waiting.append(value)
+        extent.values.add(value)
+
+    while waiting:
+        for op in index.users(value := waiting.popleft()):
+            if not op or len(extent.values) >= MOST_VALUES or not (op.name == "dot_general" or _is_followed(op)):
                 extent.escapes.append(op)
+            elif chain := _normalization(index, op, extent):
+                extent.normalizations[chain[0]] = chain[1:]
+                reach(chain[0].results[0])
+            elif op.name != "dot_general":
+                reach(op.results[0], _layout_after(index, op, value, extent))
+            elif extent.normalizations and value not in extent.layouts and _makes_gradient(index, op, extent):
+                reach(op.results[0])
+            else:
+                extent.ends.append(op)
     extent.ends = sorted(set(extent.ends), key=index.position.__getitem__)
     return extent
 
 
-def _layout_after(op: Op, operand: Value, extent: Extent) -> Layout | None:
+def _reads_weights(index: Index, op: Op, extent: Extent) -> bool:
+    return op.name == "dot_general" and any(index.origin(operand) in extent.layouts for operand in op.operands)
+
+
+def _makes_gradient(index: Index, matmul: Op, extent: Extent) -> bool:
+    """The gradient of unnormalized weights is made from one that has been divided by the total."""
+    return matmul.results[0].type.size == extent.seed.results[0].type.size and not _reads_weights(index, matmul, extent)
+
+
+def _normalization(index: Index, op: Op, extent: Extent) -> list[Op] | None:
+    """If an operation scales the rows that a matmul has mixed by the weights, returns those from that one to it."""
+    if op.name not in ("div", "mul"):
+        return None
+    first, second = (_made_by(index, operand) for operand in op.operands)
+    for mixing, scaling in [(first, second), (second, first)][: 1 + (op.name == "mul")]:
+        is_of_rows = scaling and scaling[0].results[0] in extent.values
+        if mixing and is_of_rows and _reads_weights(index, mixing[0], extent):
+            return [*mixing, op] if scaling[0].results[0].type.size < op.results[0].type.size else None
+    return None
+
+
+def _made_by(index: Index, value: Value) -> list[Op]:
+    """Returns the operation that computes an array's numbers, and then those that move and round them."""
+    if not (op := index.producer(value)):
+        return []
+    return [*_made_by(index, op.operands[0]), op] if is_move(op) or keeps_numbers(op) else [op]
+
+
+def _layout_after(index: Index, op: Op, operand: Value, extent: Extent) -> Layout | None:
     if (layout := extent.layouts.get(operand)) is None:
         return None
     if op.name in _REDUCTIONS and extent.reduces_queries is None:
         extent.reduces_queries = has_axis((layout[dim] for dim in op.params["axes"]), QUERY)
+    if op.name == "reduce_max" or (op.name == "reduce_sum" and _made_by(index, operand)[0].name == "exp"):
+        extent.has_softmax = True
     if _acts_in_place(op):
         return layout if op.results[0].shape == operand.shape and is_float(op.results[0]) else None
     return after_move(op, layout)
@@ -87,4 +142,4 @@ def _acts_in_place(op: Op) -> bool:
 
 
 def _is_followed(op: Op) -> bool:
-    return _acts_in_place(op) or op.name in _MOVES or op.name in _REDUCTIONS
+    return _acts_in_place(op) or is_move(op) or op.name in _REDUCTIONS

@@ -75,12 +75,15 @@ def count_plain_attentions(graph: Region) -> int:
 
 
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
-    """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router."""
-    for matmul, side in readers_of(index, extent) if extent.reduces_queries is not None else ():
+    """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router.
+
+    If only gradients are wanted, that matmul may be gone. Then three others read the weights, and not a loss's two.
+    """
+    for matmul, side in readers_of(index, extent) if extent.has_softmax else ():
         layout, dims = extent.layouts[index.origin(matmul.operands[side])], MatmulDims.of(matmul, side)
         summed, free = ([layout[dim] for dim in each] for each in (dims.summed, dims.free))
         mixes = any(has_axis(summed, one) and has_axis(free, other) for one, other in [(KEY, QUERY), (QUERY, KEY)])
-        if mixes and not matmul.source.is_backward:
+        if mixes and not (matmul.source.is_backward and (extent.escapes or len(extent.ends) != 3)):
             return True
     return False
 
@@ -91,7 +94,8 @@ class _Fusion:
     def __init__(self, graph: Region, is_for_report: bool = False):
         """For a report, one fused attention stands for all the others that the same calls have made."""
         self.index = Index(graph)
-        self.extents = {seed: extent_of(self.index, seed) for seed in find_seeds(self.index)}
+        extents = (extent_of(self.index, seed) for seed in find_seeds(self.index))
+        self.extents = {extent.seed: extent for extent in extents if extent.has_softmax}
         self.fused: dict[Op, Renaming] = {}
         self.reasons: dict[Op, str] = {}
         self._mask_reader = cache(partial(MaskReader, self.index))
@@ -102,7 +106,7 @@ class _Fusion:
             for seeds in (each for each in copies.values() if each[0].source.stack not in calls):
                 try:
                     self.fused |= self._fuse_all([self.extents[seed] for seed in seeds])
-                    calls |= {seeds[0].source.stack} if is_for_report else set()
+                    calls |= {seeds[0].source.stack} if is_for_report and seeds[0].source.stack else set()
                 except NotAttention as refusal:
                     self.reasons |= dict.fromkeys(seeds, str(refusal))
                 except (ArithmeticError, LookupError, RecursionError, ValueError) as error:  # It must not end planning.

@@ -7,7 +7,7 @@ of 24 is reshaped to [6, 4], then the first dimension is `batch // 4 % 6`, and t
 import itertools
 import math
 from collections.abc import Hashable, Iterable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import jax.numpy as jnp
@@ -115,8 +115,10 @@ def _is_reshape(op: Op) -> bool:
     if op.name == "broadcast_in_dim":
         dims = list(op.params["broadcast_dimensions"])
         return op.operands[0].type.size == op.results[0].type.size and dims == sorted(dims)
-    if op.name == "reduce_sum":  # The gradient of a broadcast sums over dimensions of size 1.
+    if op.name in ("reduce_sum", "slice"):  # The gradient of a broadcast sums over dimensions of size 1.
         return op.operands[0].type.size == op.results[0].type.size
+    if op.name == "pad":
+        return not np.any(op.params["padding_config"])
     return op.name == "squeeze" or (op.name == "reshape" and op.params["dimensions"] is None)
 
 
@@ -160,15 +162,25 @@ class MatmulDims(NamedTuple):
         return tuple(placed[dim] for dim in sorted(placed))
 
 
-def factors_of(index: Index, matmul: Op, layout: Layout) -> list[View]:
-    """Returns the operands of a matmul that sums over features, given the layout of its result."""
-    views, start = [], len(MatmulDims.of(matmul, 0).batch)
+def operand_layouts(matmul: Op, layout: Layout) -> list[Layout]:
+    """Returns the layouts of the operands of a matmul that sums over features, from that of its result."""
+    layouts, start = [], len(MatmulDims.of(matmul, 0).batch)
     for side, operand in enumerate(matmul.operands):
         dims = MatmulDims.of(matmul, side)
         features = whole(FEATURE, [operand.shape[dim] for dim in dims.summed])
         free, start = layout[start : start + len(dims.free)], start + len(dims.free)
-        views.append(factor_of(index, operand, dims.layout(layout[: len(dims.batch)], features, free)))
-    return views
+        layouts.append(dims.layout(layout[: len(dims.batch)], features, free))
+    return layouts
+
+
+def keeps_numbers(op: Op) -> bool:
+    """Returns whether an operation only rounds, stores or constrains each element in its place."""
+    return is_float_cast(op) or op.name in ("constrain", "materialize")
+
+
+def is_move(op: Op) -> bool:
+    """Returns whether an operation only reshapes, transposes or repeats an array."""
+    return op.name in ("broadcast_in_dim", "transpose") or _is_reshape(op)
 
 
 def is_float_cast(op: Op) -> bool:
@@ -195,13 +207,3 @@ def view_of(index: Index, value: Value, layout: Layout) -> View:
         dim = op.params["dimension"]
         return View(("iota", value.dtype), (layout[dim],), constant(np.arange(value.shape[dim]).astype(value.dtype)))
     return View(index.identity(value), layout, index.origin(value))
-
-
-def factor_of(index: Index, value: Value, layout: Layout) -> View:
-    """Returns a view of a matmul's operand. If that was repeated and then rounded, the view is of the smaller array."""
-    view = view_of(index, value, layout)
-    if (cast := index.producer(view.value)) and is_float_cast(cast):
-        before = view_of(index, cast.operands[0], view.layout)
-        if before.value.type.size < view.value.type.size:
-            return replace(before, rounded_to=view.value.dtype)
-    return view

@@ -32,13 +32,15 @@ from meshcut.passes.attention.layouts import (
     after_move,
     cut,
     digits_of,
-    factor_of,
     has_axis,
     is_float_cast,
+    keeps_numbers,
+    of_operand,
     overlaps,
+    view_of,
     whole,
 )
-from meshcut.passes.attention.reading import Reader, number_in
+from meshcut.passes.attention.reading import Reader, constant_factor
 from meshcut.passes.attention.sampling import Indices, Sampler
 
 
@@ -52,8 +54,6 @@ class Result:
     value: Value
     layout: Layout
     factor: float
-    weights: Value
-    """The matmul's operand that has an element for each score."""
     scores: Exponential
     inputs: dict[str, View]
     """Those of "q", "k", "v" and "dout" that it reads besides the scores."""
@@ -99,7 +99,7 @@ def match(index: Index, extent: Extent) -> Match:
         raise NotAttention(f"its scores or weights are also {place}")
     reader = Reader(index, extent)
     results = [_result(index, reader, extent, op, side) for op, side in readers_of(index, extent)]
-    if not results or not (results[0].name == "out" or extent.seed.source.is_backward):
+    if not results or not (results[0].name == "out" or results[0].matmul.source.is_backward):
         raise NotAttention("its softmax is not over the keys")
     scores = results[0].scores
     inputs = {"q": scores.product.by_query, "k": scores.product.by_key}
@@ -128,16 +128,31 @@ def _result(index: Index, reader: Reader, extent: Extent, matmul: Op, side: int)
     layout, theirs = extent.layouts[index.origin(weights)], MatmulDims.of(matmul, 1 - side)
     batch, summed, free = (tuple(layout[dim] for dim in dims) for dims in MatmulDims.of(matmul, side))
     features = whole(FEATURE, [array.shape[dim] for dim in theirs.free])
-    other = factor_of(index, array, theirs.layout(batch, summed, features))
+    scale, others = reader.factors(array, theirs.layout(batch, summed, features))
     made = (*batch, *features, *free) if side else (*batch, *free, *features)
 
     sums_keys = has_axis(summed, KEY)
     if sums_keys and (has_axis(made, KEY) or any(digit.axis != KEY for digit in digits_of(summed))):
         raise NotAttention(f"the matmul at {matmul.source} does not sum over just the keys, or just the queries")
-    scores, gradient, factor = _recognised(reader.read(weights, layout), matmul)
+    if len(others) != 1:
+        raise NotAttention("its values depend on its own scores")
+    formula, value = reader.read(weights, layout) * scale, matmul.results[0]
+    if sums_keys:
+        reader.mixtures[view_of(index, value, made)] = formula, others[0]
+    for op in extent.normalizations.get(matmul, ()):
+        if op.name in ("div", "mul"):
+            total = op.operands[index.origin(op.operands[0]) is value]
+            row = reader.read(total, of_operand(total, made))
+            formula *= Formula() if not (sums_keys and row.is_positive) else row.power(1 if op.name == "mul" else -1)
+        elif (moved := made if keeps_numbers(op) else after_move(op, made)) is None:
+            raise NotAttention("its arrays are reshaped in ways that do not line up")
+        else:
+            made = moved
+        value = op.results[0]
+    scores, gradient, factor = _recognised(formula, matmul)
     name, operand = [[("dv", "dout"), ("out", "v")], [("dk", "q"), ("dq", "k")]][gradient is not None][sums_keys]
-    inputs = {operand: other} | ({"dout": gradient.by_query, "v": gradient.by_key} if gradient else {})
-    return Result(name, matmul, matmul.results[0], made, factor, weights, scores, inputs, matmul.results[0].dtype)
+    inputs = {operand: others[0]} | ({"dout": gradient.by_query, "v": gradient.by_key} if gradient else {})
+    return Result(name, matmul, value, made, factor, scores, inputs, value.dtype)
 
 
 def _recognised(formula: Formula, matmul: Op) -> tuple[Exponential, Product | None, float]:
@@ -154,8 +169,9 @@ def _recognised(formula: Formula, matmul: Op) -> tuple[Exponential, Product | No
             centred = Formula.of(*products) - (weights * Formula.of(*products)).summed_over_keys()
             if factor := formula.ratio_to(Formula.of(*masks, times=scores.scale) * weights * centred):
                 return scores, products[0], factor
-        if any(isinstance(atom, Test) and atom not in masks for atom in formula.atoms):
-            raise NotAttention("it drops some of its weights after the softmax, as dropout does")
+        further = formula.atoms - weights.atoms
+        if not products and further and weights.atoms < formula.atoms:
+            raise NotAttention("it drops or scales its weights after the softmax, as dropout does")
     if matmul.source.is_backward and not matmul.source.is_recomputed:
         raise NotAttention("its backward pass is not the plain gradient of its forward pass")
     raise NotAttention("its weights are not exactly a softmax over the keys")
@@ -165,11 +181,9 @@ def _followed(index: Index, result: Result, shared: list[View] | None) -> Result
     """Follows a result through the casts that are its only use, and through sums over digits that `shared` lack."""
     ahead = result
     while len(users := index.users(ahead.value)) == 1 and (op := users[0]) and ahead.value in op.operands:
-        if op.regions or op.results[0].type.size > ahead.value.type.size:
-            break
         if (moved := after_move(op, ahead.layout)) is not None:
             ahead = replace(ahead, value=op.results[0], layout=moved)
-        elif op.name == "mul" and (number := number_in(index, op.operands[op.operands[0] is ahead.value])):
+        elif number := constant_factor(index, op, op.operands.index(ahead.value)):
             ahead = replace(ahead, value=op.results[0], factor=ahead.factor * number)
         elif is_float_cast(op) and op.results[0].dtype.itemsize == 2 < ahead.value.dtype.itemsize:
             result = ahead = replace(ahead, value=op.results[0], dtype=op.results[0].dtype)
@@ -232,11 +246,11 @@ class _EmptyRow(Sampler):
 def _zeroes_empty_rows(index: Index, extent: Extent, results: list[Result]) -> bool:
     """Returns whether such a row gets weights of zero and not NaN. The algebra cannot tell, since it divides 0 by 0."""
     result = min(results, key=lambda each: each.name not in ("out", "dv"))
-    fixed = {view.identity: np.zeros(()) for view in result.inputs.values()}
+    fixed = {view.identity: np.zeros(()) for each in results for view in each.inputs.values()}
     for step in result.scores.steps:
         if isinstance(step, Masking):
             fixed[step.test.view.identity] = np.asarray(step.test.holds == math.isfinite(step.fill))
         else:
             fixed[step.view.identity] = np.zeros(())
     fixed[index.identity(extent.seed.results[0])] = np.asarray(-np.inf * result.scores.scale)
-    return bool(_EmptyRow(index, fixed).elements(result.weights, [np.zeros((), int)] * result.weights.rank) == 0)
+    return bool(_EmptyRow(index, fixed).elements(result.value, [np.zeros((), int)] * result.value.rank) == 0)

@@ -5,11 +5,13 @@ The test is taken apart into terms that vary with the query or with the key, but
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.ir import Op
+from meshcut.ir import Op, Value
+from meshcut.ir.build import constant
 from meshcut.passes.attention.algebra import Test
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import Digit, View, digits_of, of_operand, view_of
@@ -43,7 +45,7 @@ class RangeReader:
 
     def read(self, test: Test) -> Band | Between | Test:
         """Returns the simplest description of a test, which may be the test itself."""
-        view, wanted = test.view, int(test.holds)
+        view, wanted = self._unbroadcast(test.view), int(test.holds)
         if not view.has(self._queries):
             return Between(view, (), wanted, wanted)
         if not view.has(self._keys):
@@ -63,6 +65,25 @@ class RangeReader:
 
     def _operands(self, op: Op, view: View) -> list[View]:
         return [view_of(self._index, operand, of_operand(operand, view.layout)) for operand in op.operands]
+
+    def _unbroadcast(self, view: View) -> View:
+        """Turns `broadcast(padding) != 0` into `padding != 0`, by adding that operation where the padding is made."""
+        op = self._index.producer(view.value) if view.has(self._queries) and view.has(self._keys) else None
+        if not op or op.name not in (*_LIMITS, "ne", "convert_element_type"):
+            return view
+        array, *others = self._operands(op, view)
+        numbers = [static_array(self._index, each.value) if each.value.type.size == 1 else None for each in others]
+        scalars = [constant(number.reshape(()).astype(array.dtype)) for number in numbers if number is not None]
+        has_pairs = array.has(self._queries) and array.has(self._keys)
+        is_widened = array.dtype != op.operands[0].dtype
+        if has_pairs or is_widened or len(scalars) < len(others) or array.value not in self._index.home:
+            return view
+        result = Value(array.value.type._replace(dtype=view.dtype))
+        self._index.add(
+            self._index.home[array.value],
+            [replace(op, operands=[array.value, *scalars], results=[result], origin=object())],
+        )
+        return View(result, array.layout, result)
 
     def _comparison(self, test: Test) -> Band | Between | None:
         op = self._index.producer(test.view.value)

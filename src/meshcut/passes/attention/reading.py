@@ -5,6 +5,7 @@ An operation that is not understood becomes an atom of its own. It then spoils t
 
 import math
 from dataclasses import replace
+from functools import partial
 
 import jax.numpy as jnp
 import numpy as np
@@ -14,15 +15,18 @@ from meshcut.passes.attention.algebra import Biasing, Exponential, Formula, Mask
 from meshcut.passes.attention.extent import Extent
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import (
+    FEATURE,
     KEY,
     Layout,
     NotAttention,
+    View,
     before_move,
     digits_of,
-    factors_of,
     has_axis,
     is_float_cast,
+    keeps_numbers,
     of_operand,
+    operand_layouts,
     view_of,
     whole,
 )
@@ -41,6 +45,29 @@ def number_in(index: Index, value: Value) -> float | None:
     return None if array is None or array.dtype.kind == "c" else float(array.item())
 
 
+def constant_factor(index: Index, op: Op, side: int) -> float | None:
+    """Returns the number by which an operation multiplies one of its operands, if that is all that it does."""
+    if (op.name, side) not in [("mul", 0), ("mul", 1), ("div", 0)] or op.operands[side].shape != op.results[0].shape:
+        return None
+    if not (number := number_in(index, op.operands[1 - side])) or not math.isfinite(number):
+        return None
+    return number if op.name == "mul" else 1 / number
+
+
+def _scaled_view(index: Index, value: Value, layout: Layout) -> tuple[float, View]:
+    """Returns a matmul's operand as a multiple of the smallest and narrowest array that gives its numbers."""
+    view = view_of(index, value, layout)
+    op = index.producer(view.value)
+    for side, operand in enumerate(op.operands if op else ()):
+        if op and operand.shape == view.value.shape:
+            before = view_of(index, operand, view.layout)
+            if is_float_cast(op) and before.value.type.size < operand.type.size:
+                return 1.0, replace(before, rounded_to=view.dtype)
+            if before.dtype.itemsize < view.dtype.itemsize and (factor := constant_factor(index, op, side)):
+                return factor, before
+    return 1.0, view
+
+
 def _rounded(number: float, value: Value) -> float:
     with np.errstate(over="ignore"):
         return float(np.asarray(number).astype(value.dtype))
@@ -54,6 +81,8 @@ class Reader:
         scores = digits_of(extent.layouts[extent.seed.results[0]])
         self._keys = math.prod(digit.size for digit in scores if digit.axis == KEY)
         self._formulas: dict[tuple[Value, Layout], Formula] = {}
+        self.mixtures: dict[View, tuple[Formula, View]] = {}
+        """The weights and the values of each known matmul that sums over the keys."""
 
     def read(self, value: Value, layout: Layout) -> Formula:
         """Returns what an array's element is, at the indices that its layout names."""
@@ -122,18 +151,48 @@ class Reader:
             case "reduce_sum":
                 return self._sum(op, layout)
             case "dot_general":
-                first, second = sorted(factors_of(self._index, op, layout), key=lambda x: has_axis(x.layout, KEY))
-                return None if has_axis(first.layout, KEY) else Formula.of(Product(first, second))
+                return self._product(op, layout)
         return None
+
+    def _product(self, matmul: Op, layout: Layout) -> Formula | None:
+        (ours, first), (theirs, second) = map(self.factors, matmul.operands, operand_layouts(matmul, layout))
+        views = sorted([*first, *second], key=lambda view: has_axis(view.layout, KEY))
+        if len(first) != 1 or len(second) != 1 or has_axis(views[0].layout, KEY):
+            return None
+        return Formula.of(Product(*views)) * ours * theirs
+
+    def factors(self, value: Value, layout: Layout) -> tuple[Formula, list[View]]:
+        """Reads an array of features as a product of arrays, and of a formula that is the same for all features."""
+        op = self._index.producer(value)
+        if not op or not self._depends_on_scores(value):
+            number, view = _scaled_view(self._index, value, layout)
+            return Formula.of(times=number), [view]
+        if not has_axis(layout, FEATURE):
+            return self.read(value, layout), []
+        if (earlier := _unchanged_from(op, layout)) is not None:
+            return self.factors(op.operands[0], earlier)
+        if op.name in ("mul", "div"):
+            (ours, first), (theirs, second) = (self.factors(each, of_operand(each, layout)) for each in op.operands)
+            if op.name == "mul" or (theirs.is_positive and not second):
+                return ours * (theirs if op.name == "mul" else theirs.power(-1)), [*first, *second]
+        return Formula.of(), [view_of(self._index, value, layout)]
 
     def _sum(self, op: Op, layout: Layout) -> Formula | None:
         (array,), dims = op.operands, sorted(op.params["axes"])
         sizes = [array.shape[dim] for dim in dims]
-        if math.prod(sizes) != self._keys or has_axis(layout, KEY):
+        axis = KEY if self._is_scores(array) or not self._extent.normalizations else FEATURE
+        if has_axis(layout, KEY) or (axis == KEY and math.prod(sizes) != self._keys):
             return None
-        keys, others = iter(whole(KEY, sizes)), iter(layout)
-        before = tuple(next(keys if dim in dims else others) for dim in range(array.rank))
-        return self.read(array, before).summed_over_keys()
+        summed, others = iter(whole(axis, sizes)), iter(layout)
+        before = tuple(next(summed if dim in dims else others) for dim in range(array.rank))
+        if axis == KEY:
+            return self.read(array, before).summed_over_keys()
+        outside, views = self.factors(array, before)
+        for mixed, other in (views, views[::-1]) if len(views) == 2 else ():
+            if mixed in self.mixtures:  # The sum over the features and that over the keys change places.
+                weights, values = self.mixtures[mixed]
+                return outside * (weights * Formula.of(Product(other, values))).summed_over_keys()
+        return None
 
     def _is_floor_of_total(self, maximum: Op) -> bool:
         """Recognises `max(sum(exp(x - max(x))), c)` with `0 < c <= 1`, which acts only on rows that have no key."""
@@ -165,10 +224,10 @@ class Reader:
         op = self._index.producer(value)
         assert op
         if op is self._extent.seed:
-            q, k = sorted(factors_of(self._index, op, layout), key=lambda view: has_axis(view.layout, KEY))
             if layout != self._extent.layouts[op.results[0]]:
                 raise NotAttention("its softmax is not over the keys")
-            return Exponential(Product(q, k)), Formula()
+            (ours, q), (theirs, k) = map(partial(_scaled_view, self._index), op.operands, operand_layouts(op, layout))
+            return Exponential(Product(k, q) if has_axis(q.layout, KEY) else Product(q, k), ours * theirs), Formula()
         if (earlier := _unchanged_from(op, layout)) is not None:
             scores, shift = self._scores(op.operands[0], earlier)
             return _scaled(scores, 1.0, value), shift
@@ -185,8 +244,7 @@ class Reader:
         """Applies one elementwise operation to the scores, which are its operand number `side`."""
         other = op.operands[-1 if side < len(op.operands) - 1 else side - 1]
         number, other_layout = self._number(other), of_operand(other, layout)
-        if op.name in ("mul", "div") and (op.name, side) != ("div", 1) and number and math.isfinite(number):
-            factor = number if op.name == "mul" else 1 / number
+        if factor := constant_factor(self._index, op, side):
             return _scaled(scores, factor, op.results[0]), shift * Formula.of(times=factor)
         if op.name in _SUMS and (op.name, side) != ("sub", 1):
             sign = -1 if op.name == "sub" else 1
@@ -207,7 +265,7 @@ class Reader:
 
 def _unchanged_from(op: Op, layout: Layout) -> Layout | None:
     """Returns the operand's layout if an operation only moves, rounds or stores its elements."""
-    return layout if is_float_cast(op) or op.name in ("constrain", "materialize") else before_move(op, layout)
+    return layout if keeps_numbers(op) else before_move(op, layout)
 
 
 def _scaled(scores: Exponential, factor: float, result: Value) -> Exponential:

@@ -169,6 +169,8 @@ def _indices_before(op: Op, at: Indices) -> Indices | None:
             return [at[dim] for dim in op.params["broadcast_dimensions"]]
         case "transpose":
             return _placed(dict(zip(op.params["permutation"], at, strict=True)), ())
+        case "pad" if not np.any(op.params["padding_config"]):
+            return at
         case "slice":
             parts = zip(at, op.params["start_indices"], op.params["strides"] or [1] * len(at), strict=True)
             return [np.asarray(start + stride * each) for each, start, stride in parts]

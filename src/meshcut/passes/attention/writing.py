@@ -40,7 +40,7 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
     seed, dtype = found.extent.seed, _dtype_of(found)
     first, gradients = found.results[0], [each for each in found.results if each.name != "out"]
     regions = {index.home[each.value] for each in gradients}
-    if index.home[first.value] is not index.home[seed.results[0]] or len(regions) > 1:
+    if (first.name == "out" and index.home[first.value] is not index.home[seed.results[0]]) or len(regions) > 1:
         raise NotAttention("its matmuls lie in different loops")
     zero = constant(np.zeros((), dtype))  # A recomputation that serves only `dv` reads no values.
     inputs = {"v": View(zero, (), zero)} | found.inputs
