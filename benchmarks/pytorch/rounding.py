@@ -4,7 +4,7 @@ meshcut train examples/pytorch/fine_tune.py --mesh data=4 --steps 1 --run-dir RU
 python -m benchmarks.pytorch.rounding RUN [--steps 20]
 
 It prints the error of each operator at SmolLM2's sizes, and then that of the run's first gradients. With --steps it
-trains in eager PyTorch with each batch's rows in several orders, which changes nothing but the order of its sums.
+prints eager PyTorch's losses, also with each batch's rows in another order, which changes only the order of its sums.
 """
 
 import argparse
@@ -49,6 +49,14 @@ def compare_operators():
         report(name, *(max(map(error, got, want)) for got in (replayed(run, *operands)[0], run(*operands))))
 
 
+class InFloat64(torch.overrides.TorchFunctionMode):
+    """Skips the casts to float32 that Transformers makes for its norms and its loss, even in a model of float64."""
+
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        is_cast = function is torch.Tensor.float or (function is torch.Tensor.to and args[1:] == (torch.float32,))
+        return args[0] if is_cast and args[0].dtype == torch.float64 else function(*args, **kwargs or {})
+
+
 def train(dtype, steps, shift=0):
     """Runs the example in eager PyTorch, and returns its losses and Adam's first moments."""
     with mock.patch.object(meshcut.torch, "job", lambda mesh, *arguments, batch_size: (*arguments, batch_size)):
@@ -57,7 +65,8 @@ def train(dtype, steps, shift=0):
     scheduler, losses = schedule(optimizer), []
     for n in range(steps):
         batch = rows[torch.arange(n * size, (n + 1) * size) % len(rows)].roll(shift, 0)
-        losses.append(step(model.to(dtype), optimizer, batch)["loss"])
+        with InFloat64():
+            losses.append(step(model.to(dtype), optimizer, batch)["loss"])
         scheduler.step()
     return losses, {name: optimizer.state[each]["exp_avg"] for name, each in model.named_parameters()}
 
@@ -85,5 +94,5 @@ if __name__ == "__main__":
     torch.manual_seed(0)
     compare_operators()
     compare_gradients(arguments.run_dir)
-    for shift in range(3 if arguments.steps else 0):
-        print(f"rows rolled by {shift}:", *(f"{x:.6f}" for x in train(torch.float32, arguments.steps, shift)[0]))
+    for dtype, shift in ((torch.float32, 0), (torch.float32, 1), (torch.float64, 0)) if arguments.steps else ():
+        print(f"{dtype}, rows rolled by {shift}:", *(f"{x:.6f}" for x in train(dtype, arguments.steps, shift)[0]))
