@@ -4,7 +4,7 @@ meshcut train examples/pytorch/fine_tune.py --mesh data=4 --steps 1 --run-dir RU
 python -m benchmarks.pytorch.rounding RUN [--steps 20]
 
 It prints the error of each operator at SmolLM2's sizes, and then that of the run's first gradients. With --steps it
-prints eager PyTorch's losses, also with each batch's rows in another order, which changes only the order of its sums.
+prints eager PyTorch's losses, also from weights that are moved at random by their last bit, with seeds from 1 on.
 """
 
 import argparse
@@ -57,14 +57,17 @@ class InFloat64(torch.overrides.TorchFunctionMode):
         return args[0] if is_cast and args[0].dtype == torch.float64 else function(*args, **kwargs or {})
 
 
-def train(dtype, steps, shift=0):
+def train(dtype, steps, seed=0):
     """Runs the example in eager PyTorch, and returns its losses and Adam's first moments."""
     with mock.patch.object(meshcut.torch, "job", lambda mesh, *arguments, batch_size: (*arguments, batch_size)):
         make, step, rows, schedule, size = runpy.run_path("examples/pytorch/fine_tune.py")["build"]({})
     model, optimizer = make()
+    torch.manual_seed(seed)
+    for each in model.parameters() if seed else ():
+        each.data = each.data.nextafter(each.data + torch.randint_like(each, -1, 2))
     scheduler, losses = schedule(optimizer), []
     for n in range(steps):
-        batch = rows[torch.arange(n * size, (n + 1) * size) % len(rows)].roll(shift, 0)
+        batch = rows[torch.arange(n * size, (n + 1) * size) % len(rows)]
         with InFloat64():
             losses.append(step(model.to(dtype), optimizer, batch)["loss"])
         scheduler.step()
@@ -94,5 +97,5 @@ if __name__ == "__main__":
     torch.manual_seed(0)
     compare_operators()
     compare_gradients(arguments.run_dir)
-    for dtype, shift in ((torch.float32, 0), (torch.float32, 1), (torch.float64, 0)) if arguments.steps else ():
-        print(f"{dtype}, rows rolled by {shift}:", *(f"{x:.6f}" for x in train(dtype, arguments.steps, shift)[0]))
+    for dtype, seed in ((torch.float64, 0), *((torch.float32, seed) for seed in range(4))) if arguments.steps else ():
+        print(f"{dtype}, seed {seed}:", *(f"{x:.6f}" for x in train(dtype, arguments.steps, seed)[0]))

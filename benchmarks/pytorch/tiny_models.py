@@ -50,6 +50,7 @@ ADJUSTED: dict[str, dict[str, Any]] = {
     "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
     "gpt_neo": {"attention_types": [[["global", "local"], 2]]},
     "cpmant": {"init_std": 0.02},
+    "cvt": {"drop_path_rate": [0.0] * 3},
     "dots1": {"n_shared_experts": 1},
     "zaya": {"num_experts_per_tok": 1},
     **{name: {"attention_hidden_size": 128} for name in ("zamba", "zamba2")},

@@ -126,7 +126,7 @@ class Interpreter(private.DispatchMode):
             except refusals.Untraceable:
                 if all(each.is_known for each in inputs):
                     return self._run_eagerly(op, args, kwargs, operands, inputs)
-                if (simpler := self._with_known_masks(op, args)) is None:
+                if (simpler := self._without_masks(op, args)) is None:
                     raise
                 with self.resumed():
                     return simpler(**kwargs)
@@ -138,20 +138,26 @@ class Interpreter(private.DispatchMode):
             self.check(message, next(results))
         return returned
 
-    def _with_known_masks(self, op: private.Operator, args: Any) -> Callable[..., Any] | None:
-        """Returns the same call with positions in place of the masks that it indexes by, if those are known."""
+    def positions_in(self, mask: torch.Tensor) -> Callable[[], torch.Tensor] | None:
+        """Returns a function that computes `mask.nonzero()`, or None if the shape of that is not known."""
+        return mask.nonzero if self.operand(mask).is_known else None
 
-        def is_known_mask(x: Any) -> bool:
-            return x is not None and x.dtype == torch.bool and self.operand(x).is_known
+    def _without_masks(self, op: private.Operator, args: Any) -> Callable[..., Any] | None:
+        """Returns the same call with positions in place of the masks that it indexes by, if their counts are known."""
+
+        def positions(x: Any) -> Callable[[], torch.Tensor] | None:
+            return self.positions_in(x) if x is not None and x.dtype == torch.bool else None
 
         def indexed(op: Any, x: torch.Tensor, indices: Any, *rest: Any, **kwargs: Any) -> Any:
-            parts = (each.nonzero().unbind(1) if is_known_mask(each) else [each] for each in indices)
+            parts = (find().unbind(1) if (find := positions(each)) else [each] for each in indices)
             return op(x, [each for part in parts for each in part], *rest, **kwargs)
 
-        if op is torch.ops.aten.masked_select.default and is_known_mask(args[1]):
+        if op is torch.ops.aten.nonzero.default:
+            return self.positions_in(args[0])
+        if op is torch.ops.aten.masked_select.default and positions(args[1]):
             return lambda: torch.Tensor.__getitem__(*torch.broadcast_tensors(*args))
         is_indexing = private.schema(op).name.strip("_") in ("aten::index", "aten::index_put", "aten::_index_put_impl")
-        return partial(indexed, op, *args) if is_indexing and any(map(is_known_mask, args[1])) else None
+        return partial(indexed, op, *args) if is_indexing and any(map(positions, args[1])) else None
 
     def _returned(self, described: Any, results: Iterator[Value], operands: list[torch.Tensor]) -> Any:
         if isinstance(described, Geometry):

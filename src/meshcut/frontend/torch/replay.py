@@ -14,7 +14,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext
-from functools import cache, reduce
+from functools import cache, partial, reduce
 from typing import Any, Self
 from unittest import mock
 
@@ -226,6 +226,15 @@ class Replay(Interpreter):
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
+
+    def positions_in(self, mask: torch.Tensor) -> Callable[[], torch.Tensor] | None:
+        """A mask may differ from batch to batch, if its count does not."""
+        if self.is_known(mask):
+            return mask.nonzero
+        with self.resumed():
+            total = mask.count_nonzero()
+        count = self.from_layout(total)
+        return None if count is None else partial(torch.nonzero_static, mask, size=int(count))
 
     def _with_layout(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
         """Returns a call's arguments with one more operand known, if the batches' layout decides one."""
