@@ -1,5 +1,6 @@
 """Replaces plain attention by the fused operation wherever that is proved and checked to compute the same."""
 
+import math
 from collections import defaultdict
 from functools import cache, partial
 from typing import NamedTuple
@@ -18,17 +19,14 @@ from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.simplify import sink_broadcasts
 
+FEW_QUERIES, MANY_KEYS = 64, 8192
+"""With so few queries the scores are no larger than the keys, and so many keys may need to be split."""
+
 
 class FuseAttention(Pass, frozen=True):
     """Computes each attention, and its gradient, without ever holding all of its scores."""
 
     activity = "fusing attention"
-
-    @staticmethod
-    def may_apply_to(graph: Region) -> bool:
-        """Returns quickly whether a graph has anything that looks like attention."""
-        index = Index(graph)
-        return any(_looks_like_attention(index, extent_of(index, seed)) for seed in find_seeds(index))
 
     def apply(self, graph: Region) -> None:
         fusion = _Fusion(graph)
@@ -59,7 +57,7 @@ class LeftAlone(NamedTuple):
 
 def left_alone(graph: Region) -> list[LeftAlone]:
     """Returns the attentions that `FuseAttention` cannot fuse, with one entry for each line of code."""
-    if not FuseAttention.may_apply_to(graph):
+    if not count_plain_attentions(graph):
         return []
     fusion, found = _Fusion(graph.copy(), is_for_report=True), dict[Source, LeftAlone]()
     for seed, reason in fusion.reasons.items():
@@ -67,6 +65,13 @@ def left_alone(graph: Region) -> list[LeftAlone]:
             known = found.get(seed.source, LeftAlone(seed.source, reason, seed.results[0].type, 0))
             found[seed.source] = known._replace(trips=known.trips + fusion.index.trips(seed))
     return list(found.values())
+
+
+def count_plain_attentions(graph: Region) -> int:
+    """Returns quickly how often the forward pass runs something that looks like attention."""
+    index = Index(graph)
+    seeds = (seed for seed in find_seeds(index) if not seed.source.is_backward)
+    return sum(index.trips(seed) for seed in seeds if _looks_like_attention(index, extent_of(index, seed)))
 
 
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
@@ -111,6 +116,11 @@ class _Fusion:
 
     def _fuse(self, extent: Extent) -> Renaming:
         found = match(self.index, extent)
+        queries, keys = math.prod(each.size for each in (found.axes.queries, *found.axes.group)), found.axes.keys.size
+        if queries <= FEW_QUERIES and keys >= MANY_KEYS:
+            raise NotAttention(
+                f"it has only {queries} queries for {keys:,} keys, which fusing would keep from being split"
+            )
         inputs = [view for view in found.inputs.values() if view.value.constant is None]
 
         def masks_of(result: Result) -> Masks:
