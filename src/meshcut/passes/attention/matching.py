@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.ir import Op, Value
-from meshcut.passes.attention.algebra import Exponential, Formula, Masking, Product, Test
+from meshcut.passes.attention.algebra import Exponential, Formula, Masking, Product
 from meshcut.passes.attention.extent import Extent
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import (
