@@ -12,7 +12,7 @@ import meshcut
 LEAVES, COLUMNS = 10, 1000
 
 
-def build(mesh: dict[str, int], megabytes: str = "430") -> meshcut.Job:
+def build(mesh: dict[str, int], megabytes: str = "430", metric: str = "sum") -> meshcut.Job:
     rows = math.prod(mesh.values()) * int(megabytes) * 10**6 // (LEAVES * COLUMNS * 4)
 
     def init(key):
@@ -24,6 +24,6 @@ def build(mesh: dict[str, int], megabytes: str = "430") -> meshcut.Job:
     def step(state, batch):
         # Integers, so that one device gives exactly the same answer. Every element changes at every step.
         state = [leaf * 1664525 + batch for leaf in state]
-        return state, {"sum": sum(leaf.sum() for leaf in state)}
+        return state, {"sum": sum(leaf.sum() for leaf in state)} if metric == "sum" else {}
 
     return meshcut.Job(mesh, init, batch, step, {"": P(tuple(mesh))}, {"": P()})

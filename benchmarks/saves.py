@@ -82,10 +82,11 @@ def train_and_export(host: LocalDisks, agents: int, *words: object) -> float:
 
 
 def large(folder: Path, args: argparse.Namespace) -> None:
-    disk_rate, total_mb, steps = synced_rate(folder, args.megabytes), WORKERS * args.megabytes, COMMITS * args.every
+    disk_rate = synced_rate(folder, 2 * args.megabytes)  # As much as a commit writes with its copies.
+    total_mb, steps = WORKERS * args.megabytes, COMMITS * args.every
     flags = f"--set=megabytes={args.megabytes}", f"--steps={steps}", f"--commit-every={args.every}", "--keep=1"
     with LocalDisks(folder) as host:
-        export_s = train_and_export(host, args.agents, large_state.__file__, *flags)
+        export_s = train_and_export(host, args.agents, large_state.__file__, "--set=metric=none", *flags)
         ended_at, committed_at = ({e["step"]: e["time"] for e in host.events(kind)} for kind in ("step", "commit"))
     step_s = {step: ended_at[step] - ended_at[step - 1] for step in range(2, steps + 1)}
     median_s, longest_s = statistics.median(step_s.values()), max(step_s[n] for n in range(args.every, steps + 1))

@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from meshcut.checkpoint import CommitLog, CopyService, Retained
+from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.checkpoint.store import FileStore
@@ -26,6 +26,7 @@ from tests.simulation.schedules import (
     play_frozen_seed,
     play_seed,
 )
+from tests.simulation.world import Setup, World
 
 MOST_SEEDS = 2000
 """As many as CI plays."""
@@ -149,7 +150,6 @@ REUSE_BUGS = {
     "the base of a recent commit is collected": (CommitLog, "_with_bases", "set(oldest.saves[1:])", "set()"),
     "the base of an older commit is collected": (CommitLog, "_with_bases", "Commit).saves[1:]", "Commit).saves[:0]"),
     "the base of a milestone is collected": (CommitLog, "commit", "*commit.saves[1:]", ""),
-    "a save that has failed is used": (WorkerLease, "may_be_base", "self.current.new_base == save", "True"),
     "an older base is used behind a newer one": (ShardWriter, "_choose_bases", "not in file.hashes", "not in same"),
 }
 
@@ -160,3 +160,32 @@ def test_the_simulator_catches_among_leaves_that_seldom_change(name, monkeypatch
     with pytest.raises((Violation, ValueError), match=r"durability|same bits|progress|latest commit does not"):
         for seed in range(MOST_SEEDS):
             play_frozen_seed(seed)
+
+
+def fail_the_first_save_while_the_second_is_written(copies: int | None) -> None:
+    """One machine's disk is stuck in its first save, and then refuses it. The other machine is a save ahead."""
+    setup = Setup(ranks=2, hosts=2, slots=1, copies=copies, last_step=8, commit_every=1, periods=(1000,))
+    with World(setup) as world:
+        faulty = world.hosts[1]
+        while not world.running_workers():
+            world.run(0.01)
+        faulty.disk_stalls = 1
+        world.run(2.0)
+        faulty.disk_stalls, faulty.disk_errors = 0, 1
+        world.run(0.3)
+        faulty.disk_errors = 0
+        world.run(30.0)
+        assert world.events("save_failed")[0]["step"] == 1
+        if world.events("abort") or world.outcomes[-1].committed_step != setup.last_step:
+            raise Violation("progress", "a failed save has cost more than itself")
+        assert world.open_log().latest.bases
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_save_waits_to_hear_whether_its_base_is_committed(copies, monkeypatch):
+    fail_the_first_save_while_the_second_is_written(copies)
+    plant(monkeypatch, WorkerLease, "awaits_commit", "save.step in self.current.saves", "False")
+    plant(monkeypatch, WorkerLease, "may_be_base", "self.current.new_base == save", "True")
+    monkeypatch.setattr(Shards, "discard", lambda *_: None)  # Otherwise a later save finds its base gone.
+    with pytest.raises(ValueError, match="latest commit does not"):
+        fail_the_first_save_while_the_second_is_written(copies)

@@ -156,10 +156,13 @@ class UncachedDisk(Disk):
         super().close(file)
 
     def _take_buffer(self) -> memoryview:
-        """Returns a buffer that is aligned as O_DIRECT needs."""
+        """Returns a buffer that is aligned as O_DIRECT needs. In huge pages, it is one request to the disk."""
         with contextlib.suppress(IndexError):
             return self._idle_buffers.pop()
-        return memoryview(mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE))
+        memory = mmap.mmap(-1, self.BUFFER_BYTES, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # Not every kernel has huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        return memoryview(memory)
 
     def _drain(self, file: int) -> None:
         """Writes the buffer. O_DIRECT takes only whole blocks, so a ragged end goes through the page cache."""

@@ -12,6 +12,7 @@ import mmap
 import queue
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,6 +31,8 @@ from meshcut.threads import start_helper
 _ALIGNMENT_BYTES = 64
 _POPULATE_BYTES = 1 << 24
 _MADV_POPULATE_WRITE = 23
+_COPY_THREADS, _COPY_PART_BYTES = 4, 1 << 22
+"""One thread copies only about 7 GB/s, and the steps wait for it. So a large block is divided among a few."""
 
 
 def _untouched_blocks(schema: Schema) -> list[np.ndarray]:
@@ -78,6 +81,7 @@ class Snapshot:
         self._holds: tuple[int, Save] | None = None
         self._jobs: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._is_prepared = sum(block.nbytes for block in self.blocks) < _POPULATE_BYTES
+        self._copiers = ThreadPoolExecutor(_COPY_THREADS)
         start_helper("save", self._work_forever)
 
     def prepare(self) -> None:
@@ -101,11 +105,18 @@ class Snapshot:
         rank, began_at = writer.rank, time.monotonic()
         self.forget()
         for block, source in zip(self.blocks, state, strict=True):
-            np.copyto(block, source)
+            self._copy(block, source)
         self._holds, self.in_use = (rank, save), True
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
         self._jobs.put(lambda: self._write(writer, save, report))
+
+    def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
+        parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)
+        if parts < 2 or not source.flags.c_contiguous:
+            np.copyto(block, source)
+        else:
+            list(self._copiers.map(np.copyto, *(np.array_split(each.reshape(-1), parts) for each in (block, source))))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
         """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
