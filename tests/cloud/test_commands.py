@@ -5,11 +5,13 @@ import time
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
 from meshcut.cloud.bucket import Bucket
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import meshcut
+from tests.runtime import frozen_job
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
 from tests.runtime.conftest import hurry, slowly, undisturbed  # noqa: F401
 
@@ -85,3 +87,22 @@ def test_a_store_that_never_answers_fails_the_command_within_a_minute(proxy):
     began_at = time.monotonic()
     said = meshcut("train", JOB, "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", "s3://lab/run", exit_code=2)
     assert "does not answer" in said and time.monotonic() - began_at < 60
+
+
+def test_frozen_weights_are_uploaded_once_even_across_a_resume(bucket, tmp_path):
+    for steps in (3, 6):
+        meshcut(
+            "train",
+            frozen_job.__file__,
+            "--mesh=model=2",
+            "--commit-every=1",
+            "--keep=1",
+            "--steps",
+            steps,
+            "--run-dir",
+            bucket,
+        )
+    sizes = {name: found.size for name, found in Bucket(bucket).walk("shards").items() if name.startswith("step-")}
+    assert {name[:14] for name in sizes} == {"step-000000001", "step-000000006"} and sum(sizes.values()) < 8.1e6
+    meshcut("export", bucket, tmp_path / "out")
+    frozen_job.assert_is_state_after(6, load_file(tmp_path / "out"))

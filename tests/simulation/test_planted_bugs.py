@@ -166,7 +166,7 @@ def fail_the_first_save_while_the_second_is_written(copies: int | None) -> None:
     """One machine's disk is stuck in its first save, and then refuses it. The other machine is a save ahead."""
     setup = Setup(ranks=2, hosts=2, slots=1, copies=copies, last_step=8, commit_every=1, periods=(1000,))
     with World(setup) as world:
-        faulty = world.hosts[1]
+        faulty = world.machines["host1"]
         while not world.running_workers():
             world.run(0.01)
         faulty.disk_stalls = 1
@@ -187,5 +187,5 @@ def test_a_save_waits_to_hear_whether_its_base_is_committed(copies, monkeypatch)
     plant(monkeypatch, WorkerLease, "awaits_commit", "save.step in self.current.saves", "False")
     plant(monkeypatch, WorkerLease, "may_be_base", "self.current.new_base == save", "True")
     monkeypatch.setattr(Shards, "discard", lambda *_: None)  # Otherwise a later save finds its base gone.
-    with pytest.raises(ValueError, match="latest commit does not"):
+    with pytest.raises((ValueError, Violation), match=r"latest commit does not|more than itself"):
         fail_the_first_save_while_the_second_is_written(copies)
