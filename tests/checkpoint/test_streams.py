@@ -1,19 +1,21 @@
 """Large shards, which travel between agents on a connection of their own."""
 
+import asyncio
 import errno
 import random
 import socket
 import threading
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from meshcut import rpc
-from meshcut.checkpoint import Save, SaveFailed, Schema
+from meshcut.checkpoint import Save, SaveFailed, Schema, read_saved
 from meshcut.checkpoint.replication import peers
 from meshcut.rpc import bulk
-from tests.checkpoint.support import blocks_of, flip_byte, leaf, state_at
-from tests.checkpoint.test_copies import MESH, on_machines
+from tests.checkpoint.support import blocks_of, flip_byte, leaf, run_of, state_at
+from tests.checkpoint.test_copies import MESH, SECRET, on_machines
 
 SAVE = Save(1, 1)
 LARGE = Schema.of(MESH, [leaf(MESH, "w", (4 * 3500, 1001), "float32", "x"), leaf(MESH, "n", (3,), "int8")])
@@ -70,6 +72,24 @@ async def test_a_disk_that_is_too_slow_for_a_stream_still_gives_its_shard(machin
     monkeypatch.setattr(machines.shards[0].store, "read_into", slow)
     await assert_is_copied(machines, checksums)
     released.set()
+
+
+@on_machines
+async def test_an_export_streams_a_large_range_and_keeps_its_pins(machines, monkeypatch):
+    state, log = state_at(LARGE, 1), machines.log
+    log.record_run(run_of(LARGE))
+    log.commit(
+        1, [on.write(LARGE, SAVE, rank, blocks_of(LARGE, state, rank)) for rank, on in enumerate(machines.shards)]
+    )
+    monkeypatch.setattr(bulk, "send", mock.Mock(wraps=bulk.send))
+
+    def export():
+        with read_saved(machines.log_dir, secret=SECRET) as reader:
+            reader.read("w", ((7, 6999), (0, 1001)), out := np.empty((6992, 1001), np.float32))
+            assert out.tobytes() == state["w"][7:6999].tobytes() and machines.shards[0].is_pinned(SAVE)
+
+    await asyncio.to_thread(export)
+    assert bulk.send.call_count == 2
 
 
 TAMPERINGS = {

@@ -12,6 +12,7 @@ import typer
 
 from meshcut import checkpoint, rpc
 from meshcut.api import exporting
+from meshcut.checkpoint.disk import CopyingDisk
 from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import exit_by_exception_on_signals
@@ -74,7 +75,8 @@ def serve(
         _await_port(address)
 
     async def serve_forever() -> None:
-        service = await checkpoint.CopyService.start(checkpoint.Shards(run_dir), secret, socket.gethostname(), address)
+        shards = checkpoint.Shards(run_dir, CopyingDisk())
+        service = await checkpoint.CopyService.start(shards, secret, socket.gethostname(), address)
         with contextlib.closing(service):
             typer.echo(f"Serving {run_dir} on {service.address}")
             await asyncio.Event().wait()

@@ -13,9 +13,9 @@ from typing import TypeVar
 
 from meshcut.checkpoint.disk import rotating_buffers
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.replication.peers import GetStream, RemoteCopy
+from meshcut.checkpoint.replication.peers import GetStream, Peers, RemoteCopy
 from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFile, Source
-from meshcut.rpc import bulk
+from meshcut.rpc import Secret, bulk
 
 MIN_STREAM_BYTES = 1 << 23
 """A smaller shard is not worth another handshake and three threads."""
@@ -86,6 +86,24 @@ class _StreamedCopy:
         if self._stream:
             self._stream.close()
             self._stream = None
+
+
+class StreamedRanges:
+    """A `Source` for an export, which reads in any order. Each large read is a stream on a new connection."""
+
+    def __init__(self, remote: RemoteCopy, secret: Secret) -> None:
+        self.place, self.size = remote.place, remote.size
+        self._remote = remote
+        self._secret = secret
+        self._has_failed = False
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        if len(buffer) >= MIN_STREAM_BYTES and not self._has_failed:
+            apart = self._remote._replace(peers=Peers(self._secret))  # The usual connection holds the export's pin.
+            with contextlib.suppress(OSError), contextlib.closing(apart.stream(offset, len(buffer))) as stream:
+                return stream.read_into(buffer)
+            self._has_failed = True  # As in `_StreamedCopy`.
+        self._remote.read_into(offset, buffer)
 
 
 def _one_ahead(items: Iterator[T]) -> Generator[T, None, None]:
