@@ -231,6 +231,10 @@ class Target:
         """Returns whether the mesh spans machines whose links differ from those inside a machine."""
         return self.between != self.inside and self.devices_per_machine < mesh.size
 
+    def needs_overlap(self, mesh: Mesh) -> bool:
+        """Returns whether transfers should be moved beside arithmetic. GPUs gain by that even inside one machine."""
+        return self.has_slow_links(mesh) or (self.platform == "cuda" and mesh.size > 1)
+
     def inside_sub_axes(self, mesh: Mesh) -> SubAxes:
         """Returns the sub-axes along which devices share a machine, most significant first."""
         chosen: SubAxes = ()

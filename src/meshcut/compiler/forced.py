@@ -80,7 +80,7 @@ def plan_forced_rewrites(main: PlannedFunction, options: Options) -> Forced:
         as_written = Variant.as_written(main.function, mesh, main.target, QUICK)
         for kinds, variant in _variants(as_written, options, forced.skipped):
             candidate = variant.candidate(None)
-            forced.plans[kinds] = replace(candidate, overlaps=main.target.has_slow_links(mesh)).lower()
+            forced.plans[kinds] = replace(candidate, overlaps=main.target.needs_overlap(mesh)).lower()
     return forced
 
 
