@@ -20,7 +20,7 @@ import msgspec
 
 from meshcut import rpc
 from meshcut.checkpoint import Placement
-from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.shards import peers
 from meshcut.rpc.redundant import CONNECTIONS
 from meshcut.runtime.config import EventLines, FetchProgram, PackedProgram, Welcome
 from meshcut.runtime.protocol import Agent, Timing

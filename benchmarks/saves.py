@@ -27,7 +27,7 @@ from safetensors import safe_open
 
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.replication.peers import Peers
+from meshcut.checkpoint.shards.peers import Peers
 from meshcut.sharding import Mesh, Sharding, boxes
 from meshcut.threads import read_status
 

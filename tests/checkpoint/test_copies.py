@@ -20,9 +20,9 @@ from meshcut.checkpoint import (
     locks,
     read_saved,
 )
-from meshcut.checkpoint.replication import peers
 from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
+from meshcut.checkpoint.shards import peers
 from meshcut.checkpoint.store import FileStore
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status

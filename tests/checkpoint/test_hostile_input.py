@@ -16,7 +16,7 @@ from meshcut.checkpoint.etcd import client
 from meshcut.checkpoint.etcd.certificates import TlsFiles
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.shards import peers
 from meshcut.cli.status import status
 from meshcut.deploy.etcd.log_comparison import serving_log_end
 from meshcut.deploy.etcd.wal import NO_LOG

@@ -24,8 +24,9 @@ from meshcut.checkpoint import (
     Shards,
     digest,
     safetensors_header,
+    schema,
 )
-from meshcut.checkpoint.shards import schema, shard_file
+from meshcut.checkpoint.shards import shard_file
 from meshcut.checkpoint.shards.shard_file import ReadAhead
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh, Sharding, boxes

@@ -10,7 +10,7 @@ import pytest
 
 from meshcut import rpc
 from meshcut.checkpoint import Save, SaveFailed, Schema
-from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.shards import peers
 from meshcut.rpc import bulk
 from tests.checkpoint.support import blocks_of, flip_byte, leaf, state_at
 from tests.checkpoint.test_copies import MESH, on_machines

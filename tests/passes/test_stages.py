@@ -26,6 +26,7 @@ from meshcut.sharding import Mesh
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.spmd import Compute
 from meshcut.spmd.lowering import lower
+from meshcut.target import Target
 from tests.passes.support import SLOW_DEVICES, assert_unchanged, draw
 from tests.support.partitioned import assert_all_close
 
@@ -161,7 +162,7 @@ def test_only_a_schedule_of_several_laps_sends_from_the_last_stage_to_the_first(
     variant = variant_of(plain, draw(8, 4, 4), draw(8, 4), mesh={"x": 4})
     program = variant.pipelined(PipelineStages(4, laps, 4, BATCH)).candidate(None).lower().program
     (hop,) = (each for each in program.main.walk() if isinstance(each, Compute) and each.op.name == "hop")
-    senders = sent_elements(hop.transfers[0][0], program.mesh) > 0
+    senders = sent_elements(hop.transfers[0][0], program.mesh, Target()) > 0
     assert senders.tolist() == [True, True, True, wraps]
 
 

@@ -42,33 +42,41 @@ def test_devices_receive_exactly_what_they_lack(shape):
             held, wanted = source.box(shape, device), destination.box(shape, device)
             lacking += math.prod(stop - start for start, stop in wanted)
             lacking -= math.prod(max(min(a[1], b[1]) - max(a[0], b[0]), 0) for a, b in zip(held, wanted, strict=True))
-        assert collective_plan.sent_elements(Transfer(shape, source, destination), mesh).sum() == lacking
+        assert collective_plan.sent_elements(Transfer(shape, source, destination), mesh, Target()).sum() == lacking
 
 
 def test_replicas_share_the_sending():
     mesh = Mesh.of({"x": 8, "y": 8})
     x, y = mesh.sub_axes_of("x"), mesh.sub_axes_of("y")
-    assert collective_plan.sent_elements(Transfer((6400,), Sharding((x,)), Sharding((y,))), mesh).max() == 800
-    assert collective_plan.sent_elements(Transfer((6400,), Sharding((x,)), Sharding((y + x,))), mesh).max() == 100
+    assert collective_plan.sent_elements(Transfer((6400,), Sharding((x,)), Sharding((y,))), mesh, Target()).max() == 800
+    assert (
+        collective_plan.sent_elements(Transfer((6400,), Sharding((x,)), Sharding((y + x,))), mesh, Target()).max()
+        == 100
+    )
 
 
 @pytest.mark.parametrize("sizes", [(64, 8), (32, 16), (16, 16), (2, 32)])
 def test_nobody_sends_more_than_a_block_when_a_gather_also_moves_parts(sizes):
     mesh = Mesh.of(dict(zip("xy", sizes, strict=True)))
     transfer = Transfer(SHAPE, Sharding((mesh.sub_axes, ())), Sharding((mesh.sub_axes_of("y"), ())))
-    assert collective_plan.sent_elements(transfer, mesh).max() <= math.prod(transfer.destination_shape)
+    assert collective_plan.sent_elements(transfer, mesh, Target()).max() <= math.prod(transfer.destination_shape)
 
 
 def test_a_large_broadcast_is_scattered_and_then_gathered():
     mesh = Mesh.of({"x": 64})
     row = Transfer((64, 1 << 20), Sharding((mesh.sub_axes, ())), Sharding.replicated(2), (Window((5,), 1), None))
-    assert collective_plan.sent_elements(row, mesh).max() < 2 << 20
+    assert collective_plan.sent_elements(row, mesh, Target()).max() < 2 << 20
 
 
 def test_a_halo_goes_only_to_neighbours():
     mesh = Mesh.of({"x": 4})
     sharding, halo = Sharding((mesh.sub_axes,)), Window((-1, 9, 19, 29), 12)
-    assert collective_plan.sent_elements(Transfer((40,), sharding, sharding, (halo,)), mesh).tolist() == [1, 2, 2, 1]
+    assert collective_plan.sent_elements(Transfer((40,), sharding, sharding, (halo,)), mesh, Target()).tolist() == [
+        1,
+        2,
+        2,
+        1,
+    ]
 
 
 def test_data_crosses_each_slow_link_once():

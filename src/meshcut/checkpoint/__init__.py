@@ -41,9 +41,9 @@ from meshcut.checkpoint.records import (
 )
 from meshcut.checkpoint.replication.copies import CopyService
 from meshcut.checkpoint.run_dir import open_log, read_saved
+from meshcut.checkpoint.schema import SavedLeaf, Schema
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.shards.schema import SavedLeaf, Schema
 from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.checkpoint.storages import Storage, find_storage, storage_of

@@ -13,12 +13,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from meshcut.checkpoint.shards.schema import Schema
-from meshcut.checkpoint.shards.shard_file import NO_FILE
+from meshcut.checkpoint.schema import Schema
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
 from meshcut.target import Target
 from meshcut.weights import Weights
+
+NO_FILE = 0
+"""The checksum that is committed for a rank that has nothing to save, and so writes no file."""
 
 _CHECKSUM = struct.Struct("<Q")
 

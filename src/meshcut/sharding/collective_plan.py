@@ -25,9 +25,10 @@ before. A *window* is the range of a dimension that a device wants: its destinat
 """
 
 import math
+from collections.abc import Hashable
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,7 +36,6 @@ from numpy.typing import NDArray
 from meshcut.sharding.mesh import Mesh, SubAxes, SubAxis, block_index, ceil_div, num_shards
 from meshcut.sharding.sharding import Sharding
 from meshcut.sharding.transfer import Kind, Transfer
-from meshcut.target import Target
 
 Ints = NDArray[np.int64]
 
@@ -45,6 +45,22 @@ LARGE_MESSAGE_ELEMENTS = 1 << 14
 """The size from which a message counts as large."""
 LEAST_SHARED_ELEMENTS = 1 << 10
 """The size from which a block is worth an extra round inside a machine, so that it enters the machine only once."""
+
+
+class Topology(Hashable, Protocol):
+    """What this package needs to know of a `Target`: which devices share a machine, and whether that matters."""
+
+    @property
+    def devices_per_machine(self) -> int: ...
+
+    @property
+    def accelerator(self) -> object: ...
+
+    def placement(self, mesh: Mesh) -> list[int]: ...
+
+    def inside_sub_axes(self, mesh: Mesh) -> SubAxes: ...
+
+    def has_slow_links(self, mesh: Mesh) -> bool: ...
 
 
 @dataclass(frozen=True)
@@ -93,7 +109,7 @@ class Pieces:
         return Pieces(*(column[rows] for column in vars(self).values()))
 
 
-def phases_of(transfer: Transfer, mesh: Mesh, target: Target) -> Phases:
+def phases_of(transfer: Transfer, mesh: Mesh, target: Topology) -> Phases:
     """Reduces inside machines first and broadcasts inside them last, so that data crosses each slow link once."""
     followed, cut = _replica_sub_axes(transfer)
     inside, local = target.inside_sub_axes(mesh), SubAxes()
@@ -168,7 +184,7 @@ def _pieces(
 
 
 @lru_cache(maxsize=2048)
-def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> Ints:
+def sent_elements(transfer: Transfer, mesh: Mesh, target: Topology) -> Ints:
     """Returns how many elements each device sends to others. The CPU backend's transport sends exactly this."""
     phases = phases_of(transfer, mesh, target)
     if is_even_all_to_all(transfer, phases):
@@ -191,7 +207,7 @@ def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> 
 
 
 @lru_cache(maxsize=1024)
-def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
+def staged_elements(transfer: Transfer, mesh: Mesh, target: Topology) -> int:
     """Returns the room that a device needs for partly reduced pieces, besides its source and destination blocks."""
     phases = phases_of(transfer, mesh, target)
     if not phases.reduce:

@@ -6,6 +6,7 @@ import numpy as np
 
 from meshcut.sharding.collective_plan import (
     Ints,
+    Topology,
     crossed_sub_axes,
     is_even_all_to_all,
     offsets,
@@ -17,17 +18,16 @@ from meshcut.sharding.collective_plan import (
 )
 from meshcut.sharding.mesh import Mesh, SubAxes, num_shards
 from meshcut.sharding.transfer import Transfer
-from meshcut.target import Target
 
 
 @lru_cache(maxsize=64)
-def machines_of(mesh: Mesh, target: Target) -> Ints:
+def machines_of(mesh: Mesh, target: Topology) -> Ints:
     """Returns the number of each device's machine."""
     return np.argsort(target.placement(mesh)) // target.devices_per_machine
 
 
 @lru_cache(maxsize=2048)
-def leaving_elements(transfer: Transfer, mesh: Mesh, target: Target) -> Ints:
+def leaving_elements(transfer: Transfer, mesh: Mesh, target: Topology) -> Ints:
     """Returns how many elements each device sends to devices of other machines."""
     if target.devices_per_machine == 1:
         return sent_elements(transfer, mesh, target)
@@ -55,7 +55,7 @@ def leaving_elements(transfer: Transfer, mesh: Mesh, target: Target) -> Ints:
 
 
 @lru_cache(maxsize=2048)
-def busiest_elements(transfer: Transfer, mesh: Mesh, target: Target) -> tuple[int, int]:
+def busiest_elements(transfer: Transfer, mesh: Mesh, target: Topology) -> tuple[int, int]:
     """Returns the most elements that any device sends or receives in the exchange: inside its machine, and outside."""
     moving, machines = pieces(transfer, mesh, phases_of(transfer, mesh, target)), machines_of(mesh, target)
     crosses = machines[moving.sender] != machines[moving.receiver]

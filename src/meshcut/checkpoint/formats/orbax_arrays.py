@@ -19,7 +19,7 @@ import tensorstore
 from orbax.checkpoint import type_handlers
 
 from meshcut.checkpoint.formats.selection import Selection
-from meshcut.checkpoint.shards.schema import SavedLeaf
+from meshcut.checkpoint.schema import SavedLeaf
 from meshcut.errors import BadInput
 from meshcut.sharding import Box
 

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from meshcut.checkpoint.schema import SavedLeaf
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.shards.schema import SavedLeaf
 from meshcut.errors import BadInput
 from meshcut.sharding import Box, boxes
 from meshcut.weights import Patterns, Renamings, parse_patterns, parse_renamings, renamed

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from meshcut.checkpoint.records import Commit, Machine, Placement
-from meshcut.checkpoint.replication.peers import Peers, Pull
+from meshcut.checkpoint.shards.peers import Peers, Pull
 from meshcut.checkpoint.shards.shard_file import NO_FILE
 from meshcut.checkpoint.shards.shards import Shards
 

@@ -15,7 +15,7 @@ import msgspec
 from meshcut import rpc
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.records import Machine, Placement
-from meshcut.checkpoint.replication.peers import SILENCE_S, Reply, ShowCopies, Shown, expect
+from meshcut.checkpoint.shards.peers import SILENCE_S, Reply, ShowCopies, Shown, expect
 from meshcut.checkpoint.shards.shard_file import NO_FILE
 
 CHECK_WANTED_EVERY_S = 0.05

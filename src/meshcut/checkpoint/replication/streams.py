@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from meshcut.checkpoint.disk import rotating_buffers
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.replication.peers import GetStream, RemoteCopy
+from meshcut.checkpoint.shards.peers import GetStream, RemoteCopy
 from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFile, Source
 from meshcut.rpc import bulk
 

@@ -15,7 +15,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 import xxhash
 
-from meshcut.checkpoint.shards.schema import Piece, Schema
+from meshcut.checkpoint.schema import Piece, Schema
 from meshcut.sharding.weighted_sums import weighted_sum
 
 _MODULUS = 1 << 64

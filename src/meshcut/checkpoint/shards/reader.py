@@ -12,7 +12,7 @@ import numpy as np
 from meshcut.checkpoint.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Save
 from meshcut.checkpoint.retries import RETRY_DELAYS_S
-from meshcut.checkpoint.shards.schema import LeafLike, Piece, SavedLeaf
+from meshcut.checkpoint.schema import LeafLike, Piece, SavedLeaf
 from meshcut.checkpoint.shards.shard_file import ShardFile, Source
 from meshcut.errors import BadInput
 from meshcut.rpc import ChannelClosed

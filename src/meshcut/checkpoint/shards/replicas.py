@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from meshcut.checkpoint.shards.schema import Schema
+from meshcut.checkpoint.schema import Schema
 from meshcut.sharding import SubAxes, block_index, num_shards
 
 ReplicaHashes = dict[int, int]

@@ -24,8 +24,8 @@ import xxhash
 
 from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Reused, Save
+from meshcut.checkpoint.schema import Piece, Schema
 from meshcut.checkpoint.shards import shard_file
-from meshcut.checkpoint.shards.schema import Piece, Schema
 from meshcut.checkpoint.shards.shard_file import ShardFile
 from meshcut.checkpoint.shards.shards import Shards
 

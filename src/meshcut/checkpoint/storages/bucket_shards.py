@@ -16,7 +16,7 @@ from meshcut.checkpoint.failures import SaveFailed
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.ownership import Ownership
 from meshcut.checkpoint.records import Save
-from meshcut.checkpoint.shards.schema import Schema
+from meshcut.checkpoint.schema import Schema
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.checkpoint.storages.leases import Leases
 from meshcut.cloud.bucket import Bucket, Parts

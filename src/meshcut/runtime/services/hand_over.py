@@ -10,7 +10,7 @@ from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.replication.copies import HEAL_THREADS
 from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
-from meshcut.checkpoint.replication.peers import PeersPool, Pull
+from meshcut.checkpoint.shards.peers import PeersPool, Pull
 from meshcut.runtime.config import KeptCommit
 
 

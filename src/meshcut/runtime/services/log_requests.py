@@ -11,8 +11,8 @@ from meshcut.checkpoint import (
     Save,
     SaveFailed,
 )
-from meshcut.checkpoint.replication.peers import ShowCopies
 from meshcut.checkpoint.replication.recount import Answer, recount
+from meshcut.checkpoint.shards.peers import ShowCopies
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import (
     ADMISSION,
