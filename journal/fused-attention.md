@@ -72,3 +72,4 @@ sequences of 131,072 over 256 devices is predicted to take 7.1 s, which is 2.2 t
 - In bfloat16, adding -1e4 rounds a score away, so a row that sees no key gets equal weights. In float32 it does not. Such a bias is now multiplied by 2^16, which gives the same grid.
 - Of the first 120 programs from `tests/fuzz/attention.py`, all were fused and two differed. Both added two huge masks to a row that saw no key and scaled afterwards. In one
   the written sum overflowed to NaN and ours did not. We put the other down to rounding at 1e9, without tracing it. The fuzzer no longer draws that combination, and it is not fixed.
+- Of 75 more, two differed. In one a gradient that is exactly zero came out as 1e-6. In the other `jax.jit` gave NaN for a hand-written softmax, and JAX without `jit` agreed with us.

@@ -101,7 +101,7 @@ def run_seed(seed):
     if not (fused := written.attempt(FuseAttention())):
         return left_alone(written.graph)[0].reason
     got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, fused.graph), step))
-    assert_all_close(got, wanted, 1e-3, f"seed {seed}")
+    assert_all_close(*([np.concatenate(list(map(np.ravel, each)))] for each in (got, wanted)), 1e-3, f"seed {seed}")
     return None
 
 

@@ -45,8 +45,12 @@ CASES = {
     "a high fill": (KNOWN._replace(fill=-2.0), CAUSAL),
     "a small added fill": (PADDED._replace(fill=-3.0, adds_fill=True), LEFT_PADDED),
     "a bias": (KNOWN._replace(has_bias=True), [np.float32(COLUMNS - ROWS) / 4, *CAUSAL]),
+    "a bias after the mask": (
+        KNOWN._replace(has_bias=True, biases_fill=True, fill=-2.0),
+        [np.float32(COLUMNS) / 4, *CAUSAL],
+    ),
 }
-NOT_FOR_CUDNN = ("a high fill", "a small added fill", "a bias")
+NOT_FOR_CUDNN = ("a high fill", "a small added fill", "a bias", "a bias after the mask")
 
 
 def arrays():
@@ -62,7 +66,9 @@ def textbook(form, extras, q, k, v, dout):
 
     def attention(q, k, v):
         x = jnp.einsum("bshgd,bthd->bhgst", q, k) * form.scale + (0 if bias is None else bias)
-        scores = jnp.where(allowed, x, x + form.fill if form.adds_fill else form.fill)
+        scores = jnp.where(
+            allowed, x, x + form.fill if form.adds_fill else form.fill + (bias if form.biases_fill else 0)
+        )
         sees = allowed.any(-1, keepdims=True) | (not form.zeroes_empty_rows)
         return jnp.einsum("bhgst,bthe->bshge", jax.nn.softmax(jnp.where(sees, scores, 0)) * sees, v)
 
