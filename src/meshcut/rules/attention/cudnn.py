@@ -21,7 +21,7 @@ from jax import lax
 from meshcut import jax_compat
 from meshcut.rules.attention import blockwise, plain
 from meshcut.rules.attention.blockwise import Block
-from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, VANISHING, Form
+from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, VANISHING, Band, Form
 from meshcut.rules.attention.plain import Array, Rows, beside_out
 from meshcut.target import Gpu
 
@@ -119,12 +119,19 @@ def _side(whole: Block, form: Form, is_backward: bool) -> int | None:
 
 
 def _by_mask(block: Block, form: Form, skipped: Callable[[], Any], computed: Callable[[Form], Any]) -> Any:
-    """Skips a block that is all masked, and spares one that is not masked at all its bias."""
+    """Skips a block that is all masked. One that is not masked at all, or lies on a causal diagonal, needs no bias."""
     unmasked = partial(computed, form._replace(has_mask=False, ranges=0, band=None))
     if not _is_masked(form):
         return unmasked()
     way = jnp.where(block.is_masked(form), 0, jnp.where(block.is_unmasked(form), 1, 2))
-    return lax.switch(way, [skipped, unmasked, partial(computed, form._replace(band=None))])
+    ways, side = [skipped, unmasked, partial(computed, form._replace(band=None))], block.operands[0].shape[-4]
+    if form.ranges == 1 and not form.has_mask and {each.size for each in block.extras} == {side}:
+        low, high, position = block.extras
+        if high.shape[-2] == position.shape[-1] == side:
+            is_diagonal = (high.mT == position).all() & (jnp.diff(position) > 0).all() & (low <= position.min()).all()
+            way = jnp.where(is_diagonal, len(ways), way)
+            ways.append(partial(computed, form._replace(band=Band(1 - side, 0), may_have_empty_rows=False)))
+    return lax.switch(way, ways)
 
 
 class _EmptyRows(NamedTuple):
