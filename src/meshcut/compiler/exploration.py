@@ -193,20 +193,24 @@ class Exploration:
         pays = fits and self._paid_s(entry) > 2 * TIE * self._free_s(entry)
         has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
         for move in (each for each in entry.savers if each not in entry.made and has_slack and self.effort_spent < 1):
-            unlocked_s = self._unlocked_s(entry) if fits and move is propose_microbatches else 0
+            unlocked_s = self._unlocked_s(entry, move) if fits else 0
             if is_too_large or pays or unlocked_s > 2 * TIE * self._free_s(entry):
                 promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
                 if move is propose_microbatches:
                     promise_s += self._added_traffic_s(variant, 2 * variant.microbatches)
                 yield _Task(promise_s - unlocked_s, entry, partial(self._move, entry, move), move)
 
-    def _unlocked_s(self, entry: _Entry) -> float:
-        """Estimates what more microbatches would save by making room for kept activations.
+    def _unlocked_s(self, entry: _Entry, move: Proposer) -> float:
+        """Estimates what a move that saves memory could save in time, for a variant that fits already.
 
-        They fetch the weights once more each. So they are not worth the risk if the links' speed is only the default.
+        Recomputing cheap operations spares an accelerator their trips through memory. The other moves make room for
+        kept activations.
         """
         variant = entry.variant
-        if self.budget_bytes is None or not entry.may_keep or variant.target.between == Link():
+        if move is propose_remat:
+            may_gain = variant.target.accelerator and not variant.recomputations
+            return (variant.least_s - variant.work_s) / 2 if may_gain else 0
+        if self.budget_bytes is None or not _may_make_room(variant):
             return 0
         return keepable_after_halving_s(variant, self.budget_bytes) + self._unkept_s(entry)
 
@@ -241,7 +245,10 @@ class Exploration:
     def _move(self, entry: _Entry, move: Proposer) -> list[_Entry]:
         made = entry.made[move] = list[_Entry]()
         if move is propose_loops or move not in entry.variant.proposed:  # Only loops depend on the budget.
-            entry.variant.proposed[move] = _all_that_apply(move(entry.variant, self.limit_bytes / self._shortfall()))
+            aims = [self.limit_bytes / self._shortfall()]
+            if move is propose_loops and _may_make_room(entry.variant):
+                aims.append(min(aims[0], entry.variant.least_bytes) / 2)
+            entry.variant.proposed[move] = [each for aim in aims for each in _all_that_apply(move(entry.variant, aim))]
         variants = entry.variant.proposed[move]
         operations = sum(len(each.problem.nodes) for each in (entry.variant, *variants))
         self.effort_spent += max(operations / MOST_MOVED_OPERATIONS, 1 / MOST_MOVES)
@@ -335,6 +342,14 @@ class Exploration:
         answers = filter(None, map(self._answer, entry.kept))
         reached_s = min((each.seconds for each in answers if each.peak_bytes <= self.limit_bytes), default=own.seconds)
         return max(keepable_s(entry.variant, self.budget_bytes) - max(own.seconds - reached_s, 0), 0)
+
+
+def _may_make_room(variant: Variant) -> bool:
+    """Returns whether to add loops just so that more activations can be kept.
+
+    Each trip may fetch weights again. So that is not worth the risk if the links' speed is only the default.
+    """
+    return variant.target.between != Link() and bool(variant.recomputations)
 
 
 def _growth_s(points: list[tuple[int, float]], count: int) -> float:
