@@ -13,7 +13,7 @@ from meshcut.compiler.exploration import Exploration, first_solve, timeline_scal
 from meshcut.compiler.planned_function import Candidate
 from meshcut.compiler.proposals.stages import proposed_pipeline
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
-from meshcut.planner.memory_budget import TIE
+from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
 
 logger = logging.getLogger(__name__)
@@ -61,6 +61,10 @@ class Frontier:
         points = self._finalists(variants, budget_bytes)
         first = _first_that_ties(points, self._seconds)
         opinions = first.variant.solutions.second_opinions(first.solution, budget_bytes)
+        if self.root.target.exposed_fraction < 1:
+            seconds = self._candidate(first, budget_bytes).lower().timeline.seconds
+            if seconds > (1 + CLOSE_TO_BOUND) * first.solution.seconds:
+                opinions += first.variant.solutions.with_full_links(first.solution, budget_bytes)
         points += [Point(first.variant, each) for each in opinions]
         if len(points) == 1 or self._is_sum_enough(self._candidate(first, budget_bytes)):
             return self._candidate(first, budget_bytes)

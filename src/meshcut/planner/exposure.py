@@ -55,6 +55,8 @@ DISCOUNTS = Discounts(rounds=0.1, hidden_bytes=0.9)
 link is full, which a sum cannot express, so they get just enough to win ties. At 0.4, one plan was 60% slower."""
 OTHER_DISCOUNTS = (Discounts(rounds=1, hidden_bytes=1), Discounts(rounds=0.1, hidden_bytes=0.4))
 """A more and a less careful guess. The best plan is solved again under each, and the timeline chooses among them."""
+ON_FULL_LINKS = 0.9
+"""The careful guess for a GPU's `exposed_fraction`, for when the timeline shows that its links are the bottleneck."""
 
 
 def straggling(target: Target, mesh: Mesh) -> float:
