@@ -28,6 +28,7 @@ from typing import NamedTuple
 from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
 from meshcut.compiler.proposals.keep_activations import (
     keepable_after_halving_s,
+    keepable_bytes,
     keepable_s,
     propose_keeping_activations,
 )
@@ -95,6 +96,8 @@ class Exploration:
         self.effort_spent = 0.0
         """The part of the limits on moves that is used up."""
         self.charged: set[Variant] = set()
+        self.needed_depth = 0
+        """The fewest moves after which an opening fits."""
         self.added_s: dict[Hashable, float] = {}
         """The least time that a move has added. It will add about as much with another number of microbatches."""
         self.entries = [
@@ -104,6 +107,9 @@ class Exploration:
     def run(self) -> None:
         openings = dict.fromkeys(each.variant for start in list(self.entries) for each in self._openings(start))
         self.charged.update(openings)
+        self.needed_depth = min(
+            (each.depth for each in self.entries if each.variant.least_bytes <= self.limit_bytes), default=0
+        )
         self._solve([each for each in openings if each not in self.solved])
         while tasks := self._most_promising() or self._towards_the_smallest():
             if run := tasks[0].run:
@@ -117,17 +123,27 @@ class Exploration:
     def _openings(self, start: _Entry) -> Iterator[_Entry]:
         """Yields each level of recomputation with the fewest microbatches that fit, down to one that needs none."""
         fixed_bytes = start.variant.fixed_bytes
-        if not fixed_bytes < self.limit_bytes < start.variant.least_bytes:
+        if not (fixed_bytes < self.limit_bytes < math.inf and propose_microbatches in start.savers):
             return
-        for depth, level in enumerate(islice(self._levels(start), MOST_LEVELS)):
-            count = (level.variant.least_bytes - fixed_bytes) / (self.limit_bytes - fixed_bytes)
-            if count <= 1:
+        room_bytes, levels = self.limit_bytes - fixed_bytes, list(islice(self._levels(start), MOST_LEVELS))
+        for depth, level in enumerate(levels):
+            if (count := (level.variant.least_bytes - fixed_bytes) / room_bytes) <= 1:
                 yield level
-            elif propose_microbatches in start.savers:
-                # Gradients need accumulators too, so the count that the activations need may be one step short.
-                cuts = (each for least in (count, 2 * count) for each in self._in_microbatches(start, least))
-                alike = (each for cut in cuts for each in islice(self._levels(cut), depth + 1))
-                yield from islice((each for each in alike if each.variant.least_bytes <= self.limit_bytes), 1)
+            else:  # Gradients need accumulators too, so the count that the activations need may be one step short.
+                yield from self._fitting(start, count, depth) or self._fitting(start, 2 * count, depth)
+        # Selective recomputation keeps all that is costly. The counts below its own keep a part, and send less.
+        for variant in islice((each.variant for each in levels if _may_make_room(each.variant)), 1):
+            count = (variant.least_bytes + keepable_bytes(variant) - fixed_bytes) / room_bytes
+            counts = [2 << power for power in range((math.ceil(count) - 1).bit_length())][-MOST_LEVELS:]
+            found = [self._fitting(start, each, MOST_LEVELS) for each in counts if keepable_bytes(variant)]
+            yield from next(filter(None, reversed(found)), [])
+
+    def _fitting(self, start: _Entry, least: float, most_depth: int) -> list[_Entry]:
+        """Returns the lowest level that fits with at least so many microbatches, if there is one."""
+        variants = _all_that_apply(with_enough_microbatches(start.variant, least))
+        cuts = [self._entry(each, start, MEMORY_SAVERS) for each in variants if each.microbatches >= least]
+        levels = (each for cut in cuts for each in islice(self._levels(cut), most_depth + 1))
+        return list(islice((each for each in levels if each.variant.least_bytes <= self.limit_bytes), 1))
 
     def _levels(self, entry: _Entry) -> Iterator[_Entry]:
         """Yields an entry, and then ever more recomputation and tiling, until one may fit."""
@@ -142,10 +158,6 @@ class Exploration:
                     leaner, key=lambda each: (max(each.variant.least_bytes, self.limit_bytes), each.variant.least_s)
                 )
                 yield entry
-
-    def _in_microbatches(self, start: _Entry, least: float) -> list[_Entry]:
-        variants = _all_that_apply(with_enough_microbatches(start.variant, least))
-        return [self._entry(each, start, MEMORY_SAVERS) for each in variants if each.microbatches >= least]
 
     def _entry(self, variant: Variant, parent: _Entry, savers: tuple[Proposer, ...]) -> _Entry:
         """Returns a variant's entry, which is new unless rewrites that commute have reached it by another way."""
@@ -287,14 +299,14 @@ class Exploration:
     def _promise_s(self, entry: _Entry, is_relieved: bool = False) -> float:
         """Estimates the time that a variant will reach, or with `is_relieved`, one that needs less memory than it.
 
-        Each move must earn a tie's worth of time, since it makes the program larger and harder to recognise.
+        Each move that is not needed must earn a tie's worth of time, since it makes the program harder to recognise.
         """
         seconds = self._free_s(entry) + (0 if is_relieved else self._paid_s(entry))
         if entry.may_keep and entry.kept is None:
             seconds -= keepable_s(entry.variant, self.budget_bytes) - self._unkept_s(entry.parent)
         elif entry.may_keep and is_relieved:
             seconds -= keepable_s(entry.variant, self.budget_bytes) - self._unkept_s(entry)
-        return seconds * (1 + TIE) ** (entry.depth + is_relieved)
+        return seconds * (1 + TIE) ** max(entry.depth + is_relieved - self.needed_depth, 0)
 
     def _free_s(self, entry: _Entry) -> float:
         """Estimates the time with unlimited memory, from the nearest relative for which it is known."""
