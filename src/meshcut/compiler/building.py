@@ -12,6 +12,7 @@ from typing import NamedTuple
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes
 from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.backends.xla_options import UNPIPELINED
+from meshcut.compiler import allowance
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.frontend.function import TracedFunction
@@ -88,8 +89,11 @@ class Builder:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
         logger.info("Compiling the plan with XLA, to certify its memory")
         built = self.build_planned({main_name(self.traced): candidate.lower()})
+        rate = allowance.BUILT_FOR_ACCELERATOR if candidate.target.accelerator else allowance.BUILT
+        allowance.charge(rate * build_effort(built.main))
         sizes = map(describe_bytes, (candidate.estimated_bytes, built.bundle.peak_bytes))
         logger.debug("Built a plan with %d rewrites: estimated at %s, needs %s", len(candidate.rewrites), *sizes)
+        logger.debug("The compilation has cost %d operations so far", allowance.spent())
         return built
 
     def build_without_overlap(self, candidate: Candidate) -> Built:

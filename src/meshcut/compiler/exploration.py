@@ -241,12 +241,13 @@ class Exploration:
         """Solves each with free memory, or if that has been done, within the budget, which the first may rule out."""
         self.variants_left -= len(set(variants) - self.charged)
         self.charged.update(variants)
-        solves: list[Callable[[], object]] = [
-            partial(each.solutions.roughly_within, self.budget_bytes)
-            if each in self.solved
-            else first_solve(each, self.solved, self.budget_bytes)
-            for each in variants
-        ]
+        solves = list[Callable[[], object]]()
+        for each in variants:
+            if each in self.solved:
+                each.charge_for_solving()
+                solves.append(partial(each.solutions.roughly_within, self.budget_bytes))
+            else:
+                solves.append(first_solve(each, self.solved, self.budget_bytes))
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda solve: solve(), solves))
         self.solved += [each for each in variants if each not in self.solved]

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Iterator
 
 from meshcut.backends.executable import Bundle
+from meshcut.compiler import allowance
 from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
@@ -51,6 +52,8 @@ def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) ->
 def _annotations_to_drop(
     explanation: Explanation, bundle: Bundle, cap_bytes: int, request: Request, builder: Builder
 ) -> Iterator[str]:
+    if allowance.is_used_up():
+        return
     # The planner's estimates are scaled by how far it was out for the plan that was built. That errs towards hope.
     budget_bytes = cap_bytes * max(explanation.estimated_peak_bytes, 1) / bundle.peak_bytes
     if liveness_of(explanation.problem).profile(lambda value: value.type.bytes).max() / bundle.mesh.size > budget_bytes:

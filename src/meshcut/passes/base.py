@@ -1,6 +1,7 @@
 """Defines what a pass is, and runs a list of them."""
 
 import logging
+import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -78,6 +79,24 @@ def shared_table(name: str) -> dict[Any, Any]:
     return {} if tables is None else tables.setdefault(name, {})
 
 
+_most_operations = ContextVar[float]("most_operations", default=math.inf)
+
+
+@contextmanager
+def within_operations(most: int) -> Iterator[None]:
+    """Makes each pass inside give up if its graph grows beyond a size, before anything analyses that graph."""
+    token = _most_operations.set(most)
+    try:
+        yield
+    finally:
+        _most_operations.reset(token)
+
+
+def refuse_if_overgrown(graph: Region) -> None:
+    if (most := _most_operations.get()) < math.inf and (operations := sum(1 for _ in graph.walk())) > most:
+        raise PassDoesNotApply(f"it would make a program of {operations:,} operations")
+
+
 def run_passes(graph: Region, passes: Sequence[Pass]) -> Region:
     """Returns the graph that results from applying `passes` in order. The original is left as it is."""
     graph = graph.copy()
@@ -91,6 +110,7 @@ def run_pass(graph: Region, each: Pass) -> None:
     started_s = time.perf_counter()
     mark_originals(graph)
     each.apply(graph)
+    refuse_if_overgrown(graph)
     verify_graph(graph, f"the pass {each.name}")
     verify_decisions(graph, f"the pass {each.name}")
     logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
