@@ -154,7 +154,7 @@ def test_one_core_finds_the_same_plan_as_many():
 def test_the_most_microbatches_are_built_before_a_refusal_whatever_the_estimate_says(monkeypatch):
     job = residual_job({"data": 2}, layers=8, rows=64, width=16, layer=lambda x, w: jnp.tanh(x[..., None] * w).sum(1))
     cap_bytes = compile_job(job, Options(memory=None, microbatches=64)).peak_bytes
-    monkeypatch.setattr("meshcut.compiler.exploration.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
+    monkeypatch.setattr("meshcut.compiler.variant_tree.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
     assert "microbatches" in compile_job(job, Options(memory=cap_bytes)).bundle.rewrites[0]
 
 
@@ -303,7 +303,7 @@ def test_a_step_whose_buffers_outweigh_its_arrays_does_not_get_one_microbatch_fo
 
 
 def test_a_step_that_only_the_smallest_plans_fit_gets_no_more_microbatches_than_it_needs(monkeypatch):
-    monkeypatch.setattr("meshcut.compiler.exploration.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
+    monkeypatch.setattr("meshcut.compiler.variant_tree.MEMORY_SAVERS", (lambda variant, budget_bytes: (),))
     step = jax.grad(lambda w, x: jnp.tanh(x @ w).mean())
     shapes = jax.ShapeDtypeStruct((16, 4096), "f4"), jax.ShapeDtypeStruct((4096, 16), "f4")
     plan = meshcut.jit(step, {"data": 1}, memory="20MB").plan(*shapes)

@@ -1,85 +1,48 @@
 """The best-first search over a function's variants, for one memory budget.
 
-A variant is a point in a small space, and a *move* changes one coordinate. Moves are made in a fixed order:
+It first solves the openings (variant_tree.py), whatever any estimate says of them, and then improves on those.
 
-    rerolled --> stages --> microbatches --> recomputation --> loop tiling --> kept activations
-
-So a flag that forces an early coordinate only picks a subtree of the search.
-
-A step that is too large begins with its *openings*, which are what an expert would try: each level of recomputation,
-with the fewest microbatches that fit. They are solved whatever any estimate says of them.
-
-The search then improves on those. Making a variant is cheap, and solving it is not. Each therefore has a *promise*: an
-optimistic estimate of the time that it will reach, which is corrected by what the solved variants did reach. The most
-promising task is done next, until none promises to beat the best solution that fits, or the counts of moves and of
-solved variants are used up. Solves of about equal promise run side by side. None reads another's results, and the
-number of cores does not decide which they are, so it cannot change the plan.
+Making a variant is cheap, and solving it is not. Each therefore has a *promise*: an optimistic estimate of the time
+that it will reach, which is corrected by what the solved variants did reach. The most promising task is done next,
+until none promises to beat the best solution that fits, or the counts of moves and of solved variants are used up.
+Solves of about equal promise run side by side. None reads another's results, and the number of cores does not decide
+which they are, so it cannot change the plan.
 """
 
 import logging
 import math
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
-from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
+from meshcut.compiler.proposals import Proposer
 from meshcut.compiler.proposals.keep_activations import (
     keepable_after_halving_s,
-    keepable_bytes,
     keepable_s,
     propose_keeping_activations,
 )
-from meshcut.compiler.proposals.loops import propose_loops
-from meshcut.compiler.proposals.microbatches import propose_microbatches, with_enough_microbatches
+from meshcut.compiler.proposals.microbatches import propose_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
-from meshcut.errors import BadInput
+from meshcut.compiler.variant_tree import Entry, VariantTree, all_that_apply, may_make_room
 from meshcut.passes import Microbatch
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
-from meshcut.target import Link
 from meshcut.units import describe_bytes
 
 logger = logging.getLogger(__name__)
 
-MOST_MOVED_OPERATIONS = 200_000
-"""The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
-MOST_MOVES = 60
-"""The same limit for small functions, in moves."""
-MOST_LEVELS = 4
-"""The most openings. The usual ones recompute nothing, each layer, groups of layers, and tiles of a layer."""
 SIDE_BY_SIDE = 3
 """The most variants that are solved at once after the openings. More would mostly be solved in vain."""
 UNEVENNESS = 2
 """An array is expected to take up to this multiple of what an even split over the whole mesh would leave of it."""
 
 
-@dataclass(eq=False)
-class _Entry:
-    """A variant that the search has reached under the present budget."""
-
-    variant: Variant
-    parent: "_Entry | None"
-    savers: tuple[Proposer, ...]
-    """The moves that save memory and may follow."""
-    made: dict[Proposer, list["_Entry"]] = field(default_factory=dict)
-    """The moves among `savers` that have been made, and their results."""
-    may_keep: bool = True
-    """Whether the move that keeps activations may follow, which is the last."""
-    kept: list["_Entry"] | None = None
-    """The results of that move, once it has been made."""
-    depth: int = field(init=False)
-
-    def __post_init__(self) -> None:
-        self.depth = self.parent.depth + 1 if self.parent else 0
-
-
 class _Task(NamedTuple):
     promise_s: float
-    entry: _Entry
+    entry: Entry
     run: Callable[[], object] | None = None
     """What to do, unless the task is to solve the variant."""
     move: Proposer | None = None
@@ -93,19 +56,14 @@ class Exploration:
         self.solved, self.budget_bytes = solved, budget_bytes
         self.limit_bytes = math.inf if budget_bytes is None else budget_bytes
         self.variants_left = variants
-        self.effort_spent = 0.0
-        """The part of the limits on moves that is used up."""
         self.charged: set[Variant] = set()
         self.needed_depth = 0
         """The fewest moves after which an opening fits."""
-        self.added_s: dict[Hashable, float] = {}
-        """The least time that a move has added. It will add about as much with another number of microbatches."""
-        self.entries = [
-            _Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite) for each in starts
-        ]
+        self.tree = VariantTree(starts, self.limit_bytes, self._shortfall)
+        self.entries = self.tree.entries
 
     def run(self) -> None:
-        openings = dict.fromkeys(each.variant for start in list(self.entries) for each in self._openings(start))
+        openings = dict.fromkeys(each.variant for start in list(self.entries) for each in self.tree.openings(start))
         self.charged.update(openings)
         self.needed_depth = min(
             (each.depth for each in self.entries if each.variant.least_bytes <= self.limit_bytes), default=0
@@ -120,51 +78,6 @@ class Exploration:
             together = [tasks[0], *others][: max(min(SIDE_BY_SIDE, self.variants_left // 2), 1)]
             self._solve([each.entry.variant for each in together])
 
-    def _openings(self, start: _Entry) -> Iterator[_Entry]:
-        """Yields each level of recomputation with the fewest microbatches that fit, down to one that needs none."""
-        fixed_bytes = start.variant.fixed_bytes
-        if not (fixed_bytes < self.limit_bytes < math.inf and propose_microbatches in start.savers):
-            return
-        room_bytes, levels = self.limit_bytes - fixed_bytes, list(islice(self._levels(start), MOST_LEVELS))
-        for depth, level in enumerate(levels):
-            if (count := (level.variant.least_bytes - fixed_bytes) / room_bytes) <= 1:
-                yield level
-            else:  # Gradients need accumulators too, so the count that the activations need may be one step short.
-                yield from self._fitting(start, count, depth) or self._fitting(start, 2 * count, depth)
-        # Selective recomputation keeps all that is costly. The counts below its own keep a part, and send less.
-        for variant in islice((each.variant for each in levels if _may_make_room(each.variant)), 1):
-            count = (variant.least_bytes + keepable_bytes(variant) - fixed_bytes) / room_bytes
-            counts = [2 << power for power in range((math.ceil(count) - 1).bit_length())][-MOST_LEVELS:]
-            found = [self._fitting(start, each, MOST_LEVELS) for each in counts if keepable_bytes(variant)]
-            yield from next(filter(None, reversed(found)), [])
-
-    def _fitting(self, start: _Entry, least: float, most_depth: int) -> list[_Entry]:
-        """Returns the lowest level that fits with at least so many microbatches, if there is one."""
-        variants = _all_that_apply(with_enough_microbatches(start.variant, least))
-        cuts = [self._entry(each, start, MEMORY_SAVERS) for each in variants if each.microbatches >= least]
-        levels = (each for cut in cuts for each in islice(self._levels(cut), most_depth + 1))
-        return list(islice((each for each in levels if each.variant.least_bytes <= self.limit_bytes), 1))
-
-    def _levels(self, entry: _Entry) -> Iterator[_Entry]:
-        """Yields an entry, and then ever more recomputation and tiling, until one may fit."""
-        yield entry
-        for move in (propose_remat, propose_loops):
-            while move in entry.savers and (least_bytes := entry.variant.least_bytes) > self.limit_bytes:
-                found = entry.made[move] if move in entry.made else self._move(entry, move)
-                leaner = [each for each in found if each.variant.least_bytes < (1 - LEAST_PROGRESS) * least_bytes]
-                if not leaner:
-                    break
-                entry = min(
-                    leaner, key=lambda each: (max(each.variant.least_bytes, self.limit_bytes), each.variant.least_s)
-                )
-                yield entry
-
-    def _entry(self, variant: Variant, parent: _Entry, savers: tuple[Proposer, ...]) -> _Entry:
-        """Returns a variant's entry, which is new unless rewrites that commute have reached it by another way."""
-        if not (entry := next((each for each in self.entries if each.variant.is_alike(variant)), None)):
-            self.entries.append(entry := _Entry(variant, parent, savers))
-        return entry
-
     def _most_promising(self) -> list[_Task]:
         """Returns the tasks that promise to beat the best solution that fits, the most promising first."""
         answers = ((each, each.solutions.best_found(self.budget_bytes)) for each in self.solved)
@@ -178,23 +91,25 @@ class Exploration:
             for task in self._tasks(entry)
         )
         tasks = [task for task in scaled if task.promise_s * (1 + TIE) < best_s]
-        if best_s < math.inf or (self.effort_spent < 1 / 2 and self.entries[0].variant.fixed_bytes < self.limit_bytes):
+        if best_s < math.inf or (
+            self.tree.effort_spent < 1 / 2 and self.entries[0].variant.fixed_bytes < self.limit_bytes
+        ):
             return sorted(tasks, key=lambda task: task.promise_s)
         # Cheap moves have not sufficed, or cannot. So each kind of move is now taken as far as it saves memory.
-        order = (None, *MEMORY_SAVERS)
+        order = (None, *self.entries[0].savers)
         tasks = [task for task in tasks if task.move is None or self._is_leanest(task.entry, task.move)]
         return sorted(tasks, key=lambda task: (order.index(task.move), task.entry.variant.least_bytes))[:1]
 
     def _scale(self, variant: Variant) -> float:
         return timeline_scale(variant, self.solved)
 
-    def _is_leanest(self, entry: _Entry, move: Proposer) -> bool:
+    def _is_leanest(self, entry: Entry, move: Proposer) -> bool:
         """Returns whether an entry is about the smallest of those that a move may follow."""
         rivals = (each for each in self.entries if move in each.savers)
         least_bytes = min(each.variant.least_bytes for each in rivals)
-        return move is MEMORY_SAVERS[0] or entry.variant.least_bytes <= (1 + LEAST_PROGRESS) * least_bytes
+        return move is propose_microbatches or entry.variant.least_bytes <= (1 + LEAST_PROGRESS) * least_bytes
 
-    def _tasks(self, entry: _Entry) -> Iterator[_Task]:
+    def _tasks(self, entry: Entry) -> Iterator[_Task]:
         variant, answer = entry.variant, self._answer(entry)
         fits = answer is not None and answer.peak_bytes <= self.limit_bytes
         if entry.may_keep and entry.kept is None and (fits or self.budget_bytes is None):
@@ -204,15 +119,17 @@ class Exploration:
             yield _Task(self._promise_s(entry), entry)
         pays = fits and self._paid_s(entry) > 2 * TIE * self._free_s(entry)
         has_slack = variant.least_bytes > (1 + LEAST_PROGRESS) * variant.fixed_bytes
-        for move in (each for each in entry.savers if each not in entry.made and has_slack and self.effort_spent < 1):
+        for move in (
+            each for each in entry.savers if each not in entry.made and has_slack and self.tree.effort_spent < 1
+        ):
             unlocked_s = self._unlocked_s(entry, move) if fits else 0
             if is_too_large or pays or unlocked_s > 2 * TIE * self._free_s(entry):
-                promise_s = self._promise_s(entry, is_relieved=True) + self.added_s.get(_situation(entry, move), 0)
+                promise_s = self._promise_s(entry, is_relieved=True) + self.tree.least_added_s(entry, move)
                 if move is propose_microbatches:
                     promise_s += self._added_traffic_s(variant, 2 * variant.microbatches)
-                yield _Task(promise_s - unlocked_s, entry, partial(self._move, entry, move), move)
+                yield _Task(promise_s - unlocked_s, entry, partial(self.tree.move, entry, move), move)
 
-    def _unlocked_s(self, entry: _Entry, move: Proposer) -> float:
+    def _unlocked_s(self, entry: Entry, move: Proposer) -> float:
         """Estimates what a move that saves memory could save in time, for a variant that fits already.
 
         Recomputing cheap operations spares an accelerator their trips through memory. The other moves make room for
@@ -222,7 +139,7 @@ class Exploration:
         if move is propose_remat:
             may_gain = variant.target.accelerator and not variant.recomputations
             return (variant.least_s - variant.work_s) / 2 if may_gain else 0
-        if self.budget_bytes is None or not _may_make_room(variant):
+        if self.budget_bytes is None or not may_make_room(variant):
             return 0
         return keepable_after_halving_s(variant, self.budget_bytes) + self._unkept_s(entry)
 
@@ -255,38 +172,18 @@ class Exploration:
             found = each.solutions.best_found(self.budget_bytes)
             logger.debug("With %s: %.5g s in %s", each.rewrites, found.seconds, describe_bytes(found.peak_bytes))
 
-    def _move(self, entry: _Entry, move: Proposer) -> list[_Entry]:
-        made = entry.made[move] = list[_Entry]()
-        if move is propose_loops or move not in entry.variant.proposed:  # Only loops depend on the budget.
-            aims = [self.limit_bytes / self._shortfall()]
-            if move is propose_loops and _may_make_room(entry.variant):
-                aims.append(min(aims[0], entry.variant.least_bytes) / 2)
-            entry.variant.proposed[move] = [each for aim in aims for each in _all_that_apply(move(entry.variant, aim))]
-        variants = entry.variant.proposed[move]
-        operations = sum(len(each.problem.nodes) for each in (entry.variant, *variants))
-        self.effort_spent += max(operations / MOST_MOVED_OPERATIONS, 1 / MOST_MOVES)
-        for variant in variants:
-            # A move may follow itself only if it has saved something. Microbatches have their own test.
-            has_saved = variant.least_bytes < (1 - LEAST_PROGRESS) * entry.variant.least_bytes
-            first = MEMORY_SAVERS.index(move) + (not has_saved and move is not MEMORY_SAVERS[0])
-            made.append(self._entry(variant, entry, MEMORY_SAVERS[first:]))
-            if made[-1].parent is entry:
-                added_s, situation = max(variant.least_s - entry.variant.least_s, 0), _situation(entry, move)
-                self.added_s[situation] = min(self.added_s.get(situation, math.inf), added_s)
-        return made
-
-    def _keep(self, entry: _Entry) -> None:
-        variants = _all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
-        entry.kept = [_Entry(each, entry, (), may_keep=False) for each in variants if each is not entry.variant]
+    def _keep(self, entry: Entry) -> None:
+        variants = all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
+        entry.kept = [Entry(each, entry, (), may_keep=False) for each in variants if each is not entry.variant]
         self.entries += entry.kept
 
-    def _answer(self, entry: _Entry) -> Solution | None:
+    def _answer(self, entry: Entry) -> Solution | None:
         """Returns the variant's best solution for the budget, if the solver has finished with it."""
         if entry.variant in self.solved and entry.variant.solutions.is_settled(self.budget_bytes):
             return entry.variant.solutions.best_found(self.budget_bytes)
         return None
 
-    def _expected_bytes(self, entry: _Entry) -> float:
+    def _expected_bytes(self, entry: Entry) -> float:
         answer = self._answer(entry)
         return answer.peak_bytes if answer else entry.variant.least_bytes * self._shortfall()
 
@@ -297,7 +194,7 @@ class Exploration:
             return 1
         return max(min(size / max(each.least_bytes, 1) for size, each in smallest), 1)
 
-    def _promise_s(self, entry: _Entry, is_relieved: bool = False) -> float:
+    def _promise_s(self, entry: Entry, is_relieved: bool = False) -> float:
         """Estimates the time that a variant will reach, or with `is_relieved`, one that needs less memory than it.
 
         Each move that is not needed must earn a tie's worth of time, since it makes the program harder to recognise.
@@ -309,7 +206,7 @@ class Exploration:
             seconds -= keepable_s(entry.variant, self.budget_bytes) - self._unkept_s(entry)
         return seconds * (1 + TIE) ** max(entry.depth + is_relieved - self.needed_depth, 0)
 
-    def _free_s(self, entry: _Entry) -> float:
+    def _free_s(self, entry: Entry) -> float:
         """Estimates the time with unlimited memory, from the nearest relative for which it is known."""
         variant, relative = entry.variant, entry
         while relative.parent and relative.variant not in self.solved:
@@ -332,7 +229,7 @@ class Exploration:
         points = sorted(known.items())
         return _growth_s(points, microbatches) - _growth_s(points, variant.microbatches)
 
-    def _paid_s(self, entry: _Entry) -> float:
+    def _paid_s(self, entry: Entry) -> float:
         """Estimates the time that the budget costs a variant, beyond its time with unlimited memory."""
         variant, parent = entry.variant, entry.parent
         if answer := self._answer(entry):
@@ -348,21 +245,13 @@ class Exploration:
         solutions = variant.solutions
         return max(paid_s, solutions.least_seconds(self.budget_bytes) - solutions.fastest.seconds)
 
-    def _unkept_s(self, entry: _Entry | None) -> float:
+    def _unkept_s(self, entry: Entry | None) -> float:
         """Returns how much of what keeping activations promised a variant has not come true."""
         if entry is None or entry.kept is None or not (own := self._answer(entry)):
             return 0
         answers = filter(None, map(self._answer, entry.kept))
         reached_s = min((each.seconds for each in answers if each.peak_bytes <= self.limit_bytes), default=own.seconds)
         return max(keepable_s(entry.variant, self.budget_bytes) - max(own.seconds - reached_s, 0), 0)
-
-
-def _may_make_room(variant: Variant) -> bool:
-    """Returns whether to add loops just so that more activations can be kept.
-
-    Each trip may fetch weights again. So that is not worth the risk if the links' speed is only the default.
-    """
-    return variant.target.between != Link() and bool(variant.recomputations)
 
 
 def _growth_s(points: list[tuple[int, float]], count: int) -> float:
@@ -399,22 +288,7 @@ def timeline_scale(variant: Variant, solved: list[Variant]) -> float:
     return firsts[variant.pipeline].timeline_over_sum if len(firsts) > 1 else 1
 
 
-def _situation(entry: _Entry, move: Proposer) -> Hashable:
-    return move, tuple(each.batch if isinstance(each, Microbatch) else each.name for each in entry.variant.rewrites)
-
-
 def _is_kin(one: Variant, other: Variant) -> bool:
     """Returns whether good shardings for one variant should suit the other. A loop around the step changes them."""
     loops = [[each.batch for each in variant.rewrites if isinstance(each, Microbatch)] for variant in (one, other)]
     return one.pipeline == other.pipeline and loops[0] == loops[1]
-
-
-def _all_that_apply(proposals: Iterable[Variant]) -> list[Variant]:
-    """Returns a proposer's variants, up to the first whose pass turns out not to apply."""
-    variants = []
-    try:
-        for variant in proposals:
-            variants.append(variant)
-    except BadInput as error:
-        logger.debug("A rewrite is passed over: %s", error)
-    return variants

@@ -119,6 +119,23 @@ def pieces(transfer: Transfer, mesh: Mesh, phases: Phases) -> Pieces:
     return _pieces(transfer, mesh, phases, _overlaps(transfer, phases))
 
 
+def idle_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
+    """Returns the sub-axes along which devices do the same, each group with its own data, and so form one class."""
+    source, destination = transfer.source, transfer.destination
+    used = {*source.split_sub_axes, *source.partial, *destination.split_sub_axes, *phases.cut}
+    idle = [sub_axis for sub_axis in mesh.sub_axes if sub_axis not in used]
+    if not any(transfer.windows) and source.is_even(transfer.shape) and destination.is_even(transfer.shape):
+        for old, new in zip(source.dims, destination.dims, strict=True):
+            idle += [sub_axis for count, sub_axis in enumerate(old, 1) if old[:count] == new[:count]]
+    return tuple(idle)
+
+
+def _pieces_of_first_group(transfer: Transfer, mesh: Mesh, phases: Phases, idle: SubAxes) -> Pieces:
+    """Lists only the pieces of the devices whose coordinates along the idle sub-axes are zero."""
+    first = [table[without(idle, table[:, 0]) == table[:, 0]] for table in _overlaps(transfer, phases)]
+    return _pieces(transfer, mesh, phases, first, idle=idle)
+
+
 def pieces_held(transfer: Transfer, mesh: Mesh, phases: Phases, device: int) -> Pieces:
     """Lists only the pieces of which `device` holds a term, which is much quicker than listing all."""
     tables = zip(_overlaps(transfer, phases), transfer.source.dims, strict=True)
@@ -136,7 +153,12 @@ def pieces_wanted(transfer: Transfer, mesh: Mesh, phases: Phases, device: int) -
 
 
 def _pieces(
-    transfer: Transfer, mesh: Mesh, phases: Phases, overlaps: list[Ints], wanted_by: int | None = None
+    transfer: Transfer,
+    mesh: Mesh,
+    phases: Phases,
+    overlaps: list[Ints],
+    wanted_by: int | None = None,
+    idle: SubAxes = (),
 ) -> Pieces:
     """Makes one piece for each choice of an overlap in every dimension, and of a replica to receive it.
 
@@ -145,7 +167,7 @@ def _pieces(
     """
     source_sub_axes = transfer.source.split_sub_axes
     decided = {*transfer.destination.split_sub_axes, *phases.followed}
-    free = tuple(sub_axis for sub_axis in mesh.sub_axes if sub_axis not in decided)
+    free = tuple(sub_axis for sub_axis in mesh.sub_axes if sub_axis not in decided and sub_axis not in idle)
     replicas = offsets(free)
     if wanted_by is not None:
         replicas = replicas[agree(tuple(decided | phases.cut), replicas, wanted_by)]
@@ -175,7 +197,8 @@ def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> 
         # A device sends all of its source block, except the part that is also in its destination block.
         kept = math.prod(map(min, transfer.source_shape, transfer.destination_shape))
         return np.broadcast_to(np.int64(math.prod(transfer.source_shape) - kept), mesh.size)
-    moving = pieces(transfer, mesh, phases)
+    idle = idle_sub_axes(transfer, mesh, phases)
+    moving = _pieces_of_first_group(transfer, mesh, phases, idle)
     devices = np.arange(mesh.size)
     # Whatever the rounds, each device passes on its term of a piece once, unless it is the receiver.
     terms = totals_by_device(without(transfer.reduced, moving.sender), moving.count, mesh)[
@@ -186,6 +209,7 @@ def sent_elements(transfer: Transfer, mesh: Mesh, target: Target = Target()) -> 
     for sub_axes in phases.broadcast:
         sent += held * (num_shards(sub_axes) - 1)
         held = totals_by_device(without(sub_axes, devices), held, mesh)[without(sub_axes, devices)]
+    sent = sent[without(idle, devices)]
     sent.flags.writeable = False
     return sent
 
@@ -196,7 +220,7 @@ def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
     phases = phases_of(transfer, mesh, target)
     if not phases.reduce:
         return 0
-    moving = pieces(transfer, mesh, phases)
+    moving = _pieces_of_first_group(transfer, mesh, phases, idle_sub_axes(transfer, mesh, phases))
     remaining, total = transfer.reduced, 0
     for sub_axes in phases.reduce:
         remaining = tuple(sub_axis for sub_axis in remaining if sub_axis not in sub_axes)
@@ -204,11 +228,12 @@ def staged_elements(transfer: Transfer, mesh: Mesh, target: Target) -> int:
     return total
 
 
+@lru_cache(maxsize=1024)
 def crossed_sub_axes(transfer: Transfer, mesh: Mesh, phases: Phases) -> SubAxes:
     """Returns the sub-axes along which the sender of some piece differs from its receiver."""
     if is_even_all_to_all(transfer, phases):
         return _moved(transfer)
-    moving = pieces(transfer, mesh, phases)
+    moving = _pieces_of_first_group(transfer, mesh, phases, idle_sub_axes(transfer, mesh, phases))
     return tuple(
         sub_axis
         for sub_axis in mesh.sub_axes
