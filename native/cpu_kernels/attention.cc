@@ -270,8 +270,11 @@ class Backward : Scorer<Stored> {
     // The weighted mean of the gradients of a row's weights is also the dot product of its result and that's gradient.
     for (int64_t i = 0; i < block.count; ++i) {
       state.means[i] = dot(typed(attention_.out) + outputs[i], d_out + outputs[i], value_features_);
-      // Plain code would subtract one infinity from another.
-      if (__builtin_isinf(state.means[i])) state.means[i] = __builtin_nanf("");
+      // An infinite gradient reaches every key, and plain code would subtract one infinity from another.
+      if (__builtin_isinf(state.means[i]) &&
+          __builtin_isinf(dot(d_out + outputs[i], d_out + outputs[i], value_features_))) {
+        state.means[i] = __builtin_nanf("");
+      }
     }
     clear(state.d_q, features_);
     state.is_packed = true;

@@ -124,7 +124,8 @@ def _by_mask(block: Block, form: Form, skipped: Callable[[], Any], computed: Cal
     if not _is_masked(form):
         return unmasked()
     way = jnp.where(block.is_masked(form), 0, jnp.where(block.is_unmasked(form), 1, 2))
-    ways, side = [skipped, unmasked, partial(computed, form._replace(band=None))], block.operands[0].shape[-4]
+    ways: list[Callable[[], Any]] = [skipped, unmasked, partial(computed, form._replace(band=None))]
+    side = block.operands[0].shape[-4]
     if form.ranges == 1 and not form.has_mask and {each.size for each in block.extras} == {side}:
         low, high, position = block.extras
         if high.shape[-2] == position.shape[-1] == side:

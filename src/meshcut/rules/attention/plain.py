@@ -67,7 +67,8 @@ def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> 
     # A huge score could otherwise overflow, if its last bit is not what it was in the forward pass.
     weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form) - shift[..., None], 0)) / total[..., None]
     mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
-    mean = jnp.where(jnp.isinf(mean), np.nan, mean)  # Plain code subtracts one infinity from another here.
+    # An infinite gradient reaches every key, and plain code would subtract one infinity from another.
+    mean = jnp.where(jnp.moveaxis(jnp.isinf(dout).any(-1), -3, -1), np.nan, mean)
     of_scores = weights * (_matmul("...shge,...the->...hgst", dout, v, form) - mean[..., None])
     if not form.adds_fill and (mask := allowed(extras, form)) is not None:
         of_scores = jnp.where(mask, of_scores, 0)
