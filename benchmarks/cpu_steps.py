@@ -2,8 +2,8 @@
 
     python benchmarks/cpu_steps.py [--sizes small bfloat16 long] [--baseline /opt/old/bin/meshcut]
 
-The systems take turns, and their losses must agree. The share of the peak counts the matmuls of the job as it is
-written, with its recomputation, and for the long sequences only the unmasked half of attention's.
+The systems take turns, and their losses must agree. The share of the peak counts only the model's own matmuls: no
+recomputation, and for the long sequences only the unmasked half of attention's.
 """
 
 import argparse
@@ -16,7 +16,6 @@ from pathlib import Path
 
 import cpu_decoder
 import goodput
-import hand_plans
 import numpy as np
 import rows
 import runs
@@ -30,6 +29,12 @@ def peak_flops(probe: Path, dtype: type) -> float:
     return 1e9 * sum(json.loads(each.communicate()[0])[np.dtype(dtype).name] for each in probes)
 
 
+def model_flops(c: cpu_decoder.decoder.Config, unmasked: float) -> float:
+    """Returns the matmuls of one forward and one backward pass."""
+    in_a_layer = 4 * c.width**2 + 3 * c.width * c.hidden + 2 * c.length * c.width * unmasked
+    return 6 * c.batch * c.length * (c.layers * in_a_layer + c.width * c.vocab)
+
+
 def measure(size: str, systems: list[runs.System], scratch: Path, repeats: int, steps: int) -> Iterator[rows.Figure]:
     case, c = runs.Case("../benchmarks/cpu_decoder", MESH, size), cpu_decoder.SIZES[size]
     rounds, peaks = [], []
@@ -40,8 +45,7 @@ def measure(size: str, systems: list[runs.System], scratch: Path, repeats: int, 
     times = np.transpose([rows.each("median_step_s", each) for each in rounds])
     for system, seconds in zip(systems, times, strict=True):
         yield rows.lower(f"{size}, {system.name}: step, s", seconds)
-    masked = 8 * c.batch * c.length**2 * c.width * c.layers if size == "long" else 0
-    shares = (hand_plans.decoder_matmul_flops(c) - masked) / times[-1] / peaks
+    shares = model_flops(c, 0.5 if size == "long" else 1) / times[-1] / peaks
     yield rows.higher(f"{size}: the cores' peak, TFLOP/s", np.divide(peaks, 1e12))
     yield rows.higher(f"{size}: share of the peak", shares, 0.7 if size == "small" else None)
     yield rows.higher(f"{size}: speed-up over PyTorch", times[0] / times[-1], None if size == "small" else 2)
