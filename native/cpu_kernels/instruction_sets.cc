@@ -1,11 +1,10 @@
 #include "instruction_sets.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
-#include <mutex>
 #include <optional>
 #include <random>
 #include <stdexcept>
@@ -15,7 +14,7 @@
 #endif
 
 #include "../common/clock.h"
-#include "block_pool.h"
+#include "workspaces.h"
 
 namespace meshcut {
 namespace {
@@ -28,15 +27,6 @@ struct InstructionSet {
   void (*attend)(const Attention&, const Workspace&);
   std::optional<Element> only = {};  // A set of dot products serves one type of operand.
 };
-
-char* map_or_throw(size_t bytes) {
-  if (void* memory = map_pages(bytes)) return static_cast<char*>(memory);
-  throw std::bad_alloc();
-}
-
-Workspace workspace_in(char* memory) {
-  return {.memory = memory, .cache_bytes = std::max<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE), 512 << 10)};
-}
 
 #if defined(__x86_64__)
 
@@ -119,14 +109,7 @@ const std::vector<InstructionSet>& supported() {
   return sets;
 }
 
-// A worker runs one kernel at a time, so one workspace is all the scratch that kernels ever need.
-const Workspace& workspace() {
-  static const Workspace only = workspace_in(map_or_throw(kWorkspaceBytes));
-  return only;
-}
-
-std::mutex mutex;  // Guards the workspace and `left_out`.
-size_t left_out = 0;
+std::atomic<size_t> left_out = 0;
 
 const InstructionSet& set_for(Element type) {
   const auto serves = [&](const InstructionSet& set) { return set.only.value_or(type) == type; };
@@ -136,13 +119,11 @@ const InstructionSet& set_for(Element type) {
 }  // namespace
 
 void run(const Contraction& contraction) {
-  const std::lock_guard lock(mutex);
-  set_for(contraction.operand_type).gemm(contraction, workspace());
+  set_for(contraction.operand_type).gemm(contraction, BorrowedWorkspace());
 }
 
 void run(const Attention& attention) {
-  const std::lock_guard lock(mutex);
-  set_for(attention.type).attend(attention, workspace());
+  set_for(attention.type).attend(attention, BorrowedWorkspace());
 }
 
 std::vector<std::string> instruction_sets() {
@@ -155,7 +136,6 @@ void use_instruction_set(const std::string& name) {
   const std::vector<std::string> names = instruction_sets();
   const auto found = std::find(names.rbegin(), names.rend(), name);
   if (found == names.rend()) throw std::invalid_argument("This machine cannot run " + name);
-  const std::lock_guard lock(mutex);
   left_out = found - names.rbegin();
 }
 

@@ -1,4 +1,4 @@
-// Chooses among the versions of the kernels, one for each instruction set, and owns their workspace.
+// Chooses among the versions of the kernels, one for each instruction set.
 #pragma once
 
 #include <string>

@@ -17,6 +17,7 @@
 #include "stacks.h"
 #include "threefry.h"
 #include "unstack.h"
+#include "workspaces.h"
 
 namespace nb = nanobind;
 using namespace meshcut;
@@ -62,6 +63,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_store"] = handlers["meshcut_fence"];  // The same handler, but XLA may move and merge it.
     return handlers;
   });
+  module.def("allow_workspaces", allow_workspaces);
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
 

@@ -6,7 +6,7 @@ from importlib import metadata
 from typing import TYPE_CHECKING
 
 from meshcut.backends.executable import Bundle
-from meshcut.backends.interface import Backend, Platform
+from meshcut.backends.interface import Backend, LentKernels, Platform
 from meshcut.errors import BadInput
 from meshcut.target import Target
 
@@ -42,6 +42,15 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
     from meshcut.backends.xla.backend import XlaBackend
 
     return XlaBackend(_cpu_platform(), _driver_for)
+
+
+def lent_kernels(platform_name: str, devices: int) -> LentKernels | None:
+    """Returns faster kernels than XLA's for this many devices of the caller's process, if there are any."""
+    if platform_name != "cpu" or not _has_cpu_backend():
+        return None
+    from meshcut.backends.cpu.in_process import InProcessKernels
+
+    return InProcessKernels(devices)
 
 
 def check_devices(bundle: Bundle, workers: int) -> None:

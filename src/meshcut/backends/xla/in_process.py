@@ -21,7 +21,7 @@ from meshcut.backends.assumptions import expect
 from meshcut.backends.executable import Executable, Leaf
 from meshcut.backends.host import scratch
 from meshcut.backends.host.compiler import array_bytes, constant_bytes
-from meshcut.backends.interface import DeviceFunction, HeldBytes, MemoryBounds, Numerics
+from meshcut.backends.interface import DeviceFunction, HeldBytes, LentKernels, MemoryBounds, Numerics
 from meshcut.backends.xla import axes
 from meshcut.backends.xla.build import collectives_for
 from meshcut.errors import BadInput
@@ -73,6 +73,7 @@ class InProcessBackend:
     mesh: jax.sharding.Mesh
     convention: CallingConvention
     compiler_options: Mapping[str, Any]
+    lent: LentKernels | None = None
     loaded: dict[bytes, Loaded] = field(default_factory=dict)
     """Each build, by its `Executable.code`. That is only a hash here, since the code need not travel."""
 
@@ -81,7 +82,8 @@ class InProcessBackend:
         convention, platform_name = self.convention, platform_of(self.mesh)
         in_shardings = self._shardings(function.inputs, convention.in_spellings, convention.input_order)
         out_shardings = self._shardings(function.outputs, convention.out_spellings, convention.output_order)
-        whole = self._on_whole_arrays(function, platform_name)
+        lent = None if function.target.accelerator else self.lent  # A stand-in runs what the accelerator would.
+        whole = self._on_whole_arrays(function, platform_name, lent)
         options: dict[str, Any] = {"donate_argnums": tuple(convention.donated), "keep_unused": convention.keep_unused}
         if convention.commits:  # Any sharding commits the results, and so does a mesh that has devices.
             options |= {"in_shardings": in_shardings, "out_shardings": convention.structure.unflatten(out_shardings)}
@@ -91,6 +93,7 @@ class InProcessBackend:
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
         lowering.avoid_empty_operands(module)
+        workspace_bytes = lent.rewrite(module) if lent else 0
         keep_apart(module)
         # Several searches may share this backend, and arrive at the same program.
         code = hashlib.sha256(f"{module} {in_shardings} {out_shardings} {numerics}".encode()).digest()
@@ -100,7 +103,7 @@ class InProcessBackend:
                 accept_packed_arguments(compiled)
             self.loaded[code] = Loaded(lowered, compiled, in_shardings, out_shardings)
         built: Future[Executable] = Future()
-        peak_bytes = _peak(self.loaded[code].compiled, platform_name)
+        peak_bytes = _peak(self.loaded[code].compiled, platform_name) + workspace_bytes
         if platform_name == "cpu":  # The other compilers count their kernels' scratch.
             peak_bytes += scratch.concurrent_scratch_bytes(module) + sum(scratch.kept_bytes(module).values())
         built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes))
@@ -128,11 +131,15 @@ class InProcessBackend:
         )
         return compiled
 
-    def _on_whole_arrays(self, function: DeviceFunction, platform_name: str) -> Callable[..., Any]:
+    def _on_whole_arrays(
+        self, function: DeviceFunction, platform_name: str, lent: LentKernels | None
+    ) -> Callable[..., Any]:
         convention = self.convention
         # Checksums would be wasted, since only Meshcut's own workers read them. But tiled sums must avoid Gloo's bug.
         over_gloo = bool(platform_name == "cpu" and function.target.accelerator and self.mesh.is_multi_process)
-        on_blocks = function.trace(collectives_for(function.mesh, function.target, platform_name, over_gloo))
+        collectives = collectives_for(function.mesh, function.target, platform_name, over_gloo)
+        collectives.kernels |= lent.kernels() if lent else {}
+        on_blocks = function.trace(collectives)
         mesh = axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh
         mapped = jax.shard_map(
             lambda *blocks: tuple(on_blocks(*blocks)[: len(function.outputs)]),

@@ -1,5 +1,7 @@
 """Replaces every dot with a call of the contraction kernel, and folds in the slices, transposes and adds around it."""
 
+import math
+
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
@@ -11,14 +13,21 @@ MIN_MULTIPLIES = 512
 """This is the number of multiplies in one matrix of a batch below which the kernel's set-up takes most of its time."""
 
 
-def replace_dots(module: ir.Module) -> None:
+def replace_dots(module: ir.Module, fewest_multiplies: int = 0) -> None:
     """Replaces each `dot_general`. One that is too small or too thin for the kernel becomes a multiply and a sum."""
     for op in mlir.operations(module, "stablehlo.dot_general"):
+        if _multiplies(op) < fewest_multiplies:
+            continue
         with ir.InsertionPoint(op):
             if any(mlir.size(operand) == 0 for operand in op.operands):
                 mlir.replace(op, [mlir.zeros(mlir.shape(op.result), mlir.element(op.result))])
             else:
                 _replace(op)
+
+
+def _multiplies(op: ir.Operation) -> int:
+    contracted = stablehlo.DotDimensionNumbers(op.attributes["dot_dimension_numbers"]).lhs_contracting_dimensions
+    return mlir.size(op.result) * math.prod(mlir.shape(op.operands[0])[dim] for dim in contracted)
 
 
 def _replace(op: ir.Operation) -> None:
