@@ -424,3 +424,14 @@ def test_a_function_may_read_only_constants_with_no_elements():
 
     function = meshcut.jit(total, jax.sharding.Mesh(jax.devices()[:2], ("x",)), (jax.P(),))
     assert function(np.ones((64, 24), np.float32)) == 0
+
+
+@pytest.mark.parametrize("dtype", [np.float32, jnp.bfloat16])
+def test_large_matmuls_run_on_meshcuts_kernel_on_all_devices_at_once(dtype):
+    def layers(x, weights):
+        return jax.lax.scan(lambda h, w: (jnp.sign(h @ w), None), x, weights)[0]
+
+    x, weights = (RNG.integers(-1, 2, shape).astype(dtype) for shape in ((2048, 512), (3, 512, 512)))
+    jitted, arguments = meshcut.jit(layers, MESH), (put(x, ("data", "model")), put(weights))
+    assert "meshcut_contract" in jitted.lower(*arguments).as_text()
+    np.testing.assert_array_equal(jitted(*arguments), layers(x, weights))
