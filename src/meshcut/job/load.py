@@ -65,7 +65,7 @@ def _build_function(path: Path, source: bytes, accelerator: Accelerator | None) 
     sys.path.insert(0, str(path.parent))
     # Dataclasses look their module up by name. A job called random.py must not displace the real one.
     sys.modules.setdefault(path.stem, module)
-    # Collecting would take over a third of the time that PyTorch and Transformers need to be imported.
+    # Collecting would add a second to the import of PyTorch and Transformers.
     with user_code(f"importing {path.name}"), without_garbage_collection():
         exec(compile(source, path, "exec", dont_inherit=True), vars(module))
     build: Callable[..., Any] | None = getattr(module, "build", None)
