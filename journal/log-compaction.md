@@ -37,3 +37,13 @@ One protection is lost. A member that rejoins is sent the leader's database, so 
 
 ## Result
 
+`benchmarks/saves.py log`, with one member and commits of 512 ranks, in one run on a busy machine:
+
+| commits | 20,000 | 40,000 | 60,000 | 80,000 | 100,000 |
+|---|--:|--:|--:|--:|--:|
+| database, MB | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 |
+| whole directory, MB | 193 | 193 | 193 | 193 | 193 |
+| etcd's memory, MB | 124 | 137 | 143 | 154 | 133 |
+| opening the log and listing its commits, ms | 50 | 55 | 39 | 36 | 56 |
+
+`status` still reads one entry for each kept commit, which shows under `--keep 0`.
