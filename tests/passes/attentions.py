@@ -4,14 +4,16 @@ Each takes q, k and v of [batch, length, heads, features], and tokens of [batch,
 """
 
 from functools import partial
+from importlib import import_module
 
 import equinox as eqx
 import flax.linen as nn
 import jax
 import jax.numpy as jnp
 import numpy as np
-from flax import nnx
 from jax import lax
+
+from tests.support.jax_versions import why_no_nnx
 
 LENGTH = 16
 LOWEST = float(np.finfo(np.float32).min)
@@ -147,11 +149,12 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "added after a mask": (textbook(lambda x, t: causal(x, fill=-9.0) - 7.0 * ~is_real(t)), CAUSAL, 0),
     "alibi": (textbook(lambda x, t: causal(x - behind() * jnp.arange(4.0)[:, None, None] / 8)), CAUSAL, 1),
     "linen": (partial(in_flax, nn), CAUSAL, 0),
-    "nnx": (partial(in_flax, nnx), CAUSAL, 0),
     "equinox": (in_equinox, CAUSAL, 0),
     "jax.nn": (partial(in_jax, is_causal=True, local_window_size=(5, 0)), (-5, 0), 0),
     "jax.nn with lengths": (partial(in_jax, padded=True), NO_BAND, 0),
 }
+if not why_no_nnx():
+    FUSED["nnx"] = (partial(in_flax, import_module("flax.nnx")), CAUSAL, 0)
 
 
 def with_entropy(q, k, v, tokens):
