@@ -63,6 +63,13 @@ def test_a_program_that_the_tpu_compiler_refuses_does_not_fit_even_without_a_cap
         compile_function(lambda x: jnp.outer(x, x), [jnp.zeros(1 << 17)], {"x": 1}, options=options)
 
 
+def test_microbatches_compile_for_one_gpu():
+    """XLA evaluates the starts of a loop's slices, and fails if they depend on its index through a barrier."""
+    job = ["examples/decoder.py", "--set", "size=small", "--mesh", "data=1,model=1", "--microbatches", 32]
+    done = run("plan", *job, "--target", "h100", "--memory", "8GB")
+    assert done.returncode == 0, done.stderr
+
+
 def test_a_compiler_that_dies_is_an_error_and_not_a_crash():
     with pytest.raises(MeshcutError, match="rejects the program"):
         compiler.compile_module("This is not StableHLO.", TARGETS["h100"], 1)

@@ -48,8 +48,12 @@ class Repeats:
                     self.unstored.add(store)
 
     def sources_of(self, instruction: Instruction) -> list[Array]:
-        """Returns the operands that must be stored before an instruction reads them."""
-        return list(filter(self._is_source, instruction.operands)) if instruction in self._steps else []
+        """Returns the operands that must be stored before an instruction reads them.
+
+        A single integer need not be. It is often a loop's index, and XLA fails if a slice reads that through a barrier.
+        """
+        sources = filter(self._is_source, instruction.operands if instruction in self._steps else ())
+        return [each for each in sources if each.type.size > 1 or not jnp.issubdtype(each.type.dtype, jnp.integer)]
 
     def pinned(self, instruction: Compute, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Returns an instruction's results in a form that XLA cannot simplify, if their copies must be equal."""
