@@ -84,7 +84,7 @@ def keep_nested_slices_apart(module: ir.Module) -> None:
     with module.context, ir.Location.unknown():
         mlir.inline_calls(module)
         for op in mlir.operations(module, "stablehlo.dynamic_slice"):
-            # A slice of one element cannot be cut further. It is often a loop's index, and XLA fails on a barrier there.
+            # One element cannot be cut further. It is often a loop's index, and XLA fails on a barrier there.
             if mlir.size(op.result) > 1 and _may_be_sliced(op.result):
                 _add_barrier_after(op)
 
