@@ -149,6 +149,7 @@ def _result(index: Index, reader: Reader, extent: Extent, matmul: Op, side: int)
         else:
             made = moved
         value = op.results[0]
+        reader.mixtures[view_of(index, value, made)] = formula, others[0]
     scores, gradient, factor = _recognised(formula, matmul)
     name, operand = [[("dv", "dout"), ("out", "v")], [("dk", "q"), ("dq", "k")]][gradient is not None][sums_keys]
     inputs = {operand: others[0]} | ({"dout": gradient.by_query, "v": gradient.by_key} if gradient else {})

@@ -171,6 +171,9 @@ class Reader:
             return self.read(value, layout), []
         if (earlier := _unchanged_from(op, layout)) is not None:
             return self.factors(op.operands[0], earlier)
+        if op.name == "neg":
+            ours, first = self.factors(op.operands[0], layout)
+            return Formula() - ours, first
         if op.name in ("mul", "div"):
             (ours, first), (theirs, second) = (self.factors(each, of_operand(each, layout)) for each in op.operands)
             if op.name == "mul" or (theirs.is_positive and not second):
