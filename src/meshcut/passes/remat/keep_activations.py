@@ -75,18 +75,22 @@ class Recomputation:
 
 
 def find_recomputations(graph: Region) -> list[Recomputation]:
-    """Lists the recomputed operations that do real work, in program order and outermost first."""
+    """Lists the recomputed operations that do real work, in program order and outermost first.
+
+    Those with no barrier before them come last. A checkpoint in a scan needs none, and `prevent_cse=False` omits it.
+    """
     numbers = number_values(graph)
 
-    def search(region: Region, trips: int) -> Iterator[Recomputation]:
+    def search(region: Region, trips: int) -> Iterator[tuple[bool, Recomputation]]:
         for first, again, is_behind_barrier in _repeats(region, numbers):
-            if is_behind_barrier and (rule := rule_for(again.op)) and _may_be_kept(again.op, rule.work):
-                yield Recomputation(first, again, rule.work, trips)
+            is_apart = is_behind_barrier or (first.scan and again.scan and again.op.source.is_recomputed)
+            if is_apart and (rule := rule_for(again.op)) and _may_be_kept(again.op, rule.work):
+                yield is_behind_barrier, Recomputation(first, again, rule.work, trips)
         for op in region.ops:
             for inner in op.regions:
                 yield from search(inner, trips * (op.length if isinstance(op, Scan) else 1))
 
-    return list(search(graph, 1))
+    return [each for _, each in sorted(search(graph, 1), key=lambda found: not found[0])]
 
 
 def _may_be_kept(op: Op, work: Work) -> bool:
