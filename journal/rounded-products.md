@@ -45,7 +45,7 @@ workers, with a cold cache. The host was noisy, above all in the first pair of r
 | unet | 0.37, 0.46, 0.46 | 0.39, 0.41, 0.49 | 0.88 | 92 | 292 to 299 |
 | vit | 1.53, 1.56, 2.21 | 1.60, 1.64, 2.09 | 1.06 | 198 to 204 | 404 to 418 |
 
-The geometric mean is 0.99. Only for `gqa_lm` do the ranges not overlap, so it and perhaps `recommender` have become slower; neither has been profiled.
+The geometric mean is 0.99. Only for `gqa_lm` do the ranges not overlap, so it and perhaps `recommender` seemed slower. [A profile](cpu-step.md#what-rounding-every-product-costs) later found no such cost.
 The code is larger, which shows in `process_bytes`. XLA's CPU compiler fuses a little differently, so `peak_bytes` moves by up to 3%.
 
 ## On GPUs

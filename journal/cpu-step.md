@@ -1,0 +1,117 @@
+# The CPU step against the processor's limit
+
+**The problem.** The decoder at size "small" on 4x2 was slower in bfloat16 than in float32, and reached 22% of the peak. The targets were 70% of the
+peak in float32, and twice the speed of PyTorch's FSDP2 in bfloat16 and with sequences of 2,048.
+
+All times are from eight virtual cores of an AMD Zen 5 whose other cores were busy. Runs of one command differ by up to a quarter, so small gains are
+judged by profiles or by steps that take turns within a run. Three runs on a quiet machine each passed a limit of five minutes and printed nothing, for a reason that we did not find.
+
+**The roofline.** One core issues 211 GFLOP/s in float32, 397 in bfloat16 and 853 GOP/s in int8. Eight together reach about 1.6 and 3.0 TFLOP/s, and copy 68 GB/s.
+The model's matmuls are 0.876 TFLOP, so the floors are 0.55 and 0.30 s.
+
+## Results
+
+`benchmarks/cpu_steps.py` at b7d0c097 gave these medians of three alternating runs, with the worst in brackets.
+
+| | Step, s | PyTorch, s | Speed-up | Share of the peak | Target |
+|---|---|---|---|---|---|
+| float32 | 0.92 (1.14) | 1.86 (1.86) | 1.98 (1.63) | 60% (46%) | **missed** |
+| bfloat16 | 0.65 (0.67) | 1.39 (1.52) | 2.06 (2.03) | 48% (41%) | met |
+| float32 at 2,048 | 2.00 (2.07) | 3.92 (4.42) | 2.13 (1.88) | 71% (58%) | borderline: the ratio of the medians is 1.96 |
+
+Single runs of 16419c2a took 0.97, 1.18 and 4.11 s. So float32 at a length of 128 has gained nothing that can be told from noise.
+
+## Each change by itself
+
+Times are a worker's, for one step.
+
+| Change | Before | After | Commit |
+|---|--:|--:|---|
+| bfloat16 matmuls by `VDPBF16PS` | 771 ms, in an earlier profile | 337 ms | 0fc1deb5 |
+| bfloat16 loops, as in the next table | 305 ms | 128 ms | ca0bdce7 |
+| 512-bit vectors in XLA's float32 loops | 138 ms | 106 ms, while the unchanged matmuls ran 6% faster | ca0bdce7 |
+| [The kernel for attention](cpu-attention.md), at 2,048 | about 2,050 ms | 446 ms | 5e0fa6f9 |
+| Polling for 20 ms and not 2 before sleeping: the mean of 15 steps, in float32 and bfloat16 | 990 and 668 ms | 956 and 655 at 8 ms; 963 and 640 at 50 ms | fd13ff70 |
+| Lending the kernels to `meshcut.jit`, whose peer takes 2.31 s | 2.27 s | 1.95 s | a2537e7f |
+
+The gain from polling is within the noise for float32, whose medians were 939, 963 and 950 ms. The int8 matmul is tested, but was not timed beyond a worker's own trial.
+
+| One bfloat16 loop alone, in microseconds | Before | After | Cause |
+|---|--:|--:|---|
+| softmax | 4,674 | 455 | XLA does not vectorize a maximum of 16-bit floats |
+| SwiGLU | 2,543 | 1,163 | It rounds by converting there and back, twice for a guarded product |
+| the gradient of a rotary embedding | 1,330 | 245, and 94 with 512 bits | A sum of two pads tests every index |
+| a rotary embedding of a saved query | 1,658 | 121 | A concatenation reloads a slice's index for each element (b5081408) |
+
+## The same bits without the instruction
+
+`VDPBF16PS` equals two fused multiply-adds, with the second term first and subnormals flushed. Other processors therefore keep their widened operands, and only
+swap each pair of steps. Unpacking pairs inside the tile would have added 20 instructions to every 48. An odd depth needs one more addition, because the padding's zero turns -0.0 into 0.0.
+
+Only AMD's instruction has been tried. So each worker compares it with the multiply-adds when it starts, which takes 2 ms, and falls back if a bit differs or if it is no faster.
+Falling back is better than refusing the machine, since the bits are then right anyway. The fallback itself has not been seen on real hardware.
+
+## What stops float32
+
+These are the shares of the samples on all eight cores, in steps of 1.06 s.
+
+| | |
+|---|--:|
+| The matmul's tile, at 190 GFLOP/s, which is 90% of the peak. About 7% of its work is recomputation, to fit the cap | 59% |
+| Polling for peers | 13% |
+| Copying and adding in collectives | 6% |
+| Packing operands | 5% |
+| Attention | 3% |
+| XLA's loops, and the rest | 14% |
+
+With no waiting at all, the step would be at about 60% of the peak in that run. The waiting comes from uneven cores. Between one collective and the next, the fastest worker's
+arithmetic adds up to 623 ms a step, the mean to 715 and the slowest's to 896. The collectives take the worker that waits least only 90 ms.
+
+**Overlap inside a machine lost.** We let the passes in `spmd/overlap/` treat local transfers as slow ones, by changing `is_slow` and the test for slow links. That trial was a few lines in a copy, and has no commit.
+Probably there is no time to hide: a transfer is a copy that needs the same core as the arithmetic. Its state digest also differed, which we did not trace.
+
+| With no memory cap, before attention was fused | Three alternating runs, s | `peak_bytes`, MiB |
+|---|---|--:|
+| As it was | 1.00, 1.00, 1.04 | 338 |
+| Local transfers on the background thread | 1.28, 1.05, 1.06 | 355 |
+| A budget of 24 MiB for message buffers, in place of 3 | 1.01, 0.99, 0.86 | 338, so the buffers hardly grew |
+| Polling for 50 ms | 0.87, 0.84, 1.06 | 338 |
+| No [lending of cores](lending-cores.md) | 1.30, 1.23, 1.18 | 338 |
+
+Also dropped: LLVM's `-force-vector-interleave=4` takes bfloat16's SwiGLU from 925 to 597 microseconds, but that is an estimated 2% of one step, and it would enlarge every program's code.
+XLA's older emitters and less unrolling gained nothing.
+
+Under `meshcut.jit` the cores are idle for 31% of the step. Its devices meet in XLA's own collectives and cannot lend each other cores, so it is still half as fast as `train`.
+
+**A wrong count.** The benchmark first printed 58% where 47% was right, because it counted the recomputation that the job asks for and the plan mostly avoids.
+
+## What rounding every product costs
+
+It had seemed to slow `gqa_lm` by 6% and `recommender` by 13%. Profiles do not bear that out. From 66007733 to 16419c2a, a worker's loops and copies went
+from 126 to 121 ms in the first, and from 123 to 109 ms in the second. The select does show in a loop that arithmetic bounds: float32's SwiGLU took 877 microseconds with it and 536 without.
+With 512-bit vectors it takes 361 and 326, which more than wins that back.
+
+These are from `benchmarks/builds.py`, for 66007733 and b7d0c097 in turn, with six steps in a run.
+
+| Example | Before, s | After, s | Ratio |
+|---|---|---|--:|
+| gqa_lm | 0.638, 0.688, 0.644 | 0.638, 0.683, 0.591 | 0.99 |
+| recommender | 0.438, 0.483, 0.447 | 0.371, 0.421, 0.405 | 0.91 |
+| vit | 0.556, 0.740 | 0.646, 0.516 | 0.90 |
+| long_context | 0.515, 0.670 | 0.575, 0.578 | 0.97 |
+| unet | 0.181, 0.215 | 0.264, 0.236 | 1.26 |
+| state_space | 0.352, 0.343 | 0.338, 0.342 | 0.98 |
+| lstm | 0.739, 0.956 | 0.745, 0.828 | 0.93 |
+| moe | 0.752, 0.750 | 0.597, 0.651 | 0.83 |
+| dropless_moe | 0.187, 0.174 | 0.209, 0.169 | 1.05 |
+| neural_operator | 1.010, 1.078 | 1.062, 1.205 | 1.09 |
+| corpus_stats | 0.051, 0.067 | 0.068, 0.061 | 1.09 |
+| decoder | 0.853, 1.077 | 0.882, 0.913 | 0.93 |
+| unet, again with 20 steps or more | 0.154, 0.136, 0.157 | 0.185, 0.179, 0.154 | 1.16 |
+| corpus_stats, again with 20 steps or more | 0.052, 0.062, 0.059 | 0.054, 0.061, 0.060 | 1.03 |
+| dropless_moe, again with 20 steps or more | 0.164, 0.202, 0.159 | 0.206, 0.197, 0.164 | 1.20 |
+| unet, a third time, without comparing answers | 0.154, 0.180, 0.176, 0.194 | 0.141, 0.185, 0.153, 0.149 | 0.85 |
+
+This machine cannot resolve 3%, so the target that no example is slower by more is not shown. In profiles, a worker's arithmetic fell from 148 to 131 ms for `unet`, and from 815 to 657 ms
+for `neural_operator`. We suspected the longer polling of slowing `unet`, but without it the third series took 0.156, 0.200, 0.191 and 0.137 s. `dropless_moe` and `corpus_stats` were not profiled.
+`decoder_unrolled` has no row, because 66007733 stopped at its check of an idle worker's memory.
