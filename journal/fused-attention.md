@@ -60,7 +60,8 @@ The losses agree to five decimals.
 Short sequences are within the noise, so the search does not weigh fusing. It is applied first.
 
 These are estimates for H100s, where nothing has run. The 1B decoder on sequences of 8,192 has a floor of 0.55 s, where it had 1.70. An 8B decoder on 32
-sequences of 131,072 over 256 devices is predicted to take 7.1 s, which is 2.2 times its arithmetic at 750 TFLOP/s. With only 2 such sequences it takes 0.90 s, and half of that is exposed communication.
+sequences of 131,072 over 256 devices is predicted to take 6.7 s, which is 2.1 times its arithmetic at 750 TFLOP/s. With only 2 such sequences it takes 0.90 s, and half of that is exposed communication.
+The price leaves out what the loop around cuDNN costs for such lengths: a read by the host for each block, and the merging of the blocks' results.
 
 ## What went wrong
 
