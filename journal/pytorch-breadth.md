@@ -68,6 +68,15 @@ Three alternating runs on a busy machine took 13.3 to 15.4 core-seconds from the
 The rest is from three changes that were measured together: a log of calls that nothing read is gone, a chain of known values is compiled as one function, and one `FakeTensorMode` is reused.
 A resume of SmolLM2 cannot reach 6 s while it imports and records, and its batch loader then imports PyTorch again.
 
+With fused attention and the new search, in single runs on two cores of a busy machine, on 64x8 with 32 GB:
+
+| | Predicted step | The twin's | Planning | Target | The planner's memory |
+|---|--:|--:|--:|--:|--:|
+| 8B | 4,550 s | 4,547 s | 39 s | 30 s | 1.6 GB |
+| 70B | 45,254 s | 45,237 s | 48 s | 60 s | 2.0 GB |
+
+Why 8B's earlier figure rose from 4,885 s to 5,169 s was not found out. With `--target h100` it is certified at 28.2 GB, and predicted at 1.12 s.
+
 ## One reader of objects
 
 `own_code.py` now holds the one definition of the user's code, and `objects.py` the reading of closures, names, slots and wrappers. The three walks remain, because they stop in different places, and because
