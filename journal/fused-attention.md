@@ -74,3 +74,6 @@ The price leaves out what the loop around cuDNN costs for such lengths: a read b
 - Of the first 120 programs from `tests/fuzz/attention.py`, all were fused and two differed. Both added two huge masks to a row that saw no key and scaled afterwards. In one
   the written sum overflowed to NaN and ours did not. We put the other down to rounding at 1e9, without tracing it. The fuzzer no longer draws that combination, and it is not fixed.
 - Of 75 more, two differed. In one a gradient that is exactly zero came out as 1e-6. In the other `jax.jit` gave NaN for a hand-written softmax, and JAX without `jit` agreed with us.
+- An independent review found four kinds that were fused wrongly, and that the random check had passed since its inputs are ordinary. The factor above was
+  applied to a bias but not to a causal fill, so padded rows saw the future; now all get it. A window of 2^31 - 1 wrapped its bound, which now saturates.
+  Two fills were merged although a bias could empty a row. And a log-sum-exp loses the total of a row at -1e9, so that form is left alone where rows may be empty.

@@ -135,6 +135,7 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "only the values learn": (lambda q, k, v, t: textbook()(*lax.stop_gradient((q, k)), v, t), CAUSAL, 0),
     "window": (where(lambda t: (behind() >= 0) & (behind() < 4)), (-3, 0), 0),
     "window by negation": (where(lambda t: ~((behind() < 0) | (behind() > 4))), (-4, 0), 0),
+    "an endless window": (where(lambda t: (-behind() <= t.min() + (2**31 - 1)) & (behind() > -9)), (-15, 8), 0),
     "neighbours": (where(lambda t: abs(behind()) <= 2), (-2, 2), 0),
     "a sliced table": (where(lambda t: jnp.tril(jnp.ones((32, 32)))[:LENGTH, :LENGTH] != 0), CAUSAL, 0),
     "strictly causal": (where(lambda t: behind() > 0), (1 - LENGTH, -1), 0),
@@ -201,6 +202,16 @@ LEFT_ALONE = {  # Each has some words of the reason.
     "straight through": (with_rule(lambda p, g: p * g), "backward pass"),
     "a clipped gradient": (with_rule(lambda p, g: (p * (g - (p * g).sum(-1)[..., None])).clip(-1e3)), "backward pass"),
     "no maximum": (textbook(softmax=lambda x: jnp.exp(x) / jnp.exp(x).sum(-1, keepdims=True)), "overflow"),
+    "a log-sum-exp of an empty row": (
+        textbook(
+            lambda x, t: jnp.where(is_real(t), x, -1e9), lambda x: jnp.exp(x - jax.nn.logsumexp(x, -1)[..., None])
+        ),
+        "log-sum-exp",
+    ),
+    "two fills and a bias": (
+        textbook(lambda x, t: jnp.where(behind() < 4, causal(x, fill=-np.inf), -1e9) - 1e9 * t[:, None, None]),
+        "different scores",
+    ),
     "dropout": (textbook(softmax=dropped), "dropout"),
     "a soft cap": (textbook(lambda x, t: 50 * jnp.tanh(x / 50)), "tanh"),
     "a distant clip": (textbook(lambda x, t: jnp.minimum(x, 1e6)), "min"),

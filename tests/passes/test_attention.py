@@ -17,7 +17,7 @@ from meshcut.passes.attention import left_alone, masks, ranges
 from meshcut.passes.attention.algebra import Formula
 from meshcut.rules.attention.operation import Band
 from tests.fuzz.attention import run_seed
-from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, scanned, textbook
+from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, causal, scanned, textbook
 from tests.passes.support import as_written, assert_unchanged
 from tests.support.partitioned import assert_all_close, run_on_one_device
 
@@ -82,6 +82,17 @@ def test_a_mask_that_is_added_in_bfloat16_still_rounds_away_the_scores_of_an_emp
     assert_all_close(got, wanted, 0.02, "")
 
 
+def test_added_padding_in_float16_stays_above_a_causal_fill():
+    def mask(scores, real):
+        return causal(scores, fill=np.finfo(np.float16).min) + (1 - real[:, None, None]) * -1e4
+
+    arrays = (np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES)) / 2).astype(np.float16)
+    attention, arguments = textbook(mask), (*arrays, (TOKENS > 0).astype(np.float16))
+    graph = as_written(attention, *arguments).then(FuseAttention()).graph
+    got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, graph), attention))
+    assert_all_close(got, wanted, 0.02, "")
+
+
 def test_a_gradient_that_needs_no_result_is_fused_too():
     gradient = jax.grad(lambda arrays: textbook()(*arrays, None).sum())
     arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32)
@@ -114,7 +125,7 @@ def test_a_near_miss_is_left_alone_with_its_reason(name):
     ],
 )
 def test_it_passes_through_the_other_rewrites(surroundings, kinds):
-    step, arguments = step_of(FUSED["padded"][0], SURROUNDINGS[surroundings], layers=4)
+    step, arguments = step_of(FUSED["packed"][0], SURROUNDINGS[surroundings], layers=4)
     variant = as_written(step, *arguments).then(FuseAttention())
     for kind in kinds:
         variant = KINDS[kind](variant)

@@ -131,6 +131,9 @@ class _Fusion:
 
         def masks_of(result: Result) -> Masks:
             masks = self._mask_reader(found.axes).read(result.scores)
+            is_filled = masks.form.may_have_empty_rows and math.isfinite(masks.form.fill)
+            if found.takes_logarithm and (is_filled or masks.biases):
+                raise NotAttention("its log-sum-exp may round the total away in a row that sees no key")
             inputs.extend(bias.view for bias in masks.biases if bias.view.value.type.size > 1)
             return masks
 

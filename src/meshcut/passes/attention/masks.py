@@ -69,7 +69,7 @@ class MaskReader:
         form = Form(scores.scale, adds_fill=not masks)
         if not masks:
             masks, biases = self._added(biases)
-        elif not self._can_join(masks, are_added=False):
+        elif not self._can_join(masks, are_added=False, has_bias=bool(biases)):
             raise NotAttention("its masks give different scores to the keys that they hide")
         elif biases and np.isfinite(masks[0].fill):
             order = [kind for kind, _ in itertools.groupby(map(type, steps))]
@@ -82,7 +82,10 @@ class MaskReader:
         conditions = [condition for mask in masks for condition in mask.conditions]
         tests = [each for each in conditions if isinstance(each, Test)]
         ranges = [each for each in conditions if isinstance(each, Between)]
-        band = _intersection(conditions)
+        band, may_have_empty_rows = _intersection(conditions), self._may_have_empty_rows(conditions)
+        coarseness = max((step.coarseness for step in steps if isinstance(step, Biasing)), default=1.0)
+        if is_low(fill) and (biases or (may_have_empty_rows and fill > ABSORBING_FILL)):
+            fill *= coarseness
         form = form._replace(
             has_bias=bool(biases),
             has_mask=bool(tests),
@@ -91,9 +94,9 @@ class MaskReader:
             adds_fill=form.adds_fill and bool(masks),
             band=band,
             density=max(float(self._keys_seen(band).mean()), 1) / self._axes.keys.size,
-            may_have_empty_rows=self._may_have_empty_rows(conditions),
+            may_have_empty_rows=may_have_empty_rows,
         )
-        return Masks(form, biases, tests, ranges)
+        return Masks(form, [bias._replace(coarseness=coarseness) for bias in biases], tests, ranges)
 
     def _parts(self, step: Masking | Biasing, depth: int = 3) -> list[Masking | Biasing]:
         """Takes apart a bias that is a sum, since its terms may be masks, and drops one that is zero."""
@@ -121,21 +124,19 @@ class MaskReader:
             for tests, inside, outside in choice.spellings() if choice else ():
                 if inside == 0 and (fill := float(outside) * bias.factor) < 0:
                     masks[number] = _Mask(self._described(tests), fill)
-        if len(biases) > 1 or any(self._may_have_empty_rows(mask.conditions) for mask in masks.values()):
-            for number, (conditions, fill) in masks.items():
-                masks[number] = _Mask(conditions, fill * biases[number].coarseness if is_low(fill) else fill)
-        if not self._can_join(list(masks.values()), are_added=True):
+        if not self._can_join(list(masks.values()), are_added=True, has_bias=len(masks) < len(biases)):
             largest = max(masks, key=lambda number: biases[number].view.has(self._axes.queries))
             masks = {largest: masks[largest]}
         return list(masks.values()), [bias for number, bias in enumerate(biases) if number not in masks]
 
-    def _can_join(self, masks: list[_Mask], are_added: bool) -> bool:
+    def _can_join(self, masks: list[_Mask], are_added: bool, has_bias: bool) -> bool:
         """Returns whether the highest fill can serve all the masks. Low ones differ only in rows that see no key."""
         fills = {mask.fill for mask in masks}
         if len(masks) < 2 or fills == {-np.inf} or (len(fills) == 1 and not are_added):
             return True
         conditions = [condition for mask in masks for condition in mask.conditions]
-        return all(fill <= ABSORBING_FILL for fill in fills) and not self._may_have_empty_rows(conditions)
+        may_see_no_key = has_bias or self._may_have_empty_rows(conditions)  # A bias may hide keys too.
+        return all(fill <= ABSORBING_FILL for fill in fills) and not may_see_no_key
 
     def _described(self, tests: tuple[Test, ...]) -> list[Condition]:
         for test in tests:
@@ -184,11 +185,12 @@ class MaskReader:
 
 
 def is_low(bias: Any) -> Any:
-    """Returns whether a bias hides a key, and rounds its score away in 16 bits but not in float32.
+    """Returns whether a bias or a fill hides a key, and is far enough from overflowing to be made coarser.
 
-    Such a bias is multiplied by its `coarseness`. In a row that sees no key, the scores are then rounded as written.
+    All of these are multiplied by the same `coarseness`, which keeps their order. In a row that sees no key, float32
+    then rounds the scores as the 16 bits of the code did.
     """
-    return (bias > ABSORBING_FILL) & (bias <= HIDING_FILL)
+    return (bias > -1e33) & (bias <= HIDING_FILL)
 
 
 def _combined(op: Op, operands: list[Choice]) -> Choice | None:

@@ -89,6 +89,8 @@ class Match(NamedTuple):
     inputs: dict[str, View]
     axes: Axes
     zeroes_empty_rows: bool
+    takes_logarithm: bool
+    """Whether its softmax subtracts the logarithm of the total."""
 
 
 def match(index: Index, extent: Extent) -> Match:
@@ -114,7 +116,7 @@ def match(index: Index, extent: Extent) -> Match:
     for follows_sums in (True, False):
         ends = [_followed(index, each, shared if follows_sums else None) for each in results]
         if axes := _axes(extent, ends, inputs["q"], shared):
-            return Match(extent, ends, inputs, axes, _zeroes_empty_rows(index, extent, results))
+            return Match(extent, ends, inputs, axes, _zeroes_empty_rows(index, extent, results), reader.takes_logarithm)
     raise NotAttention("its keys and its values are not shared by the same queries")
 
 

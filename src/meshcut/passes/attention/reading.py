@@ -81,6 +81,7 @@ class Reader:
         scores = digits_of(extent.layouts[extent.seed.results[0]])
         self._keys = math.prod(digit.size for digit in scores if digit.axis == KEY)
         self._formulas: dict[tuple[Value, Layout], Formula] = {}
+        self.takes_logarithm = False
         self.mixtures: dict[View, tuple[Formula, View]] = {}
         """The weights and the values of each known matmul that sums over the keys."""
 
@@ -135,6 +136,7 @@ class Reader:
             case "integer_pow" | "abs" if operand(0).is_positive:
                 return operand(0).power(op.params.get("y", 1))
             case "log" if operand(0).is_positive and operand(0).is_of_row:
+                self.takes_logarithm = True
                 return Formula.of(OfRow("log", operand(0)))
             case "max" if operand(0).is_positive and operand(0).is_of_row and self._is_floor_of_total(op):
                 return operand(0)
@@ -252,6 +254,8 @@ class Reader:
         if op.name in _SUMS and (op.name, side) != ("sub", 1):
             sign = -1 if op.name == "sub" else 1
             if not self._depends_on_scores(other):
+                if shift.terms:
+                    raise NotAttention("it adds a bias after subtracting the largest score, and so may overflow")
                 bias = Biasing(view_of(self._index, other, other_layout), sign)
                 return _scaled(replace(scores, steps=(*scores.steps, bias)), 1.0, op.results[0]), shift
             if not (added := self.read(other, other_layout)).is_of_row:

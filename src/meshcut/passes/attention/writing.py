@@ -159,14 +159,28 @@ class _Writer:
             clipped = np.clip(value, np.iinfo(np.int32).min, np.iinfo(np.int32).max)
             return constant(np.full((1,) * len(self._found.axes.scores), clipped, np.int32))
 
-        def bound(limit: float) -> Value:
-            if not math.isfinite(limit) or not between.base:
-                return number(limit)
-            signs, arrays = zip(*((sign, self._beside_scores(x, np.int32)) for sign, x in between.base), strict=True)
-            return self.call(_sum, ((*signs, 1), np.int32), *arrays, number(limit))[0]
-
         position = self._beside_scores(between.position, np.int32) if between.position else number(0)
-        return Range(bound(between.lowest), bound(between.highest), position)
+        if not between.base:
+            return Range(number(between.lowest), number(between.highest), position)
+        signs, arrays = [sign for sign, _ in between.base], [self._beside_scores(x, np.int32) for _, x in between.base]
+        low, high = self.call(_bounds, (tuple(signs), between.lowest, between.highest), *arrays)
+        return Range(low, high, position)
+
+
+def _bounds(limits: tuple[tuple[int, ...], float, float], *arrays: Array) -> tuple[Array, Array]:
+    """Adds each of two limits to a sum of arrays. A bound beyond int32 allows every position, or none."""
+    (signs, lowest, highest), least, most = limits, np.int32(-(2**31)), np.int32(2**31 - 1)
+    wrapped, rough = (_sum((signs, dtype), *arrays) for dtype in (np.int32, np.float32))
+
+    def bound(limit: float) -> tuple[Array, Array, Array]:
+        total = wrapped + np.int32(limit if math.isfinite(limit) else 0)
+        lost = rough + np.float32(limit) - total.astype(np.float32)
+        return total, lost < -(2.0**30), lost > 2.0**30
+
+    (low, is_open_below, is_too_high), (high, is_too_low, is_open_above) = bound(lowest), bound(highest)
+    is_empty = is_too_high | is_too_low
+    low, high = jnp.where(is_open_below, least, low), jnp.where(is_open_above, most, high)
+    return jnp.where(is_empty, most, low), jnp.where(is_empty, least, high)
 
 
 def _forward(form: Form, *operands: Array) -> Any:
