@@ -80,6 +80,8 @@ def _write(cluster: Cluster, name: str, strike: Strike, **notes: str) -> None:
 
 def _hold(cluster: Cluster, name: str, strike: Strike, since: int) -> None:
     """Keep a fault up until it has had its effect. Then, often, until the run has got further in spite of it."""
+    if KINDS[name].moves:  # The move's commit may come behind two others, and the run must not be stopped before it.
+        cluster.wait(lambda: cluster.events("moved", since), PATIENCE_S)
     if not strike.lasts:
         return
     if KINDS[name].abort is Abort.MUST:

@@ -56,9 +56,11 @@ class Ownership:
 
     def claim(self, identity: Identity) -> None:
         """Does `check`, and then labels the directory unless it has its label."""
-        self.check(identity)
         if self._has_label(identity.run):
+            if identity.etcd_name is None:
+                self._check_log_entry(identity)
             return
+        self.check(identity)
         self._shards.mark([label := f".run-{identity.run}"])
         if others := self.labels() - {identity.run}:
             self._shards.delete(label)
