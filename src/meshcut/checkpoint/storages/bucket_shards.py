@@ -29,7 +29,6 @@ class BucketShards(Shards):
     """The objects under `URL/shards`. Each wait for them is a call of `disk`, so that a long one is reported."""
 
     store: Bucket
-    shards_per_thread = 1
 
     def __init__(self, run: Bucket, entries: EntryStore, leases: Leases, disk: Disk) -> None:
         super().__init__(run.url, disk, run / "shards")
