@@ -50,7 +50,10 @@ def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: 
     undisturbed = {name: Record.read(out / f"undisturbed-{name}") for name in WORKLOADS}
     for scenario in scenarios:
         if scenario.workload is HEAVY:
-            _note_idle_worker(undisturbed["light"], Log(out / scenario.name / "record.jsonl"))
+            # A bucket's client is part of the idle worker, and the undisturbed run has none.
+            alike = [each for each in scenarios if scenario.in_bucket and each.in_bucket and each.workload is LIGHT]
+            light = min((Record.read(out / each.name) for each in alike), key=_peak, default=undisturbed["light"])
+            _note_idle_worker(light, Log(out / scenario.name / "record.jsonl"))
         total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed[LAYOUTS[scenario.layout].job]))
     return total
 
@@ -77,8 +80,11 @@ def play(system: System, scenario: Scenario, out: Path) -> None:
 
 def _note_idle_worker(light: Record, log: Log) -> None:
     """A worker that runs the same program on tiny arrays holds at least as much as an idle one."""
-    peaks = [line["peak_bytes"] for line in light.saw("usage") if line["role"] == "worker"]
-    log.write({"saw": "idle", "time": time.time(), "bytes": max(peaks, default=0)})
+    log.write({"saw": "idle", "time": time.time(), "bytes": _peak(light)})
+
+
+def _peak(record: Record) -> int:
+    return max((line["peak_bytes"] for line in record.saw("usage") if line["role"] == "worker"), default=0)
 
 
 def _judged(name: str, record: Record, undisturbed: Record | None) -> Verdict:

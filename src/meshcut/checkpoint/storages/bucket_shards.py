@@ -29,6 +29,7 @@ class BucketShards(Shards):
     """The objects under `URL/shards`. Each wait for them is a call of `disk`, so that a long one is reported."""
 
     store: Bucket
+    is_remote = True
 
     def __init__(self, run: Bucket, entries: EntryStore, leases: Leases, disk: Disk) -> None:
         super().__init__(run.url, disk, run / "shards")
