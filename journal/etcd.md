@@ -117,3 +117,8 @@ test caught that, after it had landed.
 
 We kept the last, and made its failure a refusal: each machine records in etcd the path for which it uses a name. Two such
 runs on entirely different machines are still not told apart. A single coordinator, and `meshcut submit`, use the whole path.
+
+## Moving to new addresses
+
+A disk that was written at another address counted as empty, so a cluster whose machines had all been replaced never started. Now, if every voter's disk is there once and most
+were written at foreign addresses, the best log rebuilds the cluster (`deploy/etcd/moving.py`). A majority of the disks would not do, since one of them may be old.

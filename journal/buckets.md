@@ -1,0 +1,54 @@
+# Keeping a run in a bucket
+
+## The problem
+
+Rented machines have no shared file system, and their disks vanish together, so local disks with etcd do not protect them. The runtime also asked which
+storage it had on about 30 lines, so a third kind would have added a branch to each.
+
+## The design
+
+**One `Storage`** (`checkpoint/storages/`) has the log, the shards, the locks and a few properties. The runtime still passes etcd's settings along, and
+three lines still branch on them: one starts an agent's copy service, one compares two coordinators' logs, and one words a message.
+
+| Question | Chosen | Rejected, and why (none of these was built) |
+|---|---|---|
+| The log's keys | A directory's own names, so two listings find the last entry and a run can be copied either way | Numbering downwards needs ordered listings, which not every store has |
+| Locks | Leases that are watched for a renewal | An expiry time compares two machines' clocks |
+| Events | One `events.jsonl`, replaced by compare-and-swap, and sealed into segments | An object for each machine leaves readers to merge 512 of them |
+| An outage | The save waits in the worker, and counts as a stuck disk, so a spare can take over | Failing the save would end a run whose last save met a 10 s outage |
+| Errors | Only the status and the store's code | Redacting obstore's text: it quotes URLs and bodies, which may hold tokens |
+| The cache of tokens | One direct-mapped file with a checksum in each slot | LRU needs an index and a lock |
+| A corpus's identity | ETags | Hashing every byte would download it on every machine. So a copy of a corpus may count as other data |
+
+**Uploads take no memory.** For 400 MiB, the high-water mark rose by 1 MiB when obstore was given views of the array, and by 6 MiB when it was given copies
+with one part in flight. Importing and first using it took 9 MiB, and a download 3 to 4. `train` adds 32 MiB to `process_bytes`.
+
+## The three storages
+
+`python -m benchmarks.storages . --steps 0` at ae216c96, on 32 quiet cores of an AMD EPYC. The state is 4 GB, on 8 workers under two agents. MinIO, etcd and all directories
+share one disk and loopback. The three ended with one digest. A restore also counts connecting, and putting the state on the device.
+
+| | commit, s | restore, s | a worker's peak, MB |
+|---|---|---|---|
+| 8 plain obstore processes | 1.97, 2.02, 2.12 | 0.75, 0.74, 0.75 | |
+| bucket | 2.42, 2.03, 2.10 | 1.01, 0.92, 0.92 | 1,290 |
+| shared directory | 1.59, 5.41, 7.38 | 2.21, 1.46, 1.55 | 1,279 |
+| local disks, two copies | 9.76, 17.89, 9.54 | 1.70, 2.14, 1.78 | 1,279 |
+
+A commit reaches 81% to 101% of the plain client's rate, and a restore 74% to 82%. The last two rows say more about this disk than about the designs: its speed varied,
+local disks wrote to it twice, and a directory's shards bypass the page cache. We recommend the bucket because it has the fewest parts and survives the most.
+
+**The cost of commits at the default interval has not been measured.** The interval is 200 times a save's measured pause and processor time, the client's threads included, which
+should give 0.5%. Three runs that were to confirm that hit a time limit which was too short. `benchmarks/storages.py` has the row.
+
+## What went wrong
+
+- **Restores missed the target at first:** 64% to 70% at d852998c (1.17, 1.17 and 1.00 s). Workers give blocks over 64 KiB back to the system at once, so each chunk of a download
+  faulted its pages in twice. Under that setting, reading 400 MiB took 182,000 faults and 0.79 core-seconds, against 3,000 and 0.23. It is now suspended during a restore.
+- **obstore panics** if an upload's iterator makes a request, as the check of ownership does. The content is now read on another thread.
+- **The checker's 103 faults on a bucket** (25 runs on two cores) lost no commit and changed no bit, but had three finds.
+  1. With 0.5 s a request, a commit outlasted a stall limit of 15 s, and the leader stepped down. It made some 35 requests in turn. Shards are now checked all at once.
+     About 17 requests remain, by reading the code, so a store that takes several seconds for each can still make a leader step down.
+  2. The driver stopped a run 0.6 s before the commit that would have moved a slow machine's ranks. It now waits for the move.
+  3. Workers held up to 9 MB more than `peak_bytes` plus an idle worker that had no client loaded. They stayed within `process_bytes`. The idle worker is now measured on a bucket too.
+- **A clock that is a day wrong** blocks commits while it lasts, since the store refuses its signatures. On a bucket, that fault demands progress only afterwards.
