@@ -51,4 +51,6 @@ should give 0.5%. Three runs that were to confirm that hit a time limit which wa
      About 17 requests remain, by reading the code, so a store that takes several seconds for each can still make a leader step down.
   2. The driver stopped a run 0.6 s before the commit that would have moved a slow machine's ranks. It now waits for the move.
   3. Workers held up to 9 MB more than `peak_bytes` plus an idle worker that had no client loaded. They stayed within `process_bytes`. The idle worker is now measured on a bucket too.
+
+  The three runs then passed. The other 22 were not repeated.
 - **A clock that is a day wrong** blocks commits while it lasts, since the store refuses its signatures. On a bucket, that fault demands progress only afterwards.
