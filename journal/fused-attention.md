@@ -77,3 +77,6 @@ The price leaves out what the loop around cuDNN costs for such lengths: a read b
 - An independent review found four kinds that were fused wrongly, and that the random check had passed since its inputs are ordinary. The factor above was
   applied to a bias but not to a causal fill, so padded rows saw the future; now all get it. A window of 2^31 - 1 wrapped its bound, which now saturates.
   Two fills were merged although a bias could empty a row. And a log-sum-exp loses the total of a row at -1e9, so that form is left alone where rows may be empty.
+- **Still open.** The same review found bfloat16 gradients of the queries and keys 40% to 63% off, against under 1% as written, for heads with a sink or with a common
+  offset in their keys and values. The likely cause is that each row's mean comes from the rounded result, so its scores' gradients no longer sum to zero. The untried
+  remedies are a float32 copy of the result, or a first sweep that sums the weights times their gradients. Neither would help cuDNN.

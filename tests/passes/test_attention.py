@@ -93,6 +93,20 @@ def test_added_padding_in_float16_stays_above_a_causal_fill():
     assert_all_close(got, wanted, 0.02, "")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The backward pass takes its means from the rounded result."
+)
+def test_gradients_in_bfloat16_survive_an_offset_in_the_keys_and_the_values():
+    def gradient(q, k, v, dout):
+        return jax.vjp(lambda q: jax.nn.dot_product_attention(q, k, v, is_causal=True), q)[1](dout)
+
+    drawn = np.random.default_rng(0).standard_normal((4, BATCH, LENGTH, HEADS, FEATURES))
+    arrays = [(each + offset).astype(jnp.bfloat16) for each, offset in zip(drawn, (0, 16, 8, 0), strict=True)]
+    graph = as_written(gradient, *arrays).then(FuseAttention()).graph
+    got, wanted = (run_on_one_device(each, arrays) for each in (partial(evaluate, graph), gradient))
+    assert_all_close(got, wanted, 0.05, "")
+
+
 def test_a_gradient_that_needs_no_result_is_fused_too():
     gradient = jax.grad(lambda arrays: textbook()(*arrays, None).sum())
     arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32)
