@@ -36,6 +36,7 @@ in a closure are left out, because they hold logs. At first that missed edits to
 **A cached plan that fails is a miss.** The plan used to be replayed only when somebody looked at it, by which time the bundle
 had been handed out. Now every hit is replayed, and must give the plan hash of its bundle. That is a second check, independent
 of the key. It costs 0.17 to 0.20 s of CPU for the small decoder on 16 devices, where a warm start takes about 3 s.
+`train` has since got a [shortcut](waits.md) for a graph that has passed this check before.
 
 ## Settings
 
