@@ -285,7 +285,11 @@ def timeline_scale(variant: Variant, solved: list[Variant]) -> float:
     Overlap hides far more of the one's traffic than of the other's, so one timeline of each kind is simulated.
     """
     firsts = {each.pipeline: each for each in reversed(solved)}
-    return firsts[variant.pipeline].timeline_over_sum if len(firsts) > 1 else 1
+    return (
+        firsts[variant.pipeline].timeline_over_sum
+        if len(firsts) > 1 and variant.pipeline in firsts and not variant.target.accelerator
+        else 1
+    )
 
 
 def _is_kin(one: Variant, other: Variant) -> bool:

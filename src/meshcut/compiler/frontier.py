@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 FINALISTS = 6
 """The most candidates that are lowered to programs, so that their timelines can rank them."""
+LINK_BOUND = 0.3
+"""Accelerators try stages if the best plan without them communicates for more than this fraction of its time."""
 FIRST_BUDGET = 0.87
 """The first budget, as a fraction of the cap. The rest is for what the estimate cannot see, such as scratch space."""
 
@@ -36,7 +38,10 @@ class Frontier:
 
     def __init__(self, root: Variant):
         self.root = root
-        staged = proposed_pipeline(root) if root.may_rewrite and root.may_pipeline else None
+        may_pipeline = root.may_rewrite and root.may_pipeline
+        self._stages_wait = may_pipeline and root.target.accelerator is not None
+        """Whether stages are still to be proposed. Their formula knows only how CPUs would do without them."""
+        staged = proposed_pipeline(root) if may_pipeline and not self._stages_wait else None
         self._starts = [root, staged] if staged else [root]
         self._solved: list[Variant] = [root] if root.is_solved else []
         self._candidates: dict[Point, Candidate] = {}
@@ -94,12 +99,27 @@ class Frontier:
             answer = each.solutions.best_found(budget_bytes)
             return max(answer.peak_bytes, limit_bytes), self._seconds(Point(each, answer))
 
+        best = min(self._solved, key=rank).solutions.best_found(budget_bytes)
+        if self._stages_wait and best.reshard_seconds > LINK_BOUND * best.seconds:
+            self._stages_wait = False
+            if staged := proposed_pipeline(self.root, least_gain=0):
+                self._starts.append(staged)
+                Exploration([staged], self._solved, budget_bytes, variants // 2).run()
+
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):
             earlier = solutions.best_found(earlier_bytes)
             if earlier.peak_bytes <= earlier_bytes and (1 - 2 * TIE) * earlier.seconds <= solutions.fastest.seconds:
                 return  # Even unlimited memory would not save enough to be worth another build.
         solutions.within(budget_bytes)
+
+    def explore_in_one_batch(self, budget_bytes: float) -> None:
+        """Adds the points that could be the best for a budget among those with no microbatches."""
+        if self.root.may_microbatch:
+            Exploration(
+                [self.root.in_one_batch()], solved := list[Variant](), budget_bytes, self.root.effort.variants
+            ).run()
+            self._solved += solved
 
     def best_found(self, budget_bytes: float | None, among: list[Variant] | None = None) -> Candidate:
         """Answers as `best` does, but from the points so far and by the solver's costs alone."""

@@ -47,7 +47,7 @@ class Options:
     microbatches: int | None = None
     """The number of microbatches to force. None leaves it to the search."""
     # With 16 stages, 512 CPU workers stepped 1.54 times as fast, and 2.54 times on links of 100 MB/s. It is off because
-    # the search takes stages by itself where they pay. Set it on accelerators, where it never does (journal/stages.md).
+    # the search takes stages by itself where they pay. Set it to compare other numbers of them (journal/stages.md).
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()

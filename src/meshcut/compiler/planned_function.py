@@ -10,7 +10,7 @@ from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.ir import Region
 from meshcut.ir.keys import stored_sharding, stored_type
-from meshcut.passes import Rewrite
+from meshcut.passes import Microbatch, Rewrite
 from meshcut.planner import Problem
 from meshcut.rules import Strategy
 from meshcut.sharding import Sharding
@@ -46,6 +46,11 @@ class Candidate:
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
         return self._lowered
+
+    @property
+    def microbatches(self) -> int:
+        """The value of --microbatches that allows these rewrites, or else 1."""
+        return next((each.count for each in self.rewrites if isinstance(each, Microbatch) and each.is_batch), 1)
 
     @property
     def is_lowered(self) -> bool:

@@ -117,7 +117,7 @@ class SmallestPlans:
         ):
             return []
         close = (each for each in self._built if each.bundle.peak_bytes <= (1 + LUCK / 4) * self._least_bytes)
-        counts = (_microbatches_of(each.main) for each in sorted(close, key=lambda each: each.bundle.peak_bytes))
+        counts = (each.main.microbatches for each in sorted(close, key=lambda each: each.bundle.peak_bytes))
         return list(dict.fromkeys(counts))[:2]
 
     def try_fewer_microbatches(self, fitting: Built, cap_bytes: int, suffices: Callable[[Candidate], bool]) -> None:
@@ -221,11 +221,6 @@ class SmallestPlans:
 def with_smallest_boundary(request: Request, may_roll: bool = True) -> TracedFunction:
     """Returns the function with its boundary named after the smallest solution that has no optional rewrites."""
     return with_boundary_of(_smallest_of(replace(request, names_boundary=False).root(None, may_roll)))
-
-
-def _microbatches_of(plan: Candidate) -> int:
-    """Returns the value of --microbatches that allows a plan's rewrites, or else 1."""
-    return next((each.count for each in plan.rewrites if isinstance(each, Microbatch) and each.is_batch), 1)
 
 
 def _smallest_of(variant: Variant) -> Candidate:

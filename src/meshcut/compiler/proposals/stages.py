@@ -33,15 +33,10 @@ COLLECTIVES_PER_LAYER = 4
 """How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
 
 
-def proposed_pipeline(variant: Variant) -> Variant | None:
-    """Returns the variant in the number of stages that suits it best, if slow links make that worth a search.
-
-    Accelerators get none, because no pipeline has been timed on them.
-    """
+def proposed_pipeline(variant: Variant, least_gain: float = CLEAR_GAIN) -> Variant | None:
+    """Returns the variant in the number of stages that suits it best, if slow links make that worth a search."""
     target, mesh = variant.target, variant.mesh
-    # Stages made CPU workers 1.54 to 2.54 times as fast; their gain on accelerators was not measured. Try --stages
-    # there if the links between machines limit the step (journal/stages.md).
-    if target.accelerator or not target.has_slow_links(mesh) or not batch_of(variant.function):
+    if not target.has_slow_links(mesh) or not batch_of(variant.function):
         return None
     # Stages can save no more than fetching every argument and returning its gradient would take.
     most_saved_s = 2 * sum(param.type.bytes for param in variant.graph.params) / _machine_bytes_per_s(variant)
@@ -52,7 +47,7 @@ def proposed_pipeline(variant: Variant) -> Variant | None:
         machines, layers = mesh.size // _sharing_a_machine(variant), min(scan.layers for scan in formula.scans)
         choices = [formula.ranked(stages, None) for stages in divisors(machines) if 2 <= stages <= layers]
         best_s = min((formula.seconds(each[0]) for each in choices), default=math.inf)
-        if CLEAR_GAIN * best_s > formula.seconds_without_stages():
+        if not choices or least_gain * best_s > formula.seconds_without_stages():
             return None
         # More stages send less, so they suffer less if the links are slower than they were said to be.
         return _pipelined(
