@@ -53,10 +53,8 @@ class Discounts(NamedTuple):
 DISCOUNTS = Discounts(rounds=0.1, hidden_bytes=0.9)
 """The guess that steers the search. A bucket holds about ten transfers. Hidden bytes are nearly free only until the
 link is full, which a sum cannot express, so they get just enough to win ties. At 0.4, one plan was 60% slower."""
-NO_DISCOUNTS = Discounts(rounds=1, hidden_bytes=1)
-"""The guess that steers the search for a pipeline, most of whose transfers are its hops."""
-ALL_DISCOUNTS = (NO_DISCOUNTS, DISCOUNTS, Discounts(rounds=0.1, hidden_bytes=0.4))
-"""All the guesses. The best plan is solved again under the other two, and the timeline chooses among them."""
+OTHER_DISCOUNTS = (Discounts(rounds=1, hidden_bytes=1), Discounts(rounds=0.1, hidden_bytes=0.4))
+"""A more and a less careful guess. The best plan is solved again under each, and the timeline chooses among them."""
 ON_FULL_LINKS = 0.9
 """The careful guess for a GPU's `exposed_fraction`, for when the timeline shows that its links are the bottleneck."""
 
@@ -81,8 +79,8 @@ def exposed_fractions(problem: Problem, target: Target) -> list[float]:
 
 
 def is_overlapped_by_meshcut(problem: Problem, target: Target) -> bool:
-    """Returns whether the discounts apply. A GPU schedules its own transfers."""
-    return target.exposed_fraction == 1 and target.has_slow_links(problem.mesh)
+    """Returns whether the discounts apply. A GPU schedules its own transfers, and a pipeline's are its hops."""
+    return target.exposed_fraction == 1 and target.has_slow_links(problem.mesh) and not problem.stage_sub_axes
 
 
 def exposures(problem: Problem, target: Target) -> list[Exposure]:
