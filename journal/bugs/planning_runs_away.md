@@ -44,7 +44,7 @@ since a change to the search would have voided the campaign.
 |---|---|---|
 | 1200104 | No | A gradient penalty through a `custom_vjp`, in 8 microbatches on 2x3. Three quarters of the refusal go to nine builds of 1,400 to 1,700 operations. Those that recompute are the slowest, and need more memory than those that do not. |
 | 1200073 | Yes | A gradient through a gradient of six unrolled layers, on 4x2. Two thirds of the refusal go to four builds of about 2,500 operations. |
-| 1200337 | No | Not XLA, but one proposal. Microbatches leave dozens of loops, and recomputing all of them turns 4,168 operations into 261,572. Checking that graph for copies takes minutes. No limit counts a variant's size before it is checked, which is the next thing to try. |
+| 1200337 | No | Not XLA, but one proposal. Microbatches leave dozens of loops, and recomputing all of them turns 4,168 operations into 261,572. Checking that graph for copies takes minutes. Such a proposal [is now dropped](../large-models.md#one-allowance) before it is checked. |
 
 The others are 1200193, 1200276, 1200310 and 1200376, and from the next campaigns 1300029, 1300110, 1300195, 1500062, 1500077 and 1600001, whose replay was stopped at about 160 core-seconds. The last two campaigns added 1700012, 1700088, 1800006, 1800023, 1800045, 1800128 and 1800140. All are in `STILL_RUNAWAY`. Each would cost CI over 200 core-seconds, so their test is expected to fail and runs only with `pytest --runxfail`.
 Seed 1600004 had probably only been starved, since its replay ended after about 90 core-seconds.
