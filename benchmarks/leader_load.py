@@ -176,7 +176,9 @@ def measure(options: argparse.Namespace, folder: Path) -> Iterator[tuple[str, di
     mesh = "--mesh", f"data={ranks}", "--workers-per-machine", options.slots, "--workers", 0
     run = "--steps", 10**6, "--commit-every", options.commit_every, "--run-dir", "run", "--listen", leader
     with contextlib.ExitStack() as stack:
-        fleet = Fleet(stack, Shape(leader, secret, options.slots, options.step_s), cores or [first_core])
+        fleet = Fleet(
+            stack, Shape(leader, secret, options.machines, options.slots, options.step_s), cores or [first_core]
+        )
         stack.enter_context(command(folder, first_core, "etcd", "etcd", "--new", "--members", etcd))
         stack.enter_context(command(folder, first_core, "train", "job.py", *mesh, *run, "--etcd", etcd))
         history = History(folder / "run")

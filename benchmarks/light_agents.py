@@ -28,8 +28,9 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.admission import greet
+from meshcut.runtime.services.agent import BACKUP_DELAY_S
 from meshcut.runtime.services.downloads import fetch_commits
-from meshcut.runtime.services.event_loop import EventLoop, connections
+from meshcut.runtime.services.event_loop import EventLoop, connections, give_way
 from meshcut.runtime.services.starts import PackedStart, StartReceiver
 from meshcut.runtime.telemetry.events import encode_event
 
@@ -44,6 +45,7 @@ class Shape(NamedTuple):
 
     leader: rpc.Address
     secret: rpc.Secret
+    machines: int
     slots: int
     step_s: float
 
@@ -117,7 +119,7 @@ class Workers:
 
     def _endpoint(self) -> bytes:
         """Returns an address that is as long as a native worker's, and as hard to compress."""
-        port, local_name = secrets.randbelow(2**16), f"meshcut-{secrets.token_hex(16)}"
+        port, local_name = secrets.randbelow(2**16), f"meshcut-{secrets.token_hex(6)}"
         return msgspec.msgpack.encode({"machine": self._id, "host": "10.0.0.1", "port": port, "local_name": local_name})
 
     def _say(self, child: int, message: m.FromChild) -> None:
@@ -158,8 +160,8 @@ class LightAgent(EventLoop):
         self._unanswered: list[float] = []
         """When each status was sent that no assignment has followed yet."""
         self._answered_up_to = -math.inf
-        for _ in range(CONNECTIONS):
-            self.spawn(self._keep_connected())
+        for number in range(CONNECTIONS):
+            self.spawn(self._keep_connected(is_backup=number > 0))
         self.spawn(self._keep_time())
 
     def perform(self, effect: s.Effect) -> None:
@@ -208,7 +210,9 @@ class LightAgent(EventLoop):
                     self._lines = []
                 await asyncio.sleep(TICK_S)
 
-    async def _keep_connected(self) -> None:
+    async def _keep_connected(self, is_backup: bool) -> None:
+        if is_backup:
+            await give_way(self.shape.machines, BACKUP_DELAY_S)
         async for channel in connections(
             self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator | PackedStart
         ):
@@ -217,6 +221,8 @@ class LightAgent(EventLoop):
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 await greet(channel, TIMING.silence_s)
                 await self._listen(channel)
+            if is_backup:
+                await give_way(self.shape.machines, BACKUP_DELAY_S)
 
     async def _listen(self, channel: rpc.Channel) -> None:
         self._leader.heard(channel)
@@ -264,7 +270,7 @@ class LightAgent(EventLoop):
     async def _heal(self, generation: int) -> None:
         while True:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
-                await fetch_commits(self.shape.leader, self.shape.secret, TIMING)
+                await fetch_commits(self.shape.leader, self.shape.secret, TIMING, self.shape.machines)
                 return self.feed(s.Healed(generation, None, None))
             await asyncio.sleep(TIMING.heartbeat_s)
 

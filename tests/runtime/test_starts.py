@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+from random import Random
 from unittest import mock
 
 from msgspec.structs import replace
@@ -26,7 +28,7 @@ class Connection:
 
 
 def assignment(generation):
-    start = m.Start(0, None, None, tuple(b"%d:%d" % (generation, rank * 7919) for rank in range(4096)))
+    start = m.Start(0, None, None, tuple(map(Random(generation).randbytes, [8] * 4096)))
     return m.Assignment(generation, 1, 9.0, 0.0, "program", (0,), m.Grant(2, (), 0, 0), start)
 
 
@@ -46,6 +48,17 @@ def test_a_start_is_sent_once_on_each_connection_and_only_with_its_own_generatio
     send(old, replace(assignment(2), start=None))
     send(old, m.StandingBy())
     assert send(old, assignment(3)) > 10_000
+
+
+def test_a_recovery_sends_only_the_addresses_that_have_changed():
+    sender, old, new = StartSender(), Connection(), Connection()
+    endpoints = [b"machine %d, worker %b" % (rank // 8, os.urandom(8)) + b"." * 60 for rank in range(4096)]
+    for generation, connections in enumerate([[old], [old], [old, new]], start=1):
+        endpoints[generation * 800 : generation * 800 + 8] = [os.urandom(90) for _ in range(8)]
+        message, before = replace(assignment(generation), start=m.Start(0, None, None, tuple(endpoints))), old.bytes
+        sender.send(mock.Mock(routes=connections.copy), message)
+        assert all(each.received[-1] == message for each in connections)
+    assert old.bytes - before < 2000 and new.bytes > 32_000
 
 
 def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_sent_once():

@@ -69,7 +69,7 @@ def tokenize(
         processes: How many processes tokenise. By default there is one for each core.
         progress: A function that is told how many of the files' bytes have been read.
     """
-    if not all(map(importlib.util.find_spec, ("transformers", "zstandard"))):
+    if not importlib.util.find_spec("transformers"):
         raise BadInput("Tokenising needs an extra. Run: pip install 'meshcut[tokenize]'")
     from meshcut.tokens import documents
 

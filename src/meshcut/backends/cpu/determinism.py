@@ -7,6 +7,7 @@ instruction set. This module does not import JAX, because workers need their env
 
 import ctypes
 import hashlib
+import os
 import platform
 import struct
 from collections.abc import Iterable, Mapping
@@ -16,15 +17,21 @@ from pathlib import Path
 
 from meshcut.backends.host import environment
 from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.errors import BadInput
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}
 _CPU_FLAGS = {"avx512": _AVX2 | {"avx512f", "avx512cd", "avx512vl", "avx512bw", "avx512dq"}, "avx2": _AVX2}
 """The instruction sets that XLA's code can be held to, best first, with the processor flags that each needs."""
+MAX_ISA_VARIABLE = "MESHCUT_MAX_ISA"
+"""Holds a new run to an older instruction set, for a mixed pool whose oldest machine cannot be the one to compile."""
 
 
 def detect() -> dict[str, str]:
     """Returns the numerics for a new run that is compiled on this machine."""
-    return {"isa": _instruction_sets()[0], **_libraries()}
+    limit, known = os.environ.get(MAX_ISA_VARIABLE), _instruction_sets()
+    if limit and limit not in _CPU_FLAGS:
+        raise BadInput(f"{MAX_ISA_VARIABLE} is {limit!r}. Set it to {' or '.join(_CPU_FLAGS)}, or unset it.")
+    return {"isa": limit if limit and limit in known else known[0], **_libraries()}
 
 
 def differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> list[str]:

@@ -28,7 +28,10 @@ from meshcut.runtime.config import (
 )
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.services.event_loop import give_way
 
+COMMITS_DELAY_S = 0.012
+"""A large mesh asks for the kept commits up to this much later for each machine. Only its next commit needs them."""
 PROGRAM_PART_BYTES = 1 << 16
 FETCH_TIMEOUT_S = 20.0
 """A download starts again on another connection if no part of it comes for this long."""
@@ -58,8 +61,11 @@ def pack_commits(kept: list[tuple[Commit, Placement | None]]) -> list[msgspec.Ra
     return [msgspec.Raw(msgspec.msgpack.encode(part)) for part in (*parts, KeptCommit(None, is_last=True))]
 
 
-async def fetch_commits(address: rpc.Address, secret: rpc.Secret, timing: Timing) -> list[KeptCommit]:
+async def fetch_commits(
+    address: rpc.Address, secret: rpc.Secret, timing: Timing, machines: float = 1
+) -> list[KeptCommit]:
     """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure."""
+    await give_way(machines, COMMITS_DELAY_S)
     with contextlib.closing(await rpc.connect(address, secret, KeptCommit)) as channel:
         channel.send(FetchCommits())
         parts: list[KeptCommit] = []

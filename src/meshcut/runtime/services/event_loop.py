@@ -6,6 +6,7 @@ The state machines do no I/O. A service turns what happens into events, and carr
 import asyncio
 import contextlib
 import logging
+import random
 import sys
 import time
 from collections import deque
@@ -25,6 +26,8 @@ ADJUST_WINDOWS_SHARE = 0.02
 """With hundreds of connections it is done less often, so that it takes at most this share of a core."""
 FIRST_REDIAL_S = 0.02
 LAST_REDIAL_S = 0.5
+FEW_MACHINES = 64
+"""This many can all dial a coordinator at once. Each handshake takes it about 3 ms."""
 
 
 class EventLoop:
@@ -117,3 +120,9 @@ async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -
                 print(f"meshcut: {failure}. Copy the job's secret file to this machine.", file=sys.stderr)
         await asyncio.sleep(delay_s)
         delay_s = min(2 * delay_s, LAST_REDIAL_S)
+
+
+async def give_way(machines: float, seconds_each: float) -> None:
+    """Puts off a connection that all machines make at once, so that it delays no start. Few machines do not wait."""
+    if machines > FEW_MACHINES:
+        await asyncio.sleep((machines - FEW_MACHINES) * seconds_each * random.uniform(1 / 3, 1))

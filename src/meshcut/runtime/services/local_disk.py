@@ -114,7 +114,8 @@ class LocalDisk:
         remember_address(self._setup.run_dir, self._copies.address)
 
     async def _fetch_commits(self, index: int) -> list[KeptCommit]:
-        return await fetch_commits(self._setup.coordinators[index], self._setup.secret, self._setup.timing)
+        setup, workers = self._setup, self._schema.mesh.size if self._schema else 0
+        return await fetch_commits(setup.coordinators[index], setup.secret, setup.timing, workers / setup.slots)
 
     def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         if isinstance(effect, s.Replicate | s.Heal):  # Each time, since the disk may have been emptied.
