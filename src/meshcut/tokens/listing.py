@@ -1,6 +1,7 @@
 """Turns the patterns, prefixes and folders that a user names into the files of a corpus."""
 
 import glob
+import itertools
 import os
 from collections.abc import Iterable
 from typing import Any
@@ -9,7 +10,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
-from meshcut.storage import refuse_url
+from meshcut.storage import bucket_url, refuse_url
 from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of
 
 Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
@@ -19,19 +20,30 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
     """Describes the files that the patterns name, in their order. An index stands for its file, and not for another."""
     declared = _integer_dtype(dtype)
     each = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
-    named = [path for pattern in each for path in matching_files(_completed(os.fspath(pattern)))]
-    present = set(named)
-    paths = [owner for path in named if (owner := _indexed_by(path) or path) == path or owner not in present]
-    for path in paths:
-        for read in filter(None, (path, index_of(path))):
-            refuse_if_exposed(read, may_be_missing=not os.path.lexists(read))
-    files = [describe_file(path, declared) for path in paths]
+    files: list[TokenFile] = []
+    for url, group in itertools.groupby(each, bucket_url):
+        if url:
+            from meshcut.tokens.in_bucket import find_in_bucket  # It needs an extra.
+
+            files += find_in_bucket(url, declared) * len(list(group))
+        else:
+            files += _find_on_disk(group, declared)
     if declared and files and all(file.dtype.itemsize != declared.itemsize for file in files):
         raise BadInput(
             f"dtype is {declared}, but {files[0].path} holds {files[0].dtype}, by its header or index. "
             "Leave `dtype` out: it is only for raw files."
         )
     return files
+
+
+def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
+    named = [path for pattern in patterns for path in matching_files(_completed(os.fspath(pattern)))]
+    present = set(named)
+    paths = [owner for path in named if (owner := _indexed_by(path) or path) == path or owner not in present]
+    for path in paths:
+        for read in filter(None, (path, index_of(path))):
+            refuse_if_exposed(read, may_be_missing=not os.path.lexists(read))
+    return [describe_file(path, declared) for path in paths]
 
 
 def matching_files(pattern: str) -> list[str]:

@@ -6,18 +6,17 @@ checked the `Welcome` that comes back. A `meshcut train` with standbys asks the 
 
 import asyncio
 import contextlib
-from pathlib import Path
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.registry import numerics_differences
-from meshcut.checkpoint import ownership
 from meshcut.errors import BadInput
 from meshcut.permissions import exposure
 from meshcut.runtime.config import Hello, Welcome
+from meshcut.storage import bucket_url
 
 DIRECTORY_ADVICE = (
-    "Give it the --run-dir of `meshcut train`, on a shared file system. With --etcd, give each run a directory of its "
-    "own on each machine."
+    "Give it the --run-dir of `meshcut train`, in a bucket or on a shared file system. With --etcd, give each run a "
+    "directory of its own on each machine."
 )
 
 
@@ -47,9 +46,9 @@ async def directory_problem(run_dir: str, identity: checkpoint.Identity, timeout
     try:
         with contextlib.suppress(OSError, checkpoint.LogUnavailable):  # TimeoutError is an OSError.
             async with asyncio.timeout(timeout_s):
-                if problem := await asyncio.to_thread(exposure, run_dir, may_be_missing=True):
+                if not bucket_url(run_dir) and (problem := await asyncio.to_thread(exposure, run_dir, True)):
                     raise checkpoint.WrongDirectory(problem.removesuffix("."))
-                await asyncio.to_thread(ownership.check, checkpoint.Disk(), Path(run_dir), identity)
+                await asyncio.to_thread(checkpoint.storage_of(run_dir).shards().ownership.check, identity)
     except checkpoint.WrongDirectory as problem:
         return str(problem)
     return None
