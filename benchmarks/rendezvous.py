@@ -80,7 +80,9 @@ def main() -> None:
         go.set()
         own = ThreadPoolExecutor(1).submit(take_part, address, 0, size)
         assert sum(done.get(timeout=PATIENCE_S) for _ in hosts) == size - 1 and own.result() and service
-        print(f"all have met after {time.monotonic() - began_at:.1f} s, {time.process_time() - cpu_s:.1f} s of rank 0's")
+        print(
+            f"all have met after {time.monotonic() - began_at:.1f} s, {time.process_time() - cpu_s:.1f} s of rank 0's"
+        )
         time.sleep(3)
         print(f"rank 0 then uses {me.cpu_percent(10) / 100:.2f} cores", end=", ")
         print(f"{(me.memory_info().rss - idle_bytes) / 1e6:.0f} MB more, and {me.num_fds():,} files")

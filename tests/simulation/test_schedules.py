@@ -50,8 +50,6 @@ def test_a_stop_with_the_default_wait_for_heirs_costs_no_more_than_that_wait(mon
         if setup.copies and any(fault.kind is faults.stop for fault in schedule):
             with monkeypatch.context() as patch:
                 patch.setattr(schedules, "RECOVER_WITHIN_S", usual_s + wait_s)
-                if seed == 1453:  # The run says why it waits, but a deposed leader's late commit event comes last.
-                    patch.setattr(schedules, "EXPLAIN_WITHIN_S", wait_s)
                 schedules.play(replace(setup, drain_s=wait_s), schedule, seed)
 
 
