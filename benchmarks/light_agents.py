@@ -17,12 +17,13 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from meshcut import rpc
 from meshcut.checkpoint import Placement
 from meshcut.checkpoint.replication import peers
 from meshcut.rpc.redundant import CONNECTIONS
-from meshcut.runtime.config import EventLines, FetchProgram, PackedProgram, Welcome
+from meshcut.runtime.config import EventLines, FetchCommits, FetchProgram, PackedProgram, Welcome
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -53,6 +54,11 @@ class Shape(NamedTuple):
 def partial_digest(rank: int, step: int) -> int:
     """Returns what a played worker adds to the digest of a step's state."""
     return (rank + 1) * (step + 1)
+
+
+def checksum_of(rank: int, step: int) -> int:
+    """Returns that of a played shard, which is as hard to compress as a real one."""
+    return xxhash.xxh3_64_intdigest(f"{rank} {step}".encode())
 
 
 class Workers:
@@ -102,7 +108,7 @@ class Workers:
         if self._finished in lease.saves and self._finished > self._saved:
             self._saved = step = self._finished
             for child, rank in self._ranks.items():
-                report = m.SaveReport(step, {rank: 2**63 + rank}, partial_digest=partial_digest(rank, step))
+                report = m.SaveReport(step, {rank: checksum_of(rank, step)}, partial_digest=partial_digest(rank, step))
                 self._say(child, m.Saved(lease.generation, msgspec.structs.replace(report, replicas={rank: {0: step}})))
         if self._finished < lease.run_until and not self._step:
             step_s = self._agent.shape.step_s
@@ -183,8 +189,8 @@ class LightAgent(EventLoop):
             case s.Replicate(placement, save):
                 self._kept = self._kept or frozenset(_ranks_kept(placement)[self._machine])
                 self.feed(s.Replicated(save, None, 0.0))
-            case s.Heal(_, generation):
-                self._kept = frozenset()
+            case s.Heal(checkpoint, generation):
+                self._kept = frozenset(_ranks_kept(checkpoint.current)[self._machine])
                 self.spawn(self._heal(generation))
 
     def record(self, event: str, fields: dict) -> None:
@@ -263,14 +269,17 @@ class LightAgent(EventLoop):
             )
 
     async def _show(self, channel: rpc.Channel) -> None:
-        async for _ in channel:
+        async for request in channel:
             if not self.done.done():
-                channel.send(peers.Shown(self._kept, self._machine))
+                channel.send(
+                    peers.Shown({rank: checksum_of(rank, request.save.step) for rank in self._kept}, self._machine)
+                )
 
     async def _heal(self, generation: int) -> None:
         while True:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
-                await fetch_commits(self.shape.leader, self.shape.secret, TIMING, self.shape.machines)
+                request = FetchCommits(tuple(self._kept), self.shape.machines * self.shape.slots)
+                await fetch_commits(self.shape.leader, self.shape.secret, TIMING, request, self.shape.machines)
                 return self.feed(s.Healed(generation, None, None))
             await asyncio.sleep(TIMING.heartbeat_s)
 

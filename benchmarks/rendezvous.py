@@ -10,6 +10,7 @@ import argparse
 import multiprocessing
 import os
 import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -49,6 +50,10 @@ def host_workers(address: Address, ranks: range, size: int, go, done) -> None:
         time.sleep(PATIENCE_S)
 
 
+def helper_bytes(service: object) -> int:
+    return psutil.Process(service.pid).memory_info().rss if isinstance(service, subprocess.Popen) else 0
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--workers", type=int, default=4096)
@@ -86,7 +91,8 @@ def main() -> None:
         time.sleep(3)
         print(f"rank 0 then uses {me.cpu_percent(10) / 100:.2f} cores", end=", ")
         print(f"{(me.memory_info().rss - idle_bytes) / 1e6:.0f} MB more, and {me.num_fds():,} files")
-        print(f"its latest heartbeat was {max(late_s):.2f} s late", flush=True)
+        print(f"the service's own process, if it has one, holds {helper_bytes(service) / 1e6:.0f} MB")
+        print(f"rank 0's latest heartbeat was {max(late_s):.2f} s late", flush=True)
     finally:
         for host in hosts:
             host.kill()

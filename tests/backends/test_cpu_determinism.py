@@ -94,3 +94,15 @@ def test_code_is_held_to_the_pinned_instruction_set(tmp_path):
 def test_the_environment_is_known_without_importing_jax():
     script = "import sys, meshcut.backends.cpu.determinism as n; n.worker_environment(); sys.exit('jax' in sys.modules)"
     subprocess.run([sys.executable, "-c", script], env=os.environ, check=True)
+
+
+def test_a_new_run_can_be_held_to_an_older_instruction_set(monkeypatch):
+    monkeypatch.setattr(determinism, "_instruction_sets", lambda: ["avx512", "avx2"])
+    monkeypatch.setenv("MESHCUT_MAX_ISA", "avx2")
+    assert determinism.detect()["isa"] == "avx2"
+    monkeypatch.setattr(determinism, "_instruction_sets", lambda: ["avx2"])
+    monkeypatch.setenv("MESHCUT_MAX_ISA", "avx512")
+    assert determinism.detect()["isa"] == "avx2"
+    monkeypatch.setenv("MESHCUT_MAX_ISA", "sse")
+    with pytest.raises(BadInput, match="avx512 or avx2"):
+        determinism.detect()

@@ -62,9 +62,9 @@ class Machines:
 
     async def recount(self):
         placement, commit = self.log.placement, self.log.latest
-        request = peers.ShowCopies(commit.save, tuple(commit.shards.values()))
+        request = peers.ShowCopies(commit.save)
         answers = self.census.ask_all(placement, request, lambda: True)
-        return await asyncio.to_thread(recount, placement, request, answers)
+        return await asyncio.to_thread(recount, placement, commit, answers)
 
     async def heal(self, index):
         with self.services[index].connect() as pool:
@@ -119,6 +119,16 @@ async def test_a_copy_that_vanishes_before_the_commit_is_found_unless_another_ma
     assert await machines.recount() is None
     elsewhere.unlink()
     assert await machines.recount() == (1, "shard 1 of step 1 has vanished from the disk of m2", True)
+
+
+@on_machines
+async def test_neither_another_ranks_shard_nor_a_damaged_header_counts_as_a_copy(machines, _):
+    save = await machines.commit(1)
+    path, intact = machines.shards[2].path(save, 1), machines.shards[1].path(save, 1).read_bytes()
+    flipped = [intact[:at] + bytes([intact[at] ^ 1]) + intact[at + 1 :] for at in range(0, 120, 3)]
+    for content in machines.shards[2].path(save, 2).read_bytes(), b"\2" + bytes(7) + b"{}", b"", *flipped:
+        path.write_bytes(content)
+        assert await machines.recount() == (1, "shard 1 of step 1 has vanished from the disk of m2", True)
 
 
 @on_machines

@@ -6,6 +6,7 @@ import os
 from random import Random
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from meshcut import rpc
@@ -13,7 +14,7 @@ from meshcut.checkpoint import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
 from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.services.downloads import fetch_commits, pack_commits
+from meshcut.runtime.services.downloads import fetch_commits, narrow, pack_commits
 from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
 
 
@@ -76,4 +77,24 @@ def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_s
             return await fetch_commits(server.address, secret, m.Timing())
 
     assert [(part.commit, part.written) for part in asyncio.run(fetch()) if part.commit] == kept
-    assert sum(map(len, parts)) < 4000
+    assert sum(map(len, map(frames.encode, parts))) < 4000
+
+
+@pytest.mark.parametrize("ranks", [(), (0, 9, 4095)])
+def test_a_machine_gets_only_its_ranks_checksums_unless_a_commit_is_of_another_mesh(ranks):
+    new, old = Commit.of(Save(2, 9), range(2**63, 2**63 + 4096)), Commit.of(Save(1, 5), [7, 8])
+    secret, sent = rpc.Secret.generate(), []
+
+    async def answer(channel):
+        request = await channel.receive()
+        for part in pack_commits([(new, None), (old, None)]):
+            sent.append(narrow(part, request))
+            channel.send(sent[-1])
+
+    async def fetch():
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits, answer)) as server:
+            return await fetch_commits(server.address, secret, m.Timing(), FetchCommits(ranks, 4096))
+
+    first, second, _ = asyncio.run(fetch())
+    assert first.commit.shards == {rank: new.shards[rank] for rank in ranks} and second.commit == old
+    assert len(frames.encode(sent)) < 1000

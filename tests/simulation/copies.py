@@ -89,7 +89,7 @@ class _Channel:
         request = self._request
         try:
             if isinstance(request, peers.ShowCopies):
-                return peers.Shown(self._shards.held(request.save, request.checksums), self._name)
+                return peers.Shown(self._shards.show(request.save), self._name)
             copy = self._shards.local_copy(request.save, request.rank)
             if isinstance(request, peers.GetSize):
                 return peers.Size(copy.size())

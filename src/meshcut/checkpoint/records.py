@@ -195,9 +195,13 @@ class Placement(msgspec.Struct, frozen=True, dict=True, tag="placement"):
                 break
         return list(by_domain.values())
 
+    def position_of(self, rank: int) -> int:
+        """Returns the position of a rank's machine. Ranks of an earlier, larger mesh wrap around."""
+        return self._position_of_rank.get(rank % (len(self._position_of_rank) or 1), 0)
+
     def _walk(self, rank: int) -> Iterator[int]:
-        """Yields the positions of `ring`, some of them twice. Ranks of an earlier, larger mesh wrap around."""
-        first = self._position_of_rank.get(rank % (len(self._position_of_rank) or 1), 0)
+        """Yields the positions of `ring`, some of them twice."""
+        first = self.position_of(rank)
         preferred = (first, *self.machines[first].partners) if self.machines else ()
         return itertools.chain(preferred, range(first + 1, len(self.machines)), range(first))
 

@@ -14,9 +14,8 @@ import msgspec
 
 from meshcut import rpc
 from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.records import Machine, Placement
+from meshcut.checkpoint.records import Commit, Machine, Placement
 from meshcut.checkpoint.replication.peers import SILENCE_S, Reply, ShowCopies, Shown, expect
-from meshcut.checkpoint.shards.shard_file import NO_FILE
 
 CHECK_WANTED_EVERY_S = 0.05
 
@@ -94,16 +93,15 @@ class Census:
             return shown
 
 
-def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]) -> Shortfall | None:
+def recount(placement: Placement, commit: Commit, answers: Iterable[Answer]) -> Shortfall | None:
     """Returns None as soon as the answers show every shard in enough domains, and otherwise what is lacking."""
-    lacking: dict[int, list[tuple[Machine, str]]] = {
-        rank: [] for rank, checksum in enumerate(request.checksums) if checksum != NO_FILE
-    }
+    shards = commit.shards
+    lacking: dict[int, list[tuple[Machine, str]]] = {rank: [] for rank in shards}
     heard: dict[str, Shown | str] = {}
     for machine, answer in answers:
         heard[machine.name] = answer
         if isinstance(answer, Shown) and machine.domain:
-            for rank in [rank for rank in answer.ranks if rank in lacking]:
+            for rank in [rank for rank, shown in answer.checksums.items() if rank in lacking and shown == shards[rank]]:
                 if all(other.domain != machine.domain and at != answer.directory for other, at in lacking[rank]):
                     lacking[rank].append((machine, answer.directory))
                 if len(lacking[rank]) == placement.copies:
@@ -113,12 +111,12 @@ def recount(placement: Placement, request: ShowCopies, answers: Iterable[Answer]
     if not lacking:
         return None
     rank = min(lacking)
-    shard = f"shard {rank} of step {request.save.step}"
+    shard = f"shard {rank} of step {commit.step}"
     for machine in placement.ring(rank):  # Any machine may have taken a copy in another's stead.
         if isinstance(why := heard.get(machine.name, f"{machine.name} has not answered"), str):
             return Shortfall(min(machine.ranks), f"too few copies of {shard} have been shown: {why}", False)
     counted = {"", *(machine.domain for machine, _ in lacking[rank])}
     machine = next((one for one in placement.ring(rank) if one.domain not in counted), placement.ring(rank)[0])
-    is_there = isinstance(shown := heard[machine.name], Shown) and rank in shown.ranks
+    is_there = isinstance(shown := heard[machine.name], Shown) and shown.checksums.get(rank) == shards[rank]
     what = "is in a directory that another machine shares with" if is_there else "has vanished from the disk of"
     return Shortfall(rank, f"{shard} {what} {machine.name}", True)

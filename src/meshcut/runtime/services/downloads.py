@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from typing import Any
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.checkpoint import (
@@ -18,6 +20,7 @@ from meshcut.checkpoint import (
     Placement,
 )
 from meshcut.checkpoint.run_dir import read_kept_commits
+from meshcut.checkpoint.shards.shard_file import NO_FILE
 from meshcut.runtime.config import (
     CoordinatorSetup,
     FetchCommits,
@@ -52,26 +55,42 @@ async def fetch_program(address: rpc.Address, secret: rpc.Secret) -> bytes:
     return await asyncio.to_thread(unpack)
 
 
-def pack_commits(kept: list[tuple[Commit, Placement | None]]) -> list[msgspec.Raw]:
-    """Returns the coordinator's answer to `fetch_commits`, encoded once for all agents."""
+def pack_commits(kept: list[tuple[Commit, Placement | None]]) -> list[KeptCommit]:
+    """Returns the parts of the coordinator's whole answer to `fetch_commits`."""
     parts = [
         KeptCommit(commit, is_placed_alike=True) if at and written == kept[at - 1][1] else KeptCommit(commit, written)
         for at, (commit, written) in enumerate(kept)
     ]
-    return [msgspec.Raw(msgspec.msgpack.encode(part)) for part in (*parts, KeptCommit(None, is_last=True))]
+    return [*parts, KeptCommit(None, is_last=True)]
+
+
+def narrow(part: KeptCommit, request: FetchCommits) -> KeptCommit:
+    """Returns a part with only the checksums that one machine has asked for."""
+    if not (commit := part.commit) or commit.bases or not 0 < 8 * request.mesh_size == len(commit.checksums):
+        return part
+    wanted = np.frombuffer(commit.checksums, np.uint64)[list(request.ranks)]
+    return replace(part, commit=replace(commit, checksums=wanted.tobytes()), is_narrowed=True)
 
 
 async def fetch_commits(
-    address: rpc.Address, secret: rpc.Secret, timing: Timing, machines: float = 1
+    address: rpc.Address, secret: rpc.Secret, timing: Timing, request: FetchCommits = FetchCommits(), machines: int = 1
 ) -> list[KeptCommit]:
-    """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure."""
+    """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure.
+
+    A rank that the request leaves out seems to have no shard. `machines` is how many are asking at this moment.
+    """
     await give_way(machines, COMMITS_DELAY_S)
     with contextlib.closing(await rpc.connect(address, secret, KeptCommit)) as channel:
-        channel.send(FetchCommits())
+        channel.send(request)
         parts: list[KeptCommit] = []
         while not (parts and parts[-1].is_last):
             part = await asyncio.wait_for(channel.receive(), timing.silence_s)
-            parts.append(KeptCommit(part.commit, parts[-1].written) if part.is_placed_alike else part)
+            commit, written = part.commit, parts[-1].written if part.is_placed_alike else part.written
+            if part.is_narrowed:
+                checksums = np.full(request.mesh_size, NO_FILE, np.uint64)
+                checksums[list(request.ranks)] = np.frombuffer(commit.checksums, np.uint64)
+                commit = replace(commit, checksums=checksums.tobytes())
+            parts.append(KeptCommit(commit, written, part.is_last))
         return parts
 
 
@@ -83,7 +102,7 @@ class Downloads:
         self._program = setup.program
         self._packed: tuple[bytes, asyncio.Future[bytes]] | None = None
         """A program, and its compressed form."""
-        self._kept: dict[Identity | None, asyncio.Future[list[msgspec.Raw]]] = {}
+        self._kept: dict[Identity | None, asyncio.Future[list[KeptCommit]]] = {}
 
     async def follow(self, policy: Policy | None) -> str | None:
         """Makes the program follow the log's policy, of which it holds two choices. Returns its id if that changes."""
@@ -110,7 +129,7 @@ class Downloads:
         spans = ((start, start + PROGRAM_PART_BYTES) for start in range(0, len(data), PROGRAM_PART_BYTES))
         await _send_all(channel, (PackedProgram(data[at:stop], compressed, stop >= len(data)) for at, stop in spans))
 
-    async def send_commits(self, channel: rpc.Channel, as_of: Identity | None) -> None:
+    async def send_commits(self, channel: rpc.Channel, request: FetchCommits, as_of: Identity | None) -> None:
         """Sends the kept commits. They are read once for all agents, and not on the thread that writes the log."""
         if as_of not in self._kept:
             etcd, run = self._setup.etcd, self._setup.welcome.identity.run
@@ -122,7 +141,7 @@ class Downloads:
             self._kept.pop(as_of, None)
             channel.close()  # The agent asks again.
         else:
-            await _send_all(channel, kept.result())
+            await _send_all(channel, (narrow(part, request) for part in kept.result()))
 
     async def _show_life_until(self, work: asyncio.Future[Any], channel: rpc.Channel, filler: object) -> None:
         while not work.done() and not (await asyncio.wait([work], timeout=self._setup.config.timing.heartbeat_s))[0]:

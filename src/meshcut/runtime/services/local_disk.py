@@ -15,6 +15,7 @@ from meshcut.checkpoint import (
     CopyService,
     Etcd,
     Machine,
+    Placement,
     Save,
     SaveFailed,
     Schema,
@@ -27,6 +28,7 @@ from meshcut.checkpoint.replication.copies import remember_address, remembered_a
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     AgentSetup,
+    FetchCommits,
     KeptCommit,
     Network,
 )
@@ -51,6 +53,7 @@ class LocalDisk:
         self._healing: asyncio.Task[None] | None = None
         self._handing_over: asyncio.Task[None] | None = None
         self._schema: Schema | None = None
+        self._placement: Placement | None = None
         self._shard_transfer_s = 0.0
         """How long the described links take to carry one shard from each worker."""
 
@@ -114,12 +117,16 @@ class LocalDisk:
         remember_address(self._setup.run_dir, self._copies.address)
 
     async def _fetch_commits(self, index: int) -> list[KeptCommit]:
-        setup, workers = self._setup, self._schema.mesh.size if self._schema else 0
-        return await fetch_commits(setup.coordinators[index], setup.secret, setup.timing, workers / setup.slots)
+        """Returns the kept commits as far as healing needs them: with the ranks whose shards belong here."""
+        assert self._copies and self._schema and self._placement
+        setup, size, machines = self._setup, self._schema.mesh.size, len(self._placement.machines)
+        request = FetchCommits(tuple(self._copies.ranks_of_interest(self._placement, size)), size)
+        return await fetch_commits(setup.coordinators[index], setup.secret, setup.timing, request, machines)
 
     def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
-        if isinstance(effect, s.Replicate | s.Heal):  # Each time, since the disk may have been emptied.
-            self._cleanup_thread.submit(self._note_address)
+        if isinstance(effect, s.Replicate | s.Heal):
+            self._placement = effect.placement if isinstance(effect, s.Replicate) else effect.checkpoint.current
+            self._cleanup_thread.submit(self._note_address)  # Each time, since the disk may have been emptied.
         match effect:
             case s.Replicate():
                 self._service.spawn(self._replicate(healer, effect))
@@ -163,7 +170,8 @@ class LocalDisk:
         problem = "it has not joined the run"
         if self._copies and self._healer:
             here = Machine(self._setup.machine, self._address, ())
-            fetch = functools.partial(self._fetch_commits, order.coordinator)
+            leader = self._setup.coordinators[order.coordinator]
+            fetch = functools.partial(fetch_commits, leader, self._setup.secret, self._setup.timing)
             problem = await hand_over_all(self._copies, self._shards, here, order.heirs, fetch, self._healer.is_garbage)
         else:
             with contextlib.suppress(OSError):

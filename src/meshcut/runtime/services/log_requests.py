@@ -109,8 +109,8 @@ def check_copies(
     placement = log.placement
     assert placement
     for part in (*request.bases, Commit.of(Save(log.generation, request.step), request.checksums)):
-        question = ShowCopies(part.save, part.by_rank, log.run_id)
-        shortfall = recount(placement, question, ask(placement, question) if is_running() else ())
+        question = ShowCopies(part.save, log.run_id)
+        shortfall = recount(placement, part, ask(placement, question) if is_running() else ())
         if not is_running():
             return s.CopiesUnconfirmed(0, "the generation has failed")
         if shortfall:

@@ -1,0 +1,35 @@
+"""A large group's coordination service runs beside rank 0's worker, and ends with it."""
+
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from tests.runtime.commands import eventually, is_gone
+
+RANK_0 = """
+import os, socket, sys
+from concurrent.futures import ThreadPoolExecutor
+from meshcut.backends.xla import coordination as c
+from meshcut.rpc import Address
+
+size, key, port = c.MOST_SERVED_IN_WORKER + 1, os.urandom(32), socket.create_server(("127.0.0.1", 0))
+service = c.start_coordination_service(port, size, key)
+join = lambda rank: c.join_group(c.start_relay(Address(*port.getsockname()), key), rank, size, "127.0.0.1", key)
+groups = list(ThreadPoolExecutor(size).map(join, range(size)))
+groups[0].client.key_value_set("word", "met")
+print(groups[-1].client.blocking_key_value_get("word", 60_000), flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.mark.processes
+def test_the_service_of_a_large_group_has_its_own_process_which_does_not_outlive_rank_0():
+    with psutil.Popen([sys.executable, "-c", RANK_0], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+        try:
+            assert worker.stdout.readline() == b"met\n"
+            (service,) = worker.children()
+        finally:
+            worker.kill()
+    eventually(lambda: is_gone(service), 30)
