@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import os
+from random import Random
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from meshcut import rpc
@@ -11,7 +14,7 @@ from meshcut.checkpoint import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
 from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.services.downloads import fetch_commits, pack_commits
+from meshcut.runtime.services.downloads import fetch_commits, narrow, pack_commits
 from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
 
 
@@ -26,7 +29,7 @@ class Connection:
 
 
 def assignment(generation):
-    start = m.Start(0, None, None, tuple(b"%d:%d" % (generation, rank * 7919) for rank in range(4096)))
+    start = m.Start(0, None, None, tuple(map(Random(generation).randbytes, [8] * 4096)))
     return m.Assignment(generation, 1, 9.0, 0.0, "program", (0,), m.Grant(2, (), 0, 0), start)
 
 
@@ -48,6 +51,17 @@ def test_a_start_is_sent_once_on_each_connection_and_only_with_its_own_generatio
     assert send(old, assignment(3)) > 10_000
 
 
+def test_a_recovery_sends_only_the_addresses_that_have_changed():
+    sender, old, new = StartSender(), Connection(), Connection()
+    endpoints = [b"machine %d, worker %b" % (rank // 8, os.urandom(8)) + b"." * 60 for rank in range(4096)]
+    for generation, connections in enumerate([[old], [old], [old, new]], start=1):
+        endpoints[generation * 800 : generation * 800 + 8] = [os.urandom(90) for _ in range(8)]
+        message, before = replace(assignment(generation), start=m.Start(0, None, None, tuple(endpoints))), old.bytes
+        sender.send(mock.Mock(routes=connections.copy), message)
+        assert all(each.received[-1] == message for each in connections)
+    assert old.bytes - before < 2000 and new.bytes > 32_000
+
+
 def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_sent_once():
     old, new = (Placement((Machine(name * 1000, rpc.Address(), (0,)),)) for name in "ab")
     kept = [(Commit.of(Save(1, step), [step]), written) for step, written in enumerate([new, new, new, old, old, None])]
@@ -63,4 +77,24 @@ def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_s
             return await fetch_commits(server.address, secret, m.Timing())
 
     assert [(part.commit, part.written) for part in asyncio.run(fetch()) if part.commit] == kept
-    assert sum(map(len, parts)) < 4000
+    assert sum(map(len, map(frames.encode, parts))) < 4000
+
+
+@pytest.mark.parametrize("ranks", [(), (0, 9, 4095)])
+def test_a_machine_gets_only_its_ranks_checksums_unless_a_commit_is_of_another_mesh(ranks):
+    new, old = Commit.of(Save(2, 9), range(2**63, 2**63 + 4096)), Commit.of(Save(1, 5), [7, 8])
+    secret, sent = rpc.Secret.generate(), []
+
+    async def answer(channel):
+        request = await channel.receive()
+        for part in pack_commits([(new, None), (old, None)]):
+            sent.append(narrow(part, request))
+            channel.send(sent[-1])
+
+    async def fetch():
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits, answer)) as server:
+            return await fetch_commits(server.address, secret, m.Timing(), FetchCommits(ranks, 4096))
+
+    first, second, _ = asyncio.run(fetch())
+    assert first.commit.shards == {rank: new.shards[rank] for rank in ranks} and second.commit == old
+    assert len(frames.encode(sent)) < 1000
