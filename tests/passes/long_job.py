@@ -10,7 +10,8 @@ import meshcut
 
 def build(mesh, rows="4"):
     def layer(x, weight):
-        return x + jax.nn.softmax((x @ weight) @ x.mT) @ x, None
+        scores = 50 * jnp.tanh((x @ weight) @ x.mT / 50)  # The soft cap keeps this attention from being fused.
+        return x + jax.nn.softmax(scores) @ x, None
 
     def loss(weights, x):
         return (jax.lax.scan(layer, x, weights)[0] ** 2).mean()
