@@ -109,7 +109,7 @@ saves 1.8% of the step and costs a second search and build. Of 17 s in one log, 
 ## One allowance
 
 Passes, solves and builds are charged to one count, and the last resorts that seldom help end when it is used up. A proposal that grows
-its graph over fourfold, plus 10,000 operations, is dropped before the graph is analysed. That is the cause of the fuzzer's runaway 1200337.
+its graph over fourfold, plus 10,000 operations, is dropped before the graph is analysed. That was one cause of the fuzzer's runaway 1200337, whose replay still had not ended when we stopped it after 150 s.
 
 The first attempts and the smallest plans are exempt, since without them a step that fits would be refused. The count does not know that disturbed code
 takes six times as long to build either. So **we expect most of the [known runaways](bugs/planning_runs_away.md) to remain**, and no new campaign has run.
