@@ -135,17 +135,30 @@ class Mask {
     if (reach_ != reach_) return reach_;
     if (allowed == Allowed::kNone && !attention_.adds_fill && !attention_.biases_fill) return attention_.fill;
     const float bias = bias_.data ? greatest_bias(queries, keys) : 0, open = reach_ + bias;
-    const float filled = attention_.fill + (attention_.adds_fill ? open : attention_.biases_fill ? bias : 0);
+    const float before = attention_.biases_fill ? reach_ : open, after = attention_.biases_fill ? bias : 0;
+    const float filled = ((attention_.adds_fill ? before : 0) + attention_.fill) + after;
     if (allowed == Allowed::kSome) return filled > open ? filled : open;
     return allowed == Allowed::kAll ? open : filled;
   }
 
   void apply(const QueryBlock& queries, const KeyBlock& keys, Allowed allowed, float* scores) {
-    if (bias_.data) {
-      transpose_block(bias_, queries.bias_rows, queries.count, keys, biases_);
-      for_each_vector(queries, keys, [&](int64_t at) { store(scores + at, load(scores + at) + load(biases_ + at)); });
-    }
-    if (allowed == Allowed::kAll) return;
+    if (bias_.data && !attention_.biases_fill) add_bias(queries, keys, scores);
+    if (allowed != Allowed::kAll) hide(queries, keys, scores);
+    if (bias_.data && attention_.biases_fill) add_bias(queries, keys, scores);
+  }
+
+  // Chooses by the block that `apply` was last given, which must not have been wholly allowed.
+  Floats where_allowed(int64_t at, Floats value, Floats otherwise) const {
+    return load(flags_ + at) != 0 ? value : otherwise;
+  }
+
+ private:
+  void add_bias(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
+    transpose_block(bias_, queries.bias_rows, queries.count, keys, biases_);
+    for_each_vector(queries, keys, [&](int64_t at) { store(scores + at, load(scores + at) + load(biases_ + at)); });
+  }
+
+  void hide(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
     if (mask_.data) {
       transpose_block(mask_, queries.mask_rows, queries.count, keys, flags_);
     } else {
@@ -161,18 +174,12 @@ class Mask {
         }
       }
     }
-    const float* base = attention_.adds_fill ? scores : attention_.biases_fill ? biases_ : nullptr;
-    for_each_vector(queries, keys, [&, fill = splat(attention_.fill)](int64_t at) {
-      store(scores + at, where_allowed(at, load(scores + at), base ? load(base + at) + fill : fill));
+    for_each_vector(queries, keys, [&, fill = splat(attention_.fill), adds = attention_.adds_fill](int64_t at) {
+      const Floats score = load(scores + at);
+      store(scores + at, where_allowed(at, score, adds ? score + fill : fill));
     });
   }
 
-  // Chooses by the block that `apply` was last given, which must not have been wholly allowed.
-  Floats where_allowed(int64_t at, Floats value, Floats otherwise) const {
-    return load(flags_ + at) != 0 ? value : otherwise;
-  }
-
- private:
   static void gather(Bounds& bounds, int64_t count, auto value) {
     for (int64_t i = 0; i < count; ++i) bounds.at[i] = value(i);
     Extent extent;

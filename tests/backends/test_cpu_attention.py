@@ -31,12 +31,12 @@ def textbook(form, q, k, v, dout, *extras):
     q, k, v, dout = (each.astype(np.float64) for each in (q, k, v, dout))
     bias, mask, ranges = form.extras(extras)
     scores = (np.einsum("...shgd,...thd->...hgst", q, k) * form.scale).astype(np.float32)
-    scores = scores if bias is None else scores + bias
+    scores = scores if bias is None or form.biases_fill else scores + bias
     allowed = np.True_ if mask is None else mask
     for low, high, position in ranges:
         allowed = allowed & (low <= position) & (position <= high)
-    filled = form.fill + (scores if form.adds_fill else bias if form.biases_fill else 0)
-    scores = np.where(allowed, scores, filled).astype(np.float64)
+    scores = np.where(allowed, scores, np.float32(form.fill) + (scores if form.adds_fill else 0))
+    scores = (scores + bias if form.biases_fill else scores).astype(np.float64)
     weights = np.exp(scores - scores.max(-1, keepdims=True))
     weights /= weights.sum(-1, keepdims=True)
     if form.zeroes_empty_rows:
@@ -121,10 +121,17 @@ def test_masked_keys_count_when_the_allowed_scores_are_lower_than_the_fill(instr
     assert_right(instruction_sets, operands(), [bias, *band(150, 150, -150, 0)], has_bias=True, ranges=1, fill=-1e4)
 
 
-def test_a_bias_that_is_added_after_the_mask_can_lift_a_masked_key(instruction_sets):
-    bias = np.where(np.arange(150) == 140, np.float32(1e4), np.float32(0))
-    options = {"has_bias": True, "ranges": 1, "fill": -1e4, "biases_fill": True}
+@pytest.mark.parametrize(("fill", "adds_fill"), [(-1e4, False), (-1e9, True)])
+def test_a_bias_that_is_added_after_the_mask_can_lift_a_masked_key(fill, adds_fill, instruction_sets):
+    bias = np.where(np.arange(150) == 140, np.float32(-fill), np.float32(0))
+    options = {"has_bias": True, "ranges": 1, "fill": fill, "adds_fill": adds_fill, "biases_fill": True}
     assert_right(instruction_sets, operands(), [bias, *band(150, 150, -150, 0)], **options)
+
+
+@pytest.mark.parametrize("biases_fill", [False, True])
+def test_a_bias_and_an_added_fill_round_an_empty_row_in_their_order(biases_fill, instruction_sets):
+    options = {"has_bias": True, "ranges": 1, "fill": -1e9, "adds_fill": True, "biases_fill": biases_fill}
+    assert_right(instruction_sets, operands(), [np.arange(150, dtype=np.float32), *band(150, 150, -150, -9)], **options)
 
 
 @pytest.mark.parametrize("seed", range(8))

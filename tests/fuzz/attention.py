@@ -47,9 +47,6 @@ def draw_attention(rng, heads, group):
     fill, is_added = rng.choice([-3.0, -30.0, -1e9, LOWEST, -np.inf]), rng.random() < 0.4
     steps = [rng.sample(MASKS, rng.randint(1, 2)) for _ in range(rng.choice([0, 1, 1, 1, 2]))]
 
-    if is_added and fill < -30:  # In a row that sees no key, the order of the roundings would decide everything.
-        scale_at = min(scale_at, 2)
-
     def scaled(place, x):
         return x * 0.75 if place == scale_at else x
 

@@ -144,6 +144,7 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "packed": (where(lambda t: (behind() >= 0) & same_document(t)), CAUSAL, 0),
     "chunks": (where(lambda t: jnp.arange(LENGTH)[:, None] // 4 >= jnp.arange(LENGTH) // 4), NO_BAND, 0),
     "a prefix": (where(lambda t: (behind() >= 0) | is_real(t)), NO_BAND, 1),
+    "positions that wrap": (where(lambda t: (t << 30)[:, None, :, None] - (t << 30)[:, None, None] >= 0), NO_BAND, 1),
     "a high fill": (where(lambda t: behind() >= 0, -2.0), CAUSAL, 0),
     "added": (textbook(lambda x, t: x + (1.0 - (behind() >= 0) * is_real(t)) * LOWEST), CAUSAL, 0),
     "two added": (textbook(lambda x, t: x + (jnp.where(behind() < 0, -8.0, 0) - 8.0 * ~is_real(t))), CAUSAL, 0),

@@ -93,6 +93,40 @@ def test_added_padding_in_float16_stays_above_a_causal_fill():
     assert_all_close(got, wanted, 0.02, "")
 
 
+def hiding(allowed, fill=-1e9):
+    return jnp.where(allowed, 0, fill)
+
+
+FUTURE, SLOPE = np.triu(np.ones((LENGTH, LENGTH), np.float32), 1), 3 * np.arange(LENGTH, dtype=np.float32)
+LARGE_NUMBERS = {  # Each takes the scores, and ones for the real keys. It has the reason if it must be left alone.
+    "a difference of large times": (lambda x, real: x + ((real / 4 + 4e6) - (real.mT + 4e6) + SLOPE / 7), None),
+    "padding as a difference": (lambda x, real: x + (hiding(FUTURE < 1, -np.inf) + SLOPE + (real * 1e9 - 1e9)), None),
+    "masks that cancel": (lambda x, real: x + (hiding(real > 0) - hiding(FUTURE < 1)), None),
+    "a mask and then a slope": (lambda x, real: x + hiding(real > 0) + SLOPE, None),
+    "a slope and then a mask": (lambda x, real: x + SLOPE + hiding(real > 0), None),
+    "the sum of a mask and a slope": (lambda x, real: x + (hiding(real > 0) + SLOPE), None),
+    "two masks": (lambda x, real: x + FUTURE * -1e9 + hiding(real > 0), None),
+    "a mask and a power of two": (lambda x, real: (x * 32 + hiding(real > 0)) / 32, None),
+    "a causal mask and a scale": (lambda x, real: (x * 32 + FUTURE * -1e9) / 24, None),
+    "a mask and a scale": (lambda x, real: (x * 32 + hiding(real > 0)) / 24, "scales its scores after"),
+    "masks that overflow": (lambda x, real: (x + FUTURE * -3e38 + hiding(real > 0, -3e38)) / 4, "scales its scores"),
+    "two biases": (lambda x, real: x + real * 1e9 - real.mT * 1e9, "several biases"),
+}
+
+
+@pytest.mark.parametrize("name", LARGE_NUMBERS)
+def test_large_numbers_round_the_scores_as_written_or_nothing_is_fused(name):
+    mask, reason = LARGE_NUMBERS[name]
+    arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32)
+    attention, arguments = textbook(mask), (*arrays, np.float32(TOKENS > 0)[:, None, None])
+    written = as_written(attention, *arguments)
+    if reason:
+        assert reason in left_alone(written.graph)[0].reason
+    else:
+        got = run_on_one_device(partial(evaluate, written.then(FuseAttention()).graph), arguments)
+        assert_all_close(got, run_on_one_device(attention, arguments), 1e-4, name)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="The backward pass takes its means from the rounded result."
 )

@@ -87,7 +87,8 @@ class _Miniature(Sampler):
             low, high, position = (self.elements(part, at) for part in each)
             allowed = allowed & (low <= position) & (position <= high)
         scores = form.scale * product + added
-        masked = form.fill + (scores if form.adds_fill else added if form.biases_fill else 0.0)
+        before, after = (form.scale * product, added) if form.biases_fill else (scores, 0.0)
+        masked = (before if form.adds_fill else 0.0) + form.fill + after
         return np.where(allowed, scores, masked), allowed | form.adds_fill
 
     def _product(self, first: Value, second: Value, at_first: Indices, at_second: Indices) -> np.ndarray:

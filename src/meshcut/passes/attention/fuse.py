@@ -132,9 +132,10 @@ class _Fusion:
         def masks_of(result: Result) -> Masks:
             masks = self._mask_reader(found.axes).read(result.scores)
             is_filled = masks.form.may_have_empty_rows and math.isfinite(masks.form.fill)
-            if found.takes_logarithm and (is_filled or masks.biases):
+            if found.takes_logarithm and (is_filled or masks.bias):
                 raise NotAttention("its log-sum-exp may round the total away in a row that sees no key")
-            inputs.extend(bias.view for bias in masks.biases if bias.view.value.type.size > 1)
+            if masks.bias and masks.bias.view.value.type.size > 1:
+                inputs.append(masks.bias.view)
             return masks
 
         forward, renaming = write(self.index, found, masks_of)

@@ -2,9 +2,13 @@
 
 Libraries pass masks around as booleans, as ones and zeros, or as zeros and -1e9, and combine them by `&`, `*` or
 `where`. All of those are arrays with two values. So each is read as a `Choice`, by trying its operation on both values.
+
+Beside a number such as -1e9, the order of two additions decides which terms survive. So the fused operation adds the
+arrays that the code adds, in the same order. Steps are split, joined or moved only where that provably changes nothing.
 """
 
 import itertools
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +21,7 @@ from meshcut.passes.attention.layouts import NotAttention, View, of_operand, vie
 from meshcut.passes.attention.matching import Axes
 from meshcut.passes.attention.ranges import Between, RangeReader
 from meshcut.passes.attention.sampling import ELEMENTWISE, apply, static_array
-from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, Band, Form
+from meshcut.rules.attention.operation import ABSORBING_FILL, HIDING_FILL, VANISHING, Band, Form
 
 MOST_DEPTH = 32
 Condition = Band | Between | Test
@@ -41,7 +45,7 @@ class Masks(NamedTuple):
     """The fused operation's form, and the arrays from which its extra operands are to be made."""
 
     form: Form
-    biases: list[Biasing]
+    bias: Biasing | None
     tests: list[Test]
     ranges: list[Between]
     """The ranges that follow the band, if the form has one."""
@@ -69,13 +73,19 @@ class MaskReader:
         form = Form(scores.scale, adds_fill=not masks)
         if not masks:
             masks, biases = self._added(biases)
+            is_finite = any(math.isfinite(mask.fill) for mask in masks)
+            form = form._replace(biases_fill=is_finite and any(bias is steps[-1] for bias in biases))
         elif not self._can_join(masks, are_added=False, has_bias=bool(biases)):
             raise NotAttention("its masks give different scores to the keys that they hide")
         elif biases and np.isfinite(masks[0].fill):
             order = [kind for kind, _ in itertools.groupby(map(type, steps))]
             if len(order) > 2:
-                raise NotAttention("it adds biases both before and after a mask")
+                raise NotAttention("it adds a bias between two masks")
             form = form._replace(biases_fill=order[-1] is Biasing)
+        if len(biases) > 1:
+            raise NotAttention(
+                "it adds several biases or masks one by one, which rounds otherwise than adding their sum"
+            )
         if not (fill := max((mask.fill for mask in masks), default=-np.inf)) < 1:
             raise NotAttention(f"it gives a score of {fill:g} to the keys that it hides")
 
@@ -83,7 +93,10 @@ class MaskReader:
         tests = [each for each in conditions if isinstance(each, Test)]
         ranges = [each for each in conditions if isinstance(each, Between)]
         band, may_have_empty_rows = _intersection(conditions), self._may_have_empty_rows(conditions)
-        coarseness = max((step.coarseness for step in steps if isinstance(step, Biasing)), default=1.0)
+        additions = self._rounding(steps)
+        coarseness = max((step.coarseness for step in additions), default=1.0)
+        if biases or may_have_empty_rows:  # Otherwise only zero is added to the scores that count.
+            self._check_rounding(additions, coarseness)
         if is_low(fill) and (biases or (may_have_empty_rows and fill > ABSORBING_FILL)):
             fill *= coarseness
         form = form._replace(
@@ -96,10 +109,10 @@ class MaskReader:
             density=max(float(self._keys_seen(band).mean()), 1) / self._axes.keys.size,
             may_have_empty_rows=may_have_empty_rows,
         )
-        return Masks(form, [bias._replace(coarseness=coarseness) for bias in biases], tests, ranges)
+        return Masks(form, biases[0]._replace(coarseness=coarseness) if biases else None, tests, ranges)
 
     def _parts(self, step: Masking | Biasing, depth: int = 3) -> list[Masking | Biasing]:
-        """Takes apart a bias that is a sum, since its terms may be masks, and drops one that is zero."""
+        """Takes the masks out of a bias that is a sum, where that is exact, and drops one that is zero."""
         if isinstance(step, Masking):
             return [step]
         if choice := self._choice(step.view):
@@ -109,24 +122,62 @@ class MaskReader:
             return [step]
         factors = step.factor, step.factor if op.name == "add" else -step.factor
         terms = map(Biasing, self._operands(op, step.view), factors, [step.coarseness] * 2)
-        return [part for term in terms for part in self._parts(term, depth - 1)]
+        parts = [part for term in terms for part in self._parts(term, depth - 1)]
+        return parts if self._may_reorder(self._rounding(parts)) else [step]
+
+    def _rounding(self, steps: list[Masking | Biasing]) -> list[Biasing]:
+        """Returns the steps that round a score. Adding zero or minus infinity does not."""
+        biases = (step for step in steps if isinstance(step, Biasing))
+        return [bias for bias in biases if not np.isin(self._numbers(bias), (0, -np.inf)).all()]
+
+    def _numbers(self, bias: Biasing) -> np.ndarray:
+        """Returns the two numbers that a step may add to the final scores, or NaN if they are not known."""
+        choice = self._choice(bias.view)
+        return np.array([float(choice.inside), float(choice.outside)] if choice else [np.nan]) * bias.factor
+
+    def _is_small(self, bias: Biasing) -> bool:
+        """Returns whether a bias is known to be no larger than ordinary scores, so that it rounds none away."""
+        return bool((abs(self._numbers(bias)) <= VANISHING).all())
+
+    def _may_reorder(self, additions: list[Biasing]) -> bool:
+        if len(additions) < 2 or all(map(self._is_small, additions)):
+            return True
+        masks = [mask for mask in map(self._as_mask, additions) if mask]
+        return len(masks) == len(additions) and self._can_join(masks, are_added=True, has_bias=False)
+
+    def _check_rounding(self, additions: list[Biasing], coarseness: float) -> None:
+        """Raises NotAttention unless large numbers round the scores as they did, when added after all scaling.
+
+        A power of two changes no rounding, but it does change whether the sum of two such numbers overflows.
+        """
+        large = [step for step in additions if not self._is_small(step)]
+        scales = [abs(step.factor) for step in large if abs(step.factor) != 1]
+        if len(scales) > 1 or any(scale > 1 or math.frexp(scale)[0] != 0.5 for scale in scales):
+            raise NotAttention("it scales its scores after adding a bias or a mask that may round a whole row away")
+        finer = (self._numbers(step) for step in large if step.coarseness < coarseness)
+        if any((np.isnan(numbers) | is_low(numbers)).any() for numbers in finer):
+            raise NotAttention("it adds its masks and biases in different types")
 
     def _replacing(self, step: Masking) -> _Mask:
         choice = self._choice(step.test.view)
         fitting = (x for x in (choice.spellings() if choice else ()) if x.inside == step.test.holds)
         return _Mask(self._described(next((each.tests for each in fitting), (step.test,))), step.fill)
 
+    def _as_mask(self, bias: Biasing) -> _Mask | None:
+        """Reads a bias that is zero or one negative number."""
+        choice = self._choice(bias.view)
+        for tests, inside, outside in choice.spellings() if choice else ():
+            if inside == 0 and (fill := float(outside) * bias.factor) < 0:
+                return _Mask(self._described(tests), fill)
+        return None
+
     def _added(self, biases: list[Biasing]) -> tuple[list[_Mask], list[Biasing]]:
-        """Returns as masks the biases that are zero or one negative number, and then the others."""
-        masks: dict[int, _Mask] = {}
-        for number, bias in enumerate(biases):
-            choice = self._choice(bias.view)
-            for tests, inside, outside in choice.spellings() if choice else ():
-                if inside == 0 and (fill := float(outside) * bias.factor) < 0:
-                    masks[number] = _Mask(self._described(tests), fill)
+        """Returns as masks the biases that one fill can serve, and then the others."""
+        masks = {number: mask for number, bias in enumerate(biases) if (mask := self._as_mask(bias))}
         if not self._can_join(list(masks.values()), are_added=True, has_bias=len(masks) < len(biases)):
             largest = max(masks, key=lambda number: biases[number].view.has(self._axes.queries))
-            masks = {largest: masks[largest]}
+            infinite = {number: mask for number, mask in masks.items() if mask.fill == -np.inf}
+            masks = infinite or {largest: masks[largest]}
         return list(masks.values()), [bias for number, bias in enumerate(biases) if number not in masks]
 
     def _can_join(self, masks: list[_Mask], are_added: bool, has_bias: bool) -> bool:

@@ -118,14 +118,22 @@ class RangeReader:
         return None
 
     def _terms(self, sign: int, view: View) -> Terms:
-        """Takes apart a sum that varies with both the query and the key, if its type is wide enough not to wrap."""
+        """Takes apart a sum that varies with both the query and the key, if it is certain not to wrap."""
         op, dtype = self._index.producer(view.value), view.value.dtype
         if op and view.has(self._queries) and view.has(self._keys) and dtype.kind in "if" and dtype.itemsize >= 4:
             is_exact_cast = op.name == "convert_element_type" and np.can_cast(op.operands[0].dtype, dtype)
             if signs := (1,) if is_exact_cast else {"add": (1, 1), "sub": (1, -1), "neg": (-1,)}.get(op.name):
                 parts = zip(signs, self._operands(op, view), strict=True)
-                return [term for each, operand in parts for term in self._terms(sign * each, operand)]
+                terms = [term for each, operand in parts for term in self._terms(sign * each, operand)]
+                if all(self._is_small(term.value) for _, term in terms):
+                    return terms
         return [(sign, view)]
+
+    def _is_small(self, value: Value) -> bool:
+        if np.can_cast(value.dtype, np.int16):
+            return True
+        array = static_array(self._index, value)
+        return array is not None and bool((abs(array.astype(np.float64)) < _EXACT_IN_FLOAT32).all())
 
     def _line(self, terms: Terms, along: Digit | None) -> tuple[int, int] | None:
         """Returns the slope and the first value of a sum of known whole numbers, if it is linear in one digit."""

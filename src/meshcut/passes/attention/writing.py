@@ -134,9 +134,8 @@ class _Writer:
     def extras(self, masks: Masks) -> tuple[Form, list[Value]]:
         """Returns the operation's form, and the operands that bias and mask its scores."""
         axes, bias, mask = self._found.axes, None, None
-        if masks.biases:
-            arrays = [self._beside_scores(each.view, np.float32) for each in masks.biases]
-            (bias,) = self.call(_bias, tuple((each.factor, each.coarseness) for each in masks.biases), *arrays)
+        if added := masks.bias:
+            (bias,) = self.call(_bias, (added.factor, added.coarseness), self._beside_scores(added.view, np.float32))
         if masks.tests:
             arrays = [self._beside_scores(each.view, np.bool_) for each in masks.tests]
             (mask,) = self.call(_all_hold, tuple(each.holds for each in masks.tests), *arrays)
@@ -211,12 +210,10 @@ def _sum(weighting: tuple[tuple[float, ...], Any], *arrays: Array) -> Array:
     return reduce(jnp.add, (array if factor == 1 else array * dtype(factor) for factor, array in pairs))
 
 
-def _bias(weighting: tuple[tuple[float, float], ...], *arrays: Array) -> Array:
-    terms = []
-    for (factor, coarseness), array in zip(weighting, arrays, strict=True):
-        term = _sum(((factor,), np.float32), array)
-        terms.append(jnp.where(is_low(term), term * np.float32(coarseness), term) if coarseness > 1 else term)
-    return reduce(jnp.add, terms)
+def _bias(weighting: tuple[float, float], array: Array) -> Array:
+    factor, coarseness = weighting
+    bias = _sum(((factor,), np.float32), array)
+    return jnp.where(is_low(bias), bias * np.float32(coarseness), bias) if coarseness > 1 else bias
 
 
 def _all_hold(wanted: tuple[bool, ...], *arrays: Array) -> Array:

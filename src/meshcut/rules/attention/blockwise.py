@@ -184,11 +184,11 @@ def _highest_masked_score(whole: Block, form: Form) -> Array:
     It is NaN if an operand is not finite. Nothing is skipped then, since even a weight of zero passes a NaN on.
     """
     sizes = [jnp.abs(each).max().astype(np.float32) for each in whole.operands]
-    ceiling = jnp.asarray(form.fill, np.float32)
-    if form.adds_fill:
-        ceiling += abs(form.scale) * whole.operands[0].shape[-1] * sizes[0] * sizes[1]
-    if (bias := form.extras(whole.extras).bias) is not None and (form.adds_fill or form.biases_fill):
-        ceiling += bias.max()
+    bias = form.extras(whole.extras).bias
+    added = 0 if bias is None else bias.max()
+    before, after = (0, added) if form.biases_fill else (added, 0)
+    reach = abs(form.scale) * whole.operands[0].shape[-1] * sizes[0] * sizes[1] + before if form.adds_fill else 0
+    ceiling = reach + np.float32(form.fill) + after
     return jnp.where(jnp.isfinite(jnp.stack(sizes)).all(), ceiling, np.nan)
 
 

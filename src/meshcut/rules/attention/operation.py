@@ -75,7 +75,7 @@ class Form(NamedTuple):
     adds_fill: bool = False
     """Whether that score is `x + fill` instead, which does pass a gradient."""
     biases_fill: bool = False
-    """Whether that score is `fill + bias` instead."""
+    """Whether the bias comes after the mask, so that the score is `fill + bias` or `(scale * q.k + fill) + bias`."""
     zeroes_empty_rows: bool = False
     """Whether a row whose scores are all minus infinity gives zeros. Otherwise it gives NaN."""
     precision: Any = None

@@ -81,12 +81,12 @@ def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> 
 
 def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form) -> Array:
     scores = _matmul("...shgd,...thd->...hgst", q, k, form) * np.float32(form.scale)
-    if (bias := form.extras(extras).bias) is not None:
+    bias, fill = form.extras(extras).bias, np.float32(form.fill)
+    if bias is not None and not form.biases_fill:
         scores += bias
-    if (mask := allowed(extras, form)) is None:
-        return scores
-    fill = bias + np.float32(form.fill) if bias is not None and form.biases_fill else np.float32(form.fill)
-    return jnp.where(mask, scores, scores + fill if form.adds_fill else fill)
+    if (mask := allowed(extras, form)) is not None:
+        scores = jnp.where(mask, scores, scores + fill if form.adds_fill else fill)
+    return scores + bias if bias is not None and form.biases_fill else scores
 
 
 def _matmul(signature: str, first: Array, second: Array, form: Form) -> Array:
