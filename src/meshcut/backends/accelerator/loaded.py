@@ -65,6 +65,6 @@ def _report_excess(bundle: Bundle, needed_bytes: int) -> None:
     if needed_bytes > bundle.peak_bytes:
         logger.warning(
             "Compiled for this GPU, the job needs %s, and it was certified at %s. It may run out of memory. "
-            "Install nvidia-cudnn-cu12 9.25 or later, whose attention needs less. If you have, please report this.",
+            "If the job calls cuDNN's attention itself, install cuDNN 9.25 or later. Otherwise please report this.",
             *map(describe_bytes, (needed_bytes, bundle.peak_bytes)),
         )
