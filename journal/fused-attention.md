@@ -72,12 +72,38 @@ The price leaves out what the loop around cuDNN costs for such lengths: a read b
 - MaxText divides by the total after the second matmul, and its gradient sums over features. That needed one more identity, an exchange of the two sums.
 - In bfloat16, adding -1e4 rounds a score away, so a row that sees no key gets equal weights. In float32 it does not. Such a bias is now multiplied by 2^16, which gives the same grid.
 - Of the first 120 programs from `tests/fuzz/attention.py`, all were fused and two differed. Both added two huge masks to a row that saw no key and scaled afterwards. In one
-  the written sum overflowed to NaN and ours did not. We put the other down to rounding at 1e9, without tracing it. The fuzzer no longer draws that combination, and it is not fixed.
+  the written sum overflowed to NaN and ours did not. We put the other down to rounding at 1e9, without tracing it. The combination was at first taken out of the fuzzer. It is back, and such attention is left alone (below).
 - Of 75 more, two differed. In one a gradient that is exactly zero came out as 1e-6. In the other `jax.jit` gave NaN for a hand-written softmax, and JAX without `jit` agreed with us.
 - An independent review found four kinds that were fused wrongly, and that the random check had passed since its inputs are ordinary. The factor above was
   applied to a bias but not to a causal fill, so padded rows saw the future; now all get it. A window of 2^31 - 1 wrapped its bound, which now saturates.
   Two fills were merged although a bias could empty a row. And a log-sum-exp loses the total of a row at -1e9, so that form is left alone where rows may be empty.
 - **Still open.** The same review found bfloat16 gradients of the queries and keys 40% to 63% off, against under 1% as written, for heads with a sink or with a common
-  offset in their keys and values. The likely cause is that each row's mean comes from the rounded result, so its scores' gradients no longer sum to zero. The untried
-  remedies are a float32 copy of the result, or a first sweep that sums the weights times their gradients. Neither would help cuDNN.
+  offset in their keys and values. Each row's mean comes from the rounded result, so its scores' gradients no longer sum to zero. The remedies are weighed below.
   Those inputs were constructed. On SmolLM2's real activations the queries' gradient was at most 0.9% off, against 0.3%.
+
+## One rule for masks and biases
+
+The review then found that `scores + alibi + (pad * 1e9 - 1e9)` lost ALiBi altogether, because the pass took every sum apart and added the terms again.
+Like most earlier finds, it came from treating floats as real numbers beside -1e9. A narrower fix, to split only sums that hold a mask, passed those cases but still reordered additions.
+
+Now the fused operation makes the code's own additions in the code's order: one bias, and one mask before or after it. The kernels gained the order "added mask, then bias" for that.
+A step is split, joined or moved past a scale only if it adds zero or minus infinity, is known to be small, or touches only keys whose weight is zero. A power of two may also pass one addition.
+Likewise a difference of positions becomes a range only if it cannot wrap. One emulation remains, which is the factor for 16-bit rounding above.
+
+The cost is that two biases added one by one are no longer fused. Transformers' eager Llama, GPT-2, BLOOM, Falcon, MPT, GPT-J, CodeGen, GPT-Neo, OPT and BERT stay fused with padding, with and without autocast.
+
+## Remedies for the 16-bit gradients, none of them built
+
+These are errors of dq / dk in percent, in a NumPy model of the kernel's roundings, for one causal head of 256 by 64. Let r be the sum of a row's gradients of the scores, which should be zero.
+The costs are estimates, from counting matmuls against the kernel's seven.
+
+| | a sink | offset in v | offset in k and v | offset in v, large hidden keys | cost |
+|---|--:|--:|--:|--:|---|
+| as it is | 52 / 31 | 1.3 / 1.1 | 68 / 1.1 | 1.3 / 1.1 | |
+| a first sweep for the means | 0.2 / 0.1 | 0.2 / 0.2 | 2.0 / 0.2 | 0.2 / 0.2 | 29% |
+| take r times the row's weighted key from dq | 0.1 / 31 | 0.2 / 1.1 | 0.2 / 1.1 | 0.2 / 1.1 | 14% |
+| take r from the heaviest key | 0.3 / 0.2 | 5.2 / 5.2 | 5.1 / 5.0 | 4.2 / 4.1 | no matmul |
+| that key takes its share, and the mean key the rest | 0.1 / 0.1 | 0.9 / 0.8 | 0.9 / 0.8 | 307 / 0.8 | no matmul |
+| keep a float32 result, divided by the total of the rounded weights | 0.2 / 0.2 | 0.2 / 0.2 | 2.7 / 0.2 | 0.2 / 0.2 | no matmul, but four more bytes kept for each element of the result |
+
+Each cheap correction makes another input worse. The float32 result is the one to build. It changes the operation's results and the memory of every 16-bit plan, and would not help cuDNN.
