@@ -119,8 +119,17 @@ def test_every_kept_commit_stays_whole_and_nothing_else_stays(run, seed):
     assert not run.damage
 
 
-def test_layers_that_are_frozen_one_by_one_give_a_commit_only_a_few_bases(run):
-    counts = [len(run.commit(*LAYERS[frozen:])) for frozen in range(len(LAYERS))]
+def test_layers_that_are_frozen_one_by_one_take_the_room_of_only_one_more_save(run):
+    sizes = []
+    for frozen in range(len(LAYERS) + 1):
+        run.commit(*LAYERS[frozen:], keep=1)
+        sizes.append(sum(path.stat().st_size for path in run.dir.rglob("*.safetensors")))
+        run.check_step()
+    assert sizes[0] < max(sizes) <= 2.01 * sizes[0]
+
+
+def test_layers_that_change_one_by_one_give_a_commit_only_a_few_bases(run):
+    counts = [len(run.commit(layer)) for layer in LAYERS]
     assert counts == [min(count, MAX_BASES) for count in range(len(LAYERS))]
     run.check_step()
 

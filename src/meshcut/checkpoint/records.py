@@ -279,6 +279,8 @@ class Retained(msgspec.Struct, frozen=True):
     milestones: tuple[Milestones, ...] = ()
     new_base: Save | None = None
     """The save that the next may add to its bases. It is `latest`, unless that has as many as a commit may have."""
+    latest_bases: tuple[Save, ...] = ()
+    """The bases of `latest`, which the next commit may use too."""
 
     def is_garbage(self, save: Save) -> bool:
         """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from meshcut.checkpoint.log.entries import Head
+from meshcut.checkpoint.log.retention import MAX_BASES
 from meshcut.checkpoint.records import Retained, Save
 
 
@@ -14,7 +15,8 @@ def retained(head: Head) -> Retained:
         head.latest,
         protected=(*(save for _, save in set_aside(head)), *head.bases, *head.milestone_bases),
         milestones=head.milestones,
-        new_base=None if head.is_out_of_bases else head.latest,
+        new_base=head.latest if len(head.latest_bases) < MAX_BASES else None,
+        latest_bases=head.latest_bases,
     )
 
 

@@ -35,6 +35,11 @@ SCRUB_BYTES, SCRUB_SHARE = 1 << 25, 1 / 16
 """Each save reads the next part of every base, by the larger of these, since decay leaves a file's version as it is."""
 
 
+def scrub_part(base: ShardFile, offset: int) -> int:
+    """Checks one save's part of a base, or raises BadCopy. It returns the offset at which the next save goes on."""
+    return base.verify_from(offset, max(SCRUB_BYTES, int(SCRUB_SHARE * base.size))) % base.size
+
+
 class Written(NamedTuple):
     """What a rank has saved."""
 
@@ -108,8 +113,13 @@ class ShardWriter:
     def _choose_bases(
         self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
     ) -> tuple[list[_File], set[str]]:
-        """Returns the files to use, and the names of the pieces that a reader will find in them."""
+        """Returns the files to use, and the names of the pieces that a reader will find in them.
+
+        Their stale pieces stay on disk too, and may together take the room of one whole save and no more.
+        """
         bases, unchanged = [], set()
+        sizes = {piece.name: array.nbytes for piece, array in pieces}
+        room = sum(sizes.values())
         for file in filter(None, (self._own, *self._bases)):
             try:
                 same = self._worth_using(file, pieces, hashes)
@@ -118,7 +128,8 @@ class ShardWriter:
             except BadCopy as fault:
                 self._on_damage(file.save, f"{self._shards.local_copy(file.save, self.rank).place} {fault}")
                 continue
-            if same and file.hashes:
+            if same and file.hashes and (stale := sum(sizes[name] for name in file.hashes.keys() - same)) <= room:
+                room -= stale
                 bases.append(file)
                 unchanged |= same
                 pieces = [each for each in pieces if each[0].name not in file.hashes]  # A reader would stop here.
@@ -148,8 +159,7 @@ class ShardWriter:
         if version is None or version != file.version:
             file.hashes, file.version = shard.hash_pieces(self._seed), version
         else:
-            length = max(SCRUB_BYTES, int(SCRUB_SHARE * shard.size))
-            file.scrubbed_bytes = shard.verify_from(file.scrubbed_bytes, length) % shard.size
+            file.scrubbed_bytes = scrub_part(shard, file.scrubbed_bytes)
         return set(unchanged())
 
     def _hash(self, piece: Piece, array: np.ndarray) -> int:
