@@ -48,4 +48,12 @@ so a job with nothing frozen reads one header. A rank that has moved to a machin
 It reads every kept commit at the end. Of five planted bugs, random schedules caught four: three kinds of collected base, and an older base that
 is used behind a newer one. They missed the use of a failed save in 2,000 schedules. A scripted one, in which a stuck disk makes two saves overlap, catches it.
 
+## What an independent review found
+
+- **A partner's copy of a base could decay unseen.** Only the writer read its bases at each save, and a partner left its copy to the slow scrub. Twelve commits were reported
+  after one bit had flipped there, and the loss of the writer's disk then cost every commit. Each agent now reads a part of its copies at each save too. Reading them whole
+  would close the window, but would cost about as much as writing them, so the promise states the window.
+- **Bases could fill a disk that had been large enough.** Layers that froze one by one left four nearly whole saves on disk, each for a seventh of its bytes.
+  A rank's stale pieces may now take the room of one shard. Such a job writes some frozen layers again.
+
 Not built: repairing a damaged base from memory. Later commits are whole, but the earlier ones stay damaged unless a partner has a copy.
