@@ -17,19 +17,21 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from meshcut import rpc
 from meshcut.checkpoint import Placement
 from meshcut.checkpoint.shards import peers
 from meshcut.rpc.redundant import CONNECTIONS
-from meshcut.runtime.config import EventLines, FetchProgram, PackedProgram, Welcome
+from meshcut.runtime.config import EventLines, FetchCommits, FetchProgram, PackedProgram, Welcome
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.admission import greet
+from meshcut.runtime.services.agent import BACKUP_DELAY_S
 from meshcut.runtime.services.downloads import fetch_commits
-from meshcut.runtime.services.event_loop import EventLoop, connections
+from meshcut.runtime.services.event_loop import EventLoop, connections, give_way
 from meshcut.runtime.services.starts import PackedStart, StartReceiver
 from meshcut.runtime.telemetry.events import encode_event
 
@@ -44,6 +46,7 @@ class Shape(NamedTuple):
 
     leader: rpc.Address
     secret: rpc.Secret
+    machines: int
     slots: int
     step_s: float
 
@@ -51,6 +54,11 @@ class Shape(NamedTuple):
 def partial_digest(rank: int, step: int) -> int:
     """Returns what a played worker adds to the digest of a step's state."""
     return (rank + 1) * (step + 1)
+
+
+def checksum_of(rank: int, step: int) -> int:
+    """Returns that of a played shard, which is as hard to compress as a real one."""
+    return xxhash.xxh3_64_intdigest(f"{rank} {step}".encode())
 
 
 class Workers:
@@ -100,7 +108,7 @@ class Workers:
         if self._finished in lease.saves and self._finished > self._saved:
             self._saved = step = self._finished
             for child, rank in self._ranks.items():
-                report = m.SaveReport(step, {rank: 2**63 + rank}, partial_digest=partial_digest(rank, step))
+                report = m.SaveReport(step, {rank: checksum_of(rank, step)}, partial_digest=partial_digest(rank, step))
                 self._say(child, m.Saved(lease.generation, msgspec.structs.replace(report, replicas={rank: {0: step}})))
         if self._finished < lease.run_until and not self._step:
             step_s = self._agent.shape.step_s
@@ -117,7 +125,7 @@ class Workers:
 
     def _endpoint(self) -> bytes:
         """Returns an address that is as long as a native worker's, and as hard to compress."""
-        port, local_name = secrets.randbelow(2**16), f"meshcut-{secrets.token_hex(16)}"
+        port, local_name = secrets.randbelow(2**16), f"meshcut-{secrets.token_hex(6)}"
         return msgspec.msgpack.encode({"machine": self._id, "host": "10.0.0.1", "port": port, "local_name": local_name})
 
     def _say(self, child: int, message: m.FromChild) -> None:
@@ -158,8 +166,8 @@ class LightAgent(EventLoop):
         self._unanswered: list[float] = []
         """When each status was sent that no assignment has followed yet."""
         self._answered_up_to = -math.inf
-        for _ in range(CONNECTIONS):
-            self.spawn(self._keep_connected())
+        for number in range(CONNECTIONS):
+            self.spawn(self._keep_connected(is_backup=number > 0))
         self.spawn(self._keep_time())
 
     def perform(self, effect: s.Effect) -> None:
@@ -181,8 +189,8 @@ class LightAgent(EventLoop):
             case s.Replicate(placement, save):
                 self._kept = self._kept or frozenset(_ranks_kept(placement)[self._machine])
                 self.feed(s.Replicated(save, None, 0.0))
-            case s.Heal(_, generation):
-                self._kept = frozenset()
+            case s.Heal(checkpoint, generation):
+                self._kept = frozenset(_ranks_kept(checkpoint.current)[self._machine])
                 self.spawn(self._heal(generation))
 
     def record(self, event: str, fields: dict) -> None:
@@ -208,7 +216,9 @@ class LightAgent(EventLoop):
                     self._lines = []
                 await asyncio.sleep(TICK_S)
 
-    async def _keep_connected(self) -> None:
+    async def _keep_connected(self, is_backup: bool) -> None:
+        if is_backup:
+            await give_way(self.shape.machines, BACKUP_DELAY_S)
         async for channel in connections(
             self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator | PackedStart
         ):
@@ -217,6 +227,8 @@ class LightAgent(EventLoop):
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 await greet(channel, TIMING.silence_s)
                 await self._listen(channel)
+            if is_backup:
+                await give_way(self.shape.machines, BACKUP_DELAY_S)
 
     async def _listen(self, channel: rpc.Channel) -> None:
         self._leader.heard(channel)
@@ -257,14 +269,17 @@ class LightAgent(EventLoop):
             )
 
     async def _show(self, channel: rpc.Channel) -> None:
-        async for _ in channel:
+        async for request in channel:
             if not self.done.done():
-                channel.send(peers.Shown(self._kept, self._machine))
+                channel.send(
+                    peers.Shown({rank: checksum_of(rank, request.save.step) for rank in self._kept}, self._machine)
+                )
 
     async def _heal(self, generation: int) -> None:
         while True:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
-                await fetch_commits(self.shape.leader, self.shape.secret, TIMING)
+                request = FetchCommits(tuple(self._kept), self.shape.machines * self.shape.slots)
+                await fetch_commits(self.shape.leader, self.shape.secret, TIMING, request, self.shape.machines)
                 return self.feed(s.Healed(generation, None, None))
             await asyncio.sleep(TIMING.heartbeat_s)
 
