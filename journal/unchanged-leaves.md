@@ -55,5 +55,6 @@ is used behind a newer one. They missed the use of a failed save in 2,000 schedu
   would close the window, but would cost about as much as writing them, so the promise states the window.
 - **Bases could fill a disk that had been large enough.** Layers that froze one by one left four nearly whole saves on disk, each for a seventh of its bytes.
   A rank's stale pieces may now take the room of one shard. Such a job writes some frozen layers again.
+- **In a bucket, the wait for a base's commit counted as a call of the store.** When one machine was cut off, all looked stuck, and no spare took over. The wait now comes before that call.
 
 Not built: repairing a damaged base from memory. Later commits are whole, but the earlier ones stay damaged unless a partner has a copy.

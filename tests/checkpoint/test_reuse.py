@@ -181,6 +181,18 @@ def test_a_change_is_saved_even_if_the_files_checksums_miss_it(run, monkeypatch)
     run.check_step()
 
 
+def test_a_save_waits_only_for_a_commit_that_can_help_and_not_as_work_on_the_store(run, monkeypatch):
+    calls, patiently = [], run.shards.patiently
+    monkeypatch.setattr(run.shards, "patiently", lambda work: calls.append("store") or patiently(work))
+    writer = reuse.ShardWriter(run.shards, run.schema, 0, None, lambda _: calls.append("wait") or True, print)
+    run.writers = [writer]
+    for layers, first_call in (LAYERS, "store"), (LAYERS, "store"), ((), "wait"):
+        calls.clear()
+        run.train(*layers)
+        run.write()
+        assert calls[0] == first_call and "wait" not in calls[1:]
+
+
 def test_another_try_at_a_save_writes_the_same_bytes(run, monkeypatch):
     run.commit()
     run.train()

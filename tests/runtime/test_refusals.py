@@ -5,6 +5,7 @@ import re
 import sys
 from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -13,7 +14,9 @@ from safetensors.numpy import save_file
 
 from meshcut import checkpoint, runtime
 from meshcut.backends.cpu import determinism
+from meshcut.checkpoint.failures import Compacted
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.launch.data_check import DataCheck
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
@@ -183,3 +186,11 @@ def test_the_log_cannot_name_a_private_file_as_the_weights(training):
     forge(training, invocation=msgspec.structs.replace(called, weights=named))
     with pytest.raises(BadInput, match="give --init-from again"):
         prepare(training)
+
+
+def test_a_command_is_not_refused_because_the_log_was_compacted_while_it_built_the_job(training):
+    overtaken = [Compacted("The run has gone on."), mock.DEFAULT]
+    with mock.patch("meshcut.runtime.launch.prepare.DataCheck", wraps=DataCheck, side_effect=overtaken) as check:
+        assert prepare(training).run.key == checkpoint.open_log(training.run_dir).run.key
+    stale, fresh = (call.args[-1] for call in check.call_args_list)
+    assert fresh is not stale

@@ -59,6 +59,11 @@ class _File:
     version: str | None = None
     scrubbed_bytes: int = 0
 
+    def unchanged(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> dict[str, int]:
+        """Returns the size in bytes of each of the pieces that the file is known to hold with these hashes."""
+        known = self.hashes or {}
+        return {piece.name: array.nbytes for piece, array in pieces if known.get(piece.name) == hashes[piece.name]}
+
 
 class ShardWriter:
     """Writes one rank's shards in one generation, which began with the commit `resumed`.
@@ -100,7 +105,8 @@ class ShardWriter:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
         if save != self._last_save:  # Another try must write the same bytes, since either's report may be committed.
-            self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(pieces, hashes))
+            files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
+            self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
             self._last_save, self._own = save, None
         checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
         if checksum != shard_file.NO_FILE:
@@ -110,8 +116,17 @@ class ShardWriter:
             )
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
 
+    def _candidates(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> list[_File]:
+        """Returns the files that may be used, newest first. It waits for the last save only if that could help."""
+        return [
+            file
+            for file in filter(None, (self._own, *self._bases))
+            if file.hashes is None or sum(file.unchanged(pieces, hashes).values()) >= MIN_BYTES
+            if file is not self._own or self._may_be_base(file.save)
+        ]
+
     def _choose_bases(
-        self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
+        self, files: list[_File], pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
     ) -> tuple[list[_File], set[str]]:
         """Returns the files to use, and the names of the pieces that a reader will find in them.
 
@@ -120,7 +135,7 @@ class ShardWriter:
         bases, unchanged = [], set()
         sizes = {piece.name: array.nbytes for piece, array in pieces}
         room = sum(sizes.values())
-        for file in filter(None, (self._own, *self._bases)):
+        for file in files:
             try:
                 same = self._worth_using(file, pieces, hashes)
             except UnreadableCopy:
@@ -137,22 +152,13 @@ class ShardWriter:
 
     def _worth_using(self, file: _File, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> set[str]:
         """Returns the pieces that a file holds unchanged, if they are enough. It raises BadCopy if it is not intact."""
-
-        def unchanged() -> dict[str, int]:
-            known = file.hashes or {}
-            return {piece.name: array.nbytes for piece, array in pieces if known.get(piece.name) == hashes[piece.name]}
-
-        if file.hashes is not None and sum(unchanged().values()) < MIN_BYTES:
-            return set()
-        if file is self._own and not self._may_be_base(file.save):
-            return set()
         copy = self._shards.local_copy(file.save, self.rank)
         version = copy.version()  # It is taken first, so that it cannot hide a change during the check.
         shard = ShardFile(copy, file.checksum)
         if file.hashes is None:
             likely_bytes = sum(array.nbytes for piece, array in pieces if shard.seems_to_hold(piece, array))
         else:
-            likely_bytes = sum(unchanged().values())
+            likely_bytes = sum(file.unchanged(pieces, hashes).values())
         if likely_bytes < max(MIN_BYTES, MIN_SHARE * shard.size):
             return set()
         copy.drop_cache()
@@ -160,7 +166,7 @@ class ShardWriter:
             file.hashes, file.version = shard.hash_pieces(self._seed), version
         else:
             file.scrubbed_bytes = scrub_part(shard, file.scrubbed_bytes)
-        return set(unchanged())
+        return set(file.unchanged(pieces, hashes))
 
     def _hash(self, piece: Piece, array: np.ndarray) -> int:
         running = xxhash.xxh3_128(seed=self._seed)
