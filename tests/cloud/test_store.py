@@ -263,6 +263,17 @@ def test_a_missing_bucket_and_a_wrong_key_are_refused_at_once(proxy, monkeypatch
     assert len(proxy.requests) == 2
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("AWS_ENDPOINT_URL", "127.0.0.1:9"), ("AWS_ACCESS_KEY_ID", "dummy\n"), ("AWS_SESSION_TOKEN", "dummy\r")],
+)
+def test_a_malformed_variable_is_named_and_not_quoted(name, value, monkeypatch):
+    monkeypatch.setenv(name, value)
+    with pytest.raises(BadInput, match=f"{name} must be") as refusal:
+        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+    assert value.strip() not in str(refusal.value)
+
+
 def test_the_history_has_each_line_once_whoever_adds_it(bucket, proxy, monkeypatch):
     monkeypatch.setattr(bucket_history, "SEGMENT_BYTES", 1000)
     lines = [encode_event("step", {"step": step, "metrics": {"loss": step}}) for step in range(1, 61)]
