@@ -21,7 +21,7 @@ import xxhash
 
 from meshcut import rpc
 from meshcut.checkpoint import Placement
-from meshcut.checkpoint.replication import peers
+from meshcut.checkpoint.shards import peers
 from meshcut.rpc.redundant import CONNECTIONS
 from meshcut.runtime.config import EventLines, FetchCommits, FetchProgram, PackedProgram, Welcome
 from meshcut.runtime.protocol import Agent, Timing

@@ -105,3 +105,5 @@ The steady profile is flat:
   question, which has every rank's checksum. The first choice of partners does so in time.
 - On a shared file system the leader reads every shard's header in turn before a commit.
 - No real worker, restore or copy has run at this size.
+
+[The next round](large-run.md) took up most of this list.

@@ -22,7 +22,7 @@ from meshcut.checkpoint import (
     Unreachable,
 )
 from meshcut.checkpoint.replication import relay
-from meshcut.checkpoint.replication.peers import LEAST_RELAYED_MACHINES, RELAY_GROUP, Chunk
+from meshcut.checkpoint.shards.peers import LEAST_RELAYED_MACHINES, RELAY_GROUP, Chunk
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import blocks_of, flip_byte, leaf, state_at
 

@@ -47,6 +47,9 @@ def draw_attention(rng, heads, group):
     fill, is_added = rng.choice([-3.0, -30.0, -1e9, LOWEST, -np.inf]), rng.random() < 0.4
     steps = [rng.sample(MASKS, rng.randint(1, 2)) for _ in range(rng.choice([0, 1, 1, 1, 2]))]
 
+    if is_added and fill < -30:  # In a row that sees no key, the order of the roundings would decide everything.
+        scale_at = min(scale_at, 2)
+
     def scaled(place, x):
         return x * 0.75 if place == scale_at else x
 
@@ -98,7 +101,7 @@ def run_seed(seed):
     if not (fused := written.attempt(FuseAttention())):
         return left_alone(written.graph)[0].reason
     got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, fused.graph), step))
-    assert_all_close(got, wanted, 1e-3, f"seed {seed}")
+    assert_all_close(*([np.concatenate(list(map(np.ravel, each)))] for each in (got, wanted)), 1e-3, f"seed {seed}")
     return None
 
 

@@ -16,7 +16,7 @@ import msgspec
 from meshcut import rpc
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.records import Machine
-from meshcut.checkpoint.replication.peers import (
+from meshcut.checkpoint.shards.peers import (
     CHUNK_BYTES,
     Chunk,
     GetRelayed,

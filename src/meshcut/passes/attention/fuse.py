@@ -1,5 +1,6 @@
 """Replaces plain attention by the fused operation wherever that is proved and checked to compute the same."""
 
+import math
 from collections import defaultdict
 from functools import cache, partial
 from typing import NamedTuple
@@ -18,17 +19,14 @@ from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.simplify import sink_broadcasts
 
+FEW_QUERIES, MANY_KEYS = 64, 8192
+"""With so few queries the scores are no larger than the keys, and so many keys may need to be split."""
+
 
 class FuseAttention(Pass, frozen=True):
     """Computes each attention, and its gradient, without ever holding all of its scores."""
 
     activity = "fusing attention"
-
-    @staticmethod
-    def may_apply_to(graph: Region) -> bool:
-        """Returns quickly whether a graph has anything that looks like attention."""
-        index = Index(graph)
-        return any(_looks_like_attention(index, extent_of(index, seed)) for seed in find_seeds(index))
 
     def apply(self, graph: Region) -> None:
         fusion = _Fusion(graph)
@@ -59,7 +57,7 @@ class LeftAlone(NamedTuple):
 
 def left_alone(graph: Region) -> list[LeftAlone]:
     """Returns the attentions that `FuseAttention` cannot fuse, with one entry for each line of code."""
-    if not FuseAttention.may_apply_to(graph):
+    if not count_plain_attentions(graph):
         return []
     fusion, found = _Fusion(graph.copy(), is_for_report=True), dict[Source, LeftAlone]()
     for seed, reason in fusion.reasons.items():
@@ -69,13 +67,23 @@ def left_alone(graph: Region) -> list[LeftAlone]:
     return list(found.values())
 
 
+def count_plain_attentions(graph: Region) -> int:
+    """Returns quickly how often the forward pass runs something that looks like attention."""
+    index = Index(graph)
+    seeds = (seed for seed in find_seeds(index) if not seed.source.is_backward)
+    return sum(index.trips(seed) for seed in seeds if _looks_like_attention(index, extent_of(index, seed)))
+
+
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
-    """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router."""
-    for matmul, side in readers_of(index, extent) if extent.reduces_queries is not None else ():
+    """Returns whether the forward pass mixes an array by the weights, as it does not for a loss or a router.
+
+    If only gradients are wanted, that matmul may be gone. Then three others read the weights, and not a loss's two.
+    """
+    for matmul, side in readers_of(index, extent) if extent.has_softmax else ():
         layout, dims = extent.layouts[index.origin(matmul.operands[side])], MatmulDims.of(matmul, side)
         summed, free = ([layout[dim] for dim in each] for each in (dims.summed, dims.free))
         mixes = any(has_axis(summed, one) and has_axis(free, other) for one, other in [(KEY, QUERY), (QUERY, KEY)])
-        if mixes and not matmul.source.is_backward:
+        if mixes and not (matmul.source.is_backward and (extent.escapes or len(extent.ends) != 3)):
             return True
     return False
 
@@ -86,7 +94,8 @@ class _Fusion:
     def __init__(self, graph: Region, is_for_report: bool = False):
         """For a report, one fused attention stands for all the others that the same calls have made."""
         self.index = Index(graph)
-        self.extents = {seed: extent_of(self.index, seed) for seed in find_seeds(self.index)}
+        extents = (extent_of(self.index, seed) for seed in find_seeds(self.index))
+        self.extents = {extent.seed: extent for extent in extents if extent.has_softmax}
         self.fused: dict[Op, Renaming] = {}
         self.reasons: dict[Op, str] = {}
         self._mask_reader = cache(partial(MaskReader, self.index))
@@ -97,9 +106,11 @@ class _Fusion:
             for seeds in (each for each in copies.values() if each[0].source.stack not in calls):
                 try:
                     self.fused |= self._fuse_all([self.extents[seed] for seed in seeds])
-                    calls |= {seeds[0].source.stack} if is_for_report else set()
+                    calls |= {seeds[0].source.stack} if is_for_report and seeds[0].source.stack else set()
                 except NotAttention as refusal:
                     self.reasons |= dict.fromkeys(seeds, str(refusal))
+                except (ArithmeticError, LookupError, RecursionError, ValueError) as error:  # It must not end planning.
+                    self.reasons |= dict.fromkeys(seeds, f"of a fault in Meshcut, which you might report: {error!r}")
 
     def _fuse_all(self, extents: list[Extent]) -> dict[Op, Renaming]:
         """Fuses an attention together with its recomputations, unless any of their scores would still be needed."""
@@ -111,6 +122,11 @@ class _Fusion:
 
     def _fuse(self, extent: Extent) -> Renaming:
         found = match(self.index, extent)
+        queries, keys = math.prod(each.size for each in (found.axes.queries, *found.axes.group)), found.axes.keys.size
+        if queries <= FEW_QUERIES and keys >= MANY_KEYS:
+            raise NotAttention(
+                f"it has only {queries} queries for {keys:,} keys, which fusing would keep from being split"
+            )
         inputs = [view for view in found.inputs.values() if view.value.constant is None]
 
         def masks_of(result: Result) -> Masks:
