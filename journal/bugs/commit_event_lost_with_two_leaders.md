@@ -11,3 +11,5 @@ The old bug, a commit that was reported with one copy, was worse.
 **Test.** `test_every_commit_is_reported_although_two_leaders_in_a_row_die_just_after_one`, which is expected to fail.
 
 **Cost.** None.
+
+**Since then** the events [are derived from the log](../commit-events.md), which has ended this issue.
