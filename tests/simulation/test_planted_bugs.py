@@ -108,7 +108,7 @@ def test_the_simulator_catches(name, monkeypatch):
 
 
 def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatch):
-    plant(monkeypatch, FileLog, "last", "self._sync_last_entry(self._root / name)", "pass")
+    plant(monkeypatch, FileLog, "last", "self._sync_last_entry(self._path(index).parent)", "pass")
     with pytest.raises(Violation, match="durability"):
         play_at_every_write(faults.read_status, 0.0, copies=None)
 

@@ -130,3 +130,39 @@ def test_the_other_branch_of_cond_leaves_no_nan_and_no_error():
     job = job_with(loss, lambda n: {"sign": np.array((-1) ** n, "f")})
     assert_matches_eager(*job)
     assert not failed_checks(job, 4)
+
+
+def test_a_nested_branch_with_a_custom_function_leaves_no_nan():
+    from tests.torch.eager_loop import assert_matches_eager
+
+    class Root(torch.autograd.Function):
+        @staticmethod
+        def forward(context, x):
+            context.save_for_backward(root := x.sqrt())
+            return root
+
+        @staticmethod
+        def backward(context, gradient):
+            return gradient / (2 * context.saved_tensors[0])
+
+    def loss(model, x, sign):
+        y = model[0](x).exp() * sign
+        inner = lambda: torch.cond(sign != 0, lambda: Root.apply(y), lambda: model[1](y))
+        return torch.cond(sign > 0, inner, lambda: model[1](y)).square().mean()
+
+    assert_matches_eager(*job_with(loss, lambda n: {"sign": np.array((-1) ** (n + 1), "f")}))
+
+
+def test_a_branch_of_cond_sees_the_gradients():
+    from tests.torch.eager_loop import assert_matches_eager
+
+    def step(model, optimizer, batch):
+        optimizer.zero_grad()
+        (loss := model[1](model[0](batch["x"])).square().mean()).backward()
+        squares = lambda: sum((p.grad.square().sum() for p in model.parameters() if p.grad is not None), 0 * loss)
+        total = torch.cond(loss > 0, squares, lambda: 0 * loss)
+        optimizer.step()
+        return {"squares": total}
+
+    make, _, batch = job_with(None, lambda n: {})
+    assert_matches_eager(make, step, batch)

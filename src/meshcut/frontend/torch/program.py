@@ -121,12 +121,12 @@ class Program:
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
 
     def evaluate(self, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
-        """Returns the metrics of an evaluation. Its floats are NaN if eager PyTorch would have raised an error."""
+        """Returns the metrics of an evaluation. They are all spoilt if one of its checks fails."""
         results = self._emit(dict(enumerate(self._evaluated.values)), state, batch, evaluation_key(state))
         arrays, count = list(results.values()), len(self._evaluated.metrics)
         metrics = _narrowed(dict(zip(self._evaluated.metrics, arrays[:count], strict=True)))
         is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
-        return {name: jnp.where(is_sound, x, jnp.nan) if is_inexact(x.dtype) else x for name, x in metrics.items()}
+        return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in metrics.items()}
 
     def _emit(self, results: Mapping[Any, Value], state: Any, batch: Any, key: Any) -> dict[Any, Any]:
         joined = cache(lambda leaf, dtype: wide.join(leaf, dtype, state))
@@ -150,6 +150,13 @@ def step_key(state: Mapping[str, Any]) -> Any:
 def evaluation_key(state: Mapping[str, Any]) -> Any:
     """Returns the key that an evaluation of this state draws from."""
     return jax.random.fold_in(state["key"], ~state["steps"])
+
+
+def _spoilt(dtype: Any) -> Any:
+    """Returns NaN, or for a type that lacks it, the value that is least likely to be taken for a result."""
+    if is_inexact(dtype):
+        return np.asarray(np.nan, dtype)
+    return np.asarray(dtype.kind != "b" and (np.iinfo(dtype).min or np.iinfo(dtype).max), dtype)
 
 
 def _as_leaves(arrays: Mapping[str, Any]) -> dict[str, Any]:
