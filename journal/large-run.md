@@ -1,0 +1,61 @@
+# Preparing 4,096 workers on 512 machines
+
+**The problem.** The leader missed its target of 0.3 cores, and nothing but the control plane had run at this size. All figures
+here are from single runs on three cores of a busy host.
+
+## The leader
+
+| `benchmarks/leader_load.py` | before, two runs | after, one run |
+|---|--:|--:|
+| cores | 0.356, 0.351 | 0.302 |
+| memory | 810 MB | 270 MB |
+| longest wait of a status while training | 0.13, 0.12 s | 0.17 s |
+| the same in any row | 0.84, 0.28 s | 0.39 s |
+| all agents start, to the first step | 14.7, 13.4 s | 8.9 s |
+| abort to the next step after a kill | 1.75, 1.46 s | 2.84 s |
+| the same after a pause; after a lone leader's restart | 1.32 s; 13.3 s | 0.79 s; 3.7 s |
+
+The kill's row is worse. Answers were made within 0.19 s and took up to 2.4 s to be read, which points at the two cores that
+play all the agents. That was not confirmed. The changes were not timed one by one, so what follows is attributed by reasoning.
+
+- **Fewer messages.** From eight machines up, a step's status stands in for the next heartbeat, and statuses are answered only at
+  ticks, so the next grant answers most. At first the former applied to all sizes. That moved a hand-over in a scripted
+  fault test by part of a heartbeat, so small meshes keep their timing. It also showed that a run which waited for a hand-over
+  after its last commit did not say so, which is mended.
+- **Handshakes** were 64% of the start, inside OpenSSL. Backup connections and the request for the kept commits now wait a
+  random time that grows with the machines. Resuming TLS sessions would weaken the proof of the secret, and was not tried. A
+  kept connection for downloads was not built: one that died in a partition would delay healing by 5 s.
+- **Memory** was asyncio's buffer of 256 kB for each connection, which is now 16 kB in the coordinator.
+- **A start** is compressed with the last one as its dictionary. Replacing a machine sends under 2 kB of addresses.
+- Made after that measurement: the recount's question has no checksums, since machines show theirs, and a machine gets only its
+  own ranks' checksums of the kept commits. Each still gets the latest commit's 32 kB in a start, and the kept commits' placements.
+- **A wrong guess:** the first `choose_partners` takes 6 to 45 ms for 512 machines, once. It was left alone.
+
+The two state machines were split by job. The histories of 332 schedules were the same before and after, once that comparison
+had found a call that the split had dropped.
+
+## The workers
+
+In the tiny decoder's plan on 512x8, five sampled workers have 28 to 35 channels, to 22 or 23 machines. Each works out its message
+plans in 0.1 s. The program is 1.1 MB, and 229 kB compressed. A worker's bound is 238 MB, so eight and a standby fit 4 GiB.
+
+A worker sends or receives 190 to 270 messages between machines in the step's distinct collectives. Eight workers on one core
+thus handle about 2,000, while the prediction of 25 ms gives each a core. That, and the saturated leader, are the likely reasons
+why 240 machines took 0.2 to 0.8 s a step. Neither has been measured.
+
+**Every worker restores the replicated leaves from rank 0's shard.** At 3 ms a handshake, 4,096 would keep that machine busy for
+12 s, and they give up after 5. This was found by reading. From 32 machines up, each group of eight now reads other ranks' shards
+through a relay. Restoring by a collective would be better for large replicated states, but needs another compiled function.
+
+**The jax engine's rendezvous** (`benchmarks/rendezvous.py`) took 35 s for 4,096 clients. Rank 0 grew by 1,564 MB, which breaks its
+bound, held 12,333 files, and then spent 0.75 cores on watching them. Above 64 workers the service now has a process of its own.
+That is tested with 65 clients, and has not been timed. On that engine each machine still probes every other.
+
+## The question that only 512 machines can answer
+
+Do 4,096 real workers start within 30 s, all abort within 10 s of each fault, step again within 3 s, and end with the undisturbed
+digest, when about 11,000 pairs of machines first meet at the same moment, and heartbeats share one core with eight workers and
+the network? Light agents have no workers, and real ones would need about a terabyte on one host.
+
+`benchmarks/large_run` asks it. It was rehearsed with 14 workers on 16 network namespaces, through all five faults: the last abort
+came within 5.2 s, and the next step ended within 1.1 s of that.
