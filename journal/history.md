@@ -29,6 +29,11 @@ know its lines. The leader keeps a hash of each line but the steps', and of thos
 the whole history at each connection. Ending that needs a cursor that the receiver keeps, since it may come back with an
 empty disk.
 
+**That cursor now exists.** The receiver keeps each sender's offset and fingerprint in `events.mirrored`, and names it in its
+welcome. The bookmark holds the latest time before it, so a newer line needs no look at the older part. Two coordinators with
+7 MB of history each read under a tenth of one of them when they resume. A line that is both new and older than the bookmark,
+as from a machine that was cut off for long, still costs one pass.
+
 ## The agent
 
 Two agents with two workers each, at seven or eight commits a second:

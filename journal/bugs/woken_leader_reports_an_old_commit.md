@@ -1,4 +1,4 @@
-# A leader that wakes reports an old commit after later ones (partly open)
+# A leader that wakes reports an old commit after later ones
 
 **How it showed.** In [run 40 of the promise check](../promise-checks.md#the-check-on-the-final-code). The leader's machine was paused for 6.4 s, between the commit of step 180 and its event.
 The standby resumed from step 180, and reported 180 and 183. The old leader then woke and reported 180, with the same digest, 4 ms later. No commit was lost.
@@ -32,3 +32,5 @@ Two `train` commands shared a disk. The leader stopped itself just after the che
 
 Step 9 is reported twice either way, with one digest. Reading found no harm: the time is taken after the log has answered and the commit has been noted, and nothing is awaited between keeping that time and clearing it.
 With local disks, an inherited commit and the next one can now have the same `time`, so a sort must keep the order of equal lines.
+
+**Since then** the events [are derived from the log](../commit-events.md), which has ended this issue.
