@@ -133,7 +133,7 @@ class MaskReader:
     def _numbers(self, bias: Biasing) -> np.ndarray:
         """Returns the two numbers that a step may add to the final scores, or NaN if they are not known."""
         choice = self._choice(bias.view)
-        return np.array([float(choice.inside), float(choice.outside)] if choice else [np.nan]) * bias.factor
+        return np.array([float(x) * bias.factor for x in (choice.inside, choice.outside)] if choice else [np.nan])
 
     def _is_small(self, bias: Biasing) -> bool:
         """Returns whether a bias is known to be no larger than ordinary scores, so that it rounds none away."""
