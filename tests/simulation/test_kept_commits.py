@@ -200,6 +200,31 @@ def test_a_command_with_nothing_to_do_says_so_if_it_cannot_verify():
         assert outcome.error is None and "host1" in outcome.unverified
 
 
+@pytest.mark.parametrize("absent", ["", "host1"])
+def test_an_end_reports_the_commit_that_it_has_found_only_if_that_is_verified(absent):
+    with Rerun() as world:
+        world.again(15)
+        leader = world.coordinator_hosts[0]
+        with pytest.MonkeyPatch.context() as patch:
+            feed = type(leader.coordinator).feed
+
+            def end_everything(process, event) -> None:
+                if not isinstance(event, s.Committed):
+                    return feed(process, event)
+                for machine in world.machines.values():
+                    machine.power_off()
+
+            patch.setattr(type(leader.coordinator), "feed", end_everything)
+            world.run(10)
+        assert world.kept[-1] == 15 and 15 not in world.commits
+        world.verifies = True
+        for machine in world.machines.values():
+            if machine.name != absent:
+                machine.power_on()
+        outcome = world.end(VERIFY_PATIENCE_S + 20)
+        assert bool(outcome.unverified) == bool(absent) and (15 in world.commits) == (not absent)
+
+
 @pytest.mark.parametrize("meanwhile", ["a slow disk", "an outage of etcd", "a slow write to etcd"])
 def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is_away(meanwhile, monkeypatch):
     with Rerun(ranks=3, hosts=3) as world:
