@@ -54,3 +54,6 @@ should give 0.5%. Three runs that were to confirm that hit a time limit which wa
 
   The three runs then passed. The other 22 were not repeated.
 - **A clock that is a day wrong** blocks commits while it lasts, since the store refuses its signatures. On a bucket, that fault demands progress only afterwards.
+- **An independent review found two waits of the wrong length.** A small shard's upload was repeated through an outage with no new check of ownership, and so replaced a committed shard
+  of a run that had been started in the emptied URL. Now the whole save is repeated, as for a large shard. A conditional write would also stop a paused worker, but obstore has none for
+  uploads in parts. And an export gave up on its pin after 2 s of throttling, so that its commit was collected. It now waits as long as for a read.

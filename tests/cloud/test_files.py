@@ -1,5 +1,6 @@
 """Exports, weights and tokens in a bucket give what they do on a disk."""
 
+import contextlib
 import itertools
 import json
 from pathlib import Path
@@ -125,6 +126,17 @@ def batches(source, steps=2):
 def test_tokens_are_the_same_in_a_bucket(corpus, bucket, pattern):
     expected = batches(TokenFiles(f"{corpus}/{pattern}", 64, 100))
     assert batches(TokenFiles(f"{bucket}/{pattern}", 64, 100)) == expected
+
+
+@pytest.mark.parametrize("pattern", ["all", "all/*", "a*/m*"])
+def test_a_folder_among_the_tokens_is_refused_as_on_a_disk(corpus, bucket, pattern):
+    for name, refusal in (".cache", None), ("more", "matches the folder .*/all/more[.]"):
+        (folder := corpus / "all" / name / "deep").mkdir(parents=True)
+        (folder / "raw.bin").write_bytes((corpus / "all/raw.bin").read_bytes())
+        upload(corpus, bucket)
+        for place in corpus, bucket:
+            with pytest.raises(BadInput, match=refusal) if refusal else contextlib.nullcontext():
+                TokenFiles(f"{place}/{pattern}", 64, 100)
 
 
 def test_the_cache_spares_requests_and_is_never_trusted_or_too_large(corpus, bucket, proxy, monkeypatch):

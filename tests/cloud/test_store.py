@@ -5,6 +5,7 @@ import itertools
 import json
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -156,9 +157,33 @@ def test_nothing_is_saved_under_another_runs_url(bucket):
     assert not shards.store.names()
 
 
-def test_a_commit_is_not_collected_while_it_is_read(bucket):
+def test_a_save_that_outlasts_an_outage_leaves_alone_a_run_that_has_taken_its_url(bucket, proxy):
+    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+
+    def start_afresh(method, path):
+        if method != "PUT" or not path.endswith(".safetensors"):
+            return None
+        proxy.fail(None)
+        for folder in "log", "shards":
+            Bucket(bucket).delete_folder(folder)
+        mesh = Mesh.of({"x": 1})
+        other = start_run(bucket, checkpoint.Schema.of(mesh, [leaf(mesh, "other", (5,), "float32")]))
+        save_step(other, checkpoint.storage_of(bucket).shards(), 1)
+        return "down"
+
+    shards.owner, proxy.fault = log.identity, start_afresh
+    with pytest.raises(checkpoint.SaveFailed, match="another run"):
+        save_step(log, shards, 1)
+    with checkpoint.read_saved(bucket) as reader:
+        assert_holds_step(reader)
+
+
+@pytest.mark.parametrize("throttled_writes", [0, 2])
+def test_a_commit_is_not_collected_while_it_is_read(bucket, proxy, throttled_writes):
     log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
     save_step(log, shards, 1)
+    waits_s = [Patience().seconds / 2] * throttled_writes
+    proxy.fault = lambda method, _: (time.sleep(waits_s.pop()) or "throttle") if method == "PUT" and waits_s else None
     with checkpoint.read_saved(bucket) as reader:
         save_step(log, shards, 2, keep=1)
         assert_holds_step(reader)
@@ -236,6 +261,17 @@ def test_a_missing_bucket_and_a_wrong_key_are_refused_at_once(proxy, monkeypatch
     with pytest.raises(BadInput, match=r"SignatureDoesNotMatch.*AWS_SECRET_ACCESS_KEY"):
         checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
     assert len(proxy.requests) == 2
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("AWS_ENDPOINT_URL", "127.0.0.1:9"), ("AWS_ACCESS_KEY_ID", "dummy\n"), ("AWS_SESSION_TOKEN", "dummy\r")],
+)
+def test_a_malformed_variable_is_named_and_not_quoted(name, value, monkeypatch):
+    monkeypatch.setenv(name, value)
+    with pytest.raises(BadInput, match=f"{name} must be") as refusal:
+        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+    assert value.strip() not in str(refusal.value)
 
 
 def test_the_history_has_each_line_once_whoever_adds_it(bucket, proxy, monkeypatch):

@@ -190,14 +190,15 @@ class Bucket:
         """Streams an object, which appears whole or not at all. The content's pieces must not change meanwhile.
 
         They are sent from where they lie, with no copy. The content can be read only once, so after an outage of more
-        than a few seconds it is the caller who must try again.
+        than a few seconds it is the caller who must try again. That holds for a small object too, since by then the
+        caller may have lost its right to the name.
         """
         parts, pieces, first, size = self.parts, (memoryview(piece) for piece in content), [], 0
         while size < parts.size and (piece := next(pieces, None)) is not None:
             first.append(piece)
             size += len(piece)
         if size < parts.size:
-            self.write(name, b"".join(first))
+            Bucket(self.url, Patience(0)).write(name, b"".join(first))
             return
         failures: list[BaseException] = []
 

@@ -6,6 +6,7 @@ in a run's events and its commit log. So a translated one has only the HTTP stat
 
 import errno
 import functools
+import itertools
 import os
 import re
 from datetime import timedelta
@@ -27,6 +28,11 @@ _ADVICE = {
     "gs": "GOOGLE_APPLICATION_CREDENTIALS",
     "az": "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
 }
+_FORMS = (
+    ("AWS_ENDPOINT(_URL(_S3)?)?|AZURE_STORAGE_ENDPOINT|GOOGLE_BASE_URL", "(?i)https?://[!-~]+", "an http(s):// URL"),
+    ("AWS_(ACCESS_KEY_ID|SESSION_TOKEN|(DEFAULT_)?REGION)|AZURE_STORAGE_ACCOUNT_NAME", "[!-~]+", "ASCII"),
+)
+"""The variables that go into a request as they are, each with its form and that in words. obstore panics at others."""
 _NO_BUCKET = ("NoSuchBucket", "ContainerNotFound")
 _PASSING = ("RequestTimeout", "IncompleteBody", "InvalidPart", "NoSuchUpload", "XAmzContentSHA256Mismatch")
 """Stores blame these on the client, although it is the network that causes them."""
@@ -61,6 +67,9 @@ def client(root: str, timeout_s: float) -> ObjectStore:
 
 @functools.lru_cache(maxsize=32)
 def _client(root: str, timeout_s: float, retries: int, variables: tuple[tuple[str, str], ...]) -> ObjectStore:
+    for (name, value), (names, form, words) in itertools.product(variables, _FORMS):
+        if value and re.fullmatch(names, name) and not re.fullmatch(form, value):
+            raise BadInput(f"{name} must be {words}, with no space or line break. Set it again.")
     os.environ.setdefault("TOKIO_WORKER_THREADS", str(THREADS))
     options: Any = {"read_timeout": timedelta(seconds=timeout_s), "timeout": timedelta(days=1)}
     if any(re.search("ENDPOINT|BASE_URL", name) and value.startswith("http://") for name, value in variables):

@@ -90,6 +90,15 @@ class ObjectPath:
             if _matches(name.split("/"), parts):
                 yield ObjectPath(f"{self._url}/{name}", found)
 
+    def glob_folders(self, pattern: str) -> set[str]:
+        """Returns the URLs of the folders that match a pattern which has no `**`."""
+        if depth := pattern.count("/"):
+            names = {"/".join(path.relative_to(self).parts[: depth + 1]) for path in self.glob(f"{pattern}/*/**")}
+        else:  # This spares a listing of all that the subfolders hold.
+            folders = self._bucket.names() - self._bucket.walk(is_deep=False).keys()
+            names = {name for name in folders if fnmatchcase(name, pattern)}
+        return {f"{self._url}/{name}" for name in names}
+
     def rglob(self, pattern: str) -> Iterator["ObjectPath"]:
         return self.glob(f"**/{pattern}")
 

@@ -83,6 +83,11 @@ class TokenFile(NamedTuple):
             raise BadInput(f"Cannot read tokens from {self.path}: {error}. Put the file back as it was.") from None
 
 
+def matches_folder(pattern: str, folder: str) -> BadInput:
+    """Returns the refusal of a pattern that would silently leave out the files in a folder."""
+    return BadInput(f"{pattern} matches the folder {folder}. Name only files, or use ** to look into folders.")
+
+
 def index_of(path: str) -> str | None:
     """Returns the path of the index beside a file, if there is one."""
     stem, suffix = os.path.splitext(path)

@@ -11,7 +11,7 @@ from meshcut.cloud.cache import FETCH_THREADS, read_ranges
 from meshcut.cloud.client import Changed, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput
-from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file
+from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, matches_folder
 
 
 def find_in_bucket(url: str, dtype: np.dtype[np.integer] | None) -> list[TokenFile]:
@@ -43,6 +43,9 @@ def _matching(url: str) -> list[ObjectPath]:
     for path in ObjectPath(url), ObjectPath(f"{url}.idx"):
         if path.is_file():
             return [path]
+    for inner in () if "**" in pattern else sorted(folder.glob_folders(pattern)):
+        if "/." not in inner[len(fixed) :]:
+            raise matches_folder(f"{fixed}/{pattern}", inner)
     if not (paths := sorted(path for path in folder.glob(pattern) if "/." not in str(path)[len(fixed) :])):
         raise BadInput(f"No file matches {url}. Check the path, or use ** to look into folders.")
     return paths

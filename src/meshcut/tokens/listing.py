@@ -11,7 +11,7 @@ import numpy as np
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.storage import bucket_url, refuse_url
-from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of
+from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of, matches_folder
 
 Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
@@ -57,7 +57,7 @@ def matching_files(pattern: str) -> list[str]:
     paths = sorted(set(glob.glob(pattern, recursive=True)))
     folders = set(filter(os.path.isdir, paths))
     if folders and "**" not in pattern:
-        raise BadInput(f"{pattern} matches the folder {min(folders)}. Name only files, or use ** to look into folders.")
+        raise matches_folder(pattern, min(folders))
     if len(folders) == len(paths):
         raise BadInput(f"No file matches {pattern}. Check the path.")
     return [path for path in paths if path not in folders]

@@ -124,8 +124,8 @@ class Leases:
         return False
 
     def pin(self) -> Lease:
-        """Returns a reader's lease, which holds nothing if it cannot be written."""
-        lease = Lease(Bucket(self._folder.url), "pin")
+        """Returns a reader's lease, which holds nothing if the store refuses it. It waits as long as reads do."""
+        lease = Lease(self._folder, "pin")
         with contextlib.suppress(OSError):
             lease.take()
         return lease
