@@ -299,3 +299,10 @@ def test_the_default_interval_keeps_saves_under_one_percent(cost_s):
     interval = BucketInterval(0.0)
     interval.cost_s, interval.failures = cost_s, 5
     assert cost_s / interval.interval_s(60.0) < 0.01
+
+
+@pytest.mark.parametrize("port", ["PORT", "99999", '9"'])
+def test_an_endpoint_at_which_the_client_panics_is_bad_input(port, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
+    with pytest.raises(BadInput, match=r"cannot form a request.*AWS_ENDPOINT_URL"):
+        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 from obstore.exceptions import BaseError
 from obstore.store import ObjectStore
 
-from meshcut.cloud.client import Changed, Outage, PastTheEnd, advice, client, translate
+from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, advice, client, translate
 from meshcut.errors import BadInput
 
 Bytes = bytes | bytearray | memoryview
@@ -324,6 +324,10 @@ def _translating(url: str) -> Iterator[None]:
         translated = translate(error)
         translated.filename = url
         raise translated from None
+    except BaseException as error:
+        if type(error).__name__ != "PanicException":  # It cannot be imported. An endpoint's bad port causes one.
+            raise
+        raise Refusal(errno.EINVAL, "the client cannot form a request from its variables", url) from None
 
 
 def _found(meta: Any) -> Found:
