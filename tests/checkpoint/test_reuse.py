@@ -119,8 +119,17 @@ def test_every_kept_commit_stays_whole_and_nothing_else_stays(run, seed):
     assert not run.damage
 
 
-def test_layers_that_are_frozen_one_by_one_give_a_commit_only_a_few_bases(run):
-    counts = [len(run.commit(*LAYERS[frozen:])) for frozen in range(len(LAYERS))]
+def test_layers_that_are_frozen_one_by_one_take_the_room_of_only_one_more_save(run):
+    sizes = []
+    for frozen in range(len(LAYERS) + 1):
+        run.commit(*LAYERS[frozen:], keep=1)
+        sizes.append(sum(path.stat().st_size for path in run.dir.rglob("*.safetensors")))
+        run.check_step()
+    assert sizes[0] < max(sizes) <= 2.01 * sizes[0]
+
+
+def test_layers_that_change_one_by_one_give_a_commit_only_a_few_bases(run):
+    counts = [len(run.commit(layer)) for layer in LAYERS]
     assert counts == [min(count, MAX_BASES) for count in range(len(LAYERS))]
     run.check_step()
 
@@ -170,6 +179,18 @@ def test_a_change_is_saved_even_if_the_files_checksums_miss_it(run, monkeypatch)
     run.resume()
     assert run.commit("layer3") == [1]
     run.check_step()
+
+
+def test_a_save_waits_only_for_a_commit_that_can_help_and_not_as_work_on_the_store(run, monkeypatch):
+    calls, patiently = [], run.shards.patiently
+    monkeypatch.setattr(run.shards, "patiently", lambda work: calls.append("store") or patiently(work))
+    writer = reuse.ShardWriter(run.shards, run.schema, 0, None, lambda _: calls.append("wait") or True, print)
+    run.writers = [writer]
+    for layers, first_call in (LAYERS, "store"), (LAYERS, "store"), ((), "wait"):
+        calls.clear()
+        run.train(*layers)
+        run.write()
+        assert calls[0] == first_call and "wait" not in calls[1:]
 
 
 def test_another_try_at_a_save_writes_the_same_bytes(run, monkeypatch):

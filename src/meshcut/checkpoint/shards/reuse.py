@@ -35,6 +35,11 @@ SCRUB_BYTES, SCRUB_SHARE = 1 << 25, 1 / 16
 """Each save reads the next part of every base, by the larger of these, since decay leaves a file's version as it is."""
 
 
+def scrub_part(base: ShardFile, offset: int) -> int:
+    """Checks one save's part of a base, or raises BadCopy. It returns the offset at which the next save goes on."""
+    return base.verify_from(offset, max(SCRUB_BYTES, int(SCRUB_SHARE * base.size))) % base.size
+
+
 class Written(NamedTuple):
     """What a rank has saved."""
 
@@ -53,6 +58,11 @@ class _File:
     """The hash of each piece by name, as of when the file had `version`. It is None until the file has been read."""
     version: str | None = None
     scrubbed_bytes: int = 0
+
+    def unchanged(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> dict[str, int]:
+        """Returns the size in bytes of each of the pieces that the file is known to hold with these hashes."""
+        known = self.hashes or {}
+        return {piece.name: array.nbytes for piece, array in pieces if known.get(piece.name) == hashes[piece.name]}
 
 
 class ShardWriter:
@@ -95,7 +105,8 @@ class ShardWriter:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
         if save != self._last_save:  # Another try must write the same bytes, since either's report may be committed.
-            self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(pieces, hashes))
+            files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
+            self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
             self._last_save, self._own = save, None
         checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
         if checksum != shard_file.NO_FILE:
@@ -105,12 +116,26 @@ class ShardWriter:
             )
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
 
+    def _candidates(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> list[_File]:
+        """Returns the files that may be used, newest first. It waits for the last save only if that could help."""
+        return [
+            file
+            for file in filter(None, (self._own, *self._bases))
+            if file.hashes is None or sum(file.unchanged(pieces, hashes).values()) >= MIN_BYTES
+            if file is not self._own or self._may_be_base(file.save)
+        ]
+
     def _choose_bases(
-        self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
+        self, files: list[_File], pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]
     ) -> tuple[list[_File], set[str]]:
-        """Returns the files to use, and the names of the pieces that a reader will find in them."""
+        """Returns the files to use, and the names of the pieces that a reader will find in them.
+
+        Their stale pieces stay on disk too, and may together take the room of one whole save and no more.
+        """
         bases, unchanged = [], set()
-        for file in filter(None, (self._own, *self._bases)):
+        sizes = {piece.name: array.nbytes for piece, array in pieces}
+        room = sum(sizes.values())
+        for file in files:
             try:
                 same = self._worth_using(file, pieces, hashes)
             except UnreadableCopy:
@@ -118,7 +143,8 @@ class ShardWriter:
             except BadCopy as fault:
                 self._on_damage(file.save, f"{self._shards.local_copy(file.save, self.rank).place} {fault}")
                 continue
-            if same and file.hashes:
+            if same and file.hashes and (stale := sum(sizes[name] for name in file.hashes.keys() - same)) <= room:
+                room -= stale
                 bases.append(file)
                 unchanged |= same
                 pieces = [each for each in pieces if each[0].name not in file.hashes]  # A reader would stop here.
@@ -126,31 +152,21 @@ class ShardWriter:
 
     def _worth_using(self, file: _File, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> set[str]:
         """Returns the pieces that a file holds unchanged, if they are enough. It raises BadCopy if it is not intact."""
-
-        def unchanged() -> dict[str, int]:
-            known = file.hashes or {}
-            return {piece.name: array.nbytes for piece, array in pieces if known.get(piece.name) == hashes[piece.name]}
-
-        if file.hashes is not None and sum(unchanged().values()) < MIN_BYTES:
-            return set()
-        if file is self._own and not self._may_be_base(file.save):
-            return set()
         copy = self._shards.local_copy(file.save, self.rank)
         version = copy.version()  # It is taken first, so that it cannot hide a change during the check.
         shard = ShardFile(copy, file.checksum)
         if file.hashes is None:
             likely_bytes = sum(array.nbytes for piece, array in pieces if shard.seems_to_hold(piece, array))
         else:
-            likely_bytes = sum(unchanged().values())
+            likely_bytes = sum(file.unchanged(pieces, hashes).values())
         if likely_bytes < max(MIN_BYTES, MIN_SHARE * shard.size):
             return set()
         copy.drop_cache()
         if version is None or version != file.version:
             file.hashes, file.version = shard.hash_pieces(self._seed), version
         else:
-            length = max(SCRUB_BYTES, int(SCRUB_SHARE * shard.size))
-            file.scrubbed_bytes = shard.verify_from(file.scrubbed_bytes, length) % shard.size
-        return set(unchanged())
+            file.scrubbed_bytes = scrub_part(shard, file.scrubbed_bytes)
+        return set(file.unchanged(pieces, hashes))
 
     def _hash(self, piece: Piece, array: np.ndarray) -> int:
         running = xxhash.xxh3_128(seed=self._seed)
