@@ -21,6 +21,8 @@ SCENARIO_LIMIT_S = 1200
 # The shell is there to reap orphans, as init does.
 NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 ISOLATED = [*NAMESPACES, "sh", "-c", '"$@"; exit $?', "sh"]
+IDLE_IN_BUCKET = Scenario("idle-in-bucket", "single", [], in_bucket=True)
+"""A run with no faults. A bucket's client is part of the idle worker, and the undisturbed runs have none."""
 
 
 def default_lanes() -> int:
@@ -40,6 +42,9 @@ def run_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: in
 
 def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: int) -> Verdict:
     """Records an undisturbed run of each workload, and holds the scenarios that were played in `out` against it."""
+    if any(each.workload is HEAVY and each.in_bucket for each in scenarios):
+        play(system, IDLE_IN_BUCKET, out / IDLE_IN_BUCKET.name)
+        scenarios = [*scenarios, IDLE_IN_BUCKET]
     for name, workload in WORKLOADS.items():
         records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
         if records or workload is LIGHT:
@@ -50,9 +55,7 @@ def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: 
     undisturbed = {name: Record.read(out / f"undisturbed-{name}") for name in WORKLOADS}
     for scenario in scenarios:
         if scenario.workload is HEAVY:
-            # A bucket's client is part of the idle worker, and the undisturbed run has none.
-            alike = [each for each in scenarios if scenario.in_bucket and each.in_bucket and each.workload is LIGHT]
-            light = min((Record.read(out / each.name) for each in alike), key=_peak, default=undisturbed["light"])
+            light = Record.read(out / IDLE_IN_BUCKET.name) if scenario.in_bucket else undisturbed["light"]
             _note_idle_worker(light, Log(out / scenario.name / "record.jsonl"))
         total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed[LAYOUTS[scenario.layout].job]))
     return total
