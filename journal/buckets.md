@@ -57,7 +57,8 @@ should give 0.5%. Three runs that were to confirm that hit a time limit which wa
 - **An independent review found two waits of the wrong length.** A small shard's upload was repeated through an outage with no new check of ownership, and so replaced a committed shard
   of a run that had been started in the emptied URL. Now the whole save is repeated, as for a large shard. A conditional write would also stop a paused worker, but obstore has none for
   uploads in parts. And an export gave up on its pin after 2 s of throttling, so that its commit was collected. It now waits as long as for a read.
-  The gap between a check of ownership and its request remains. The run's identifier in each shard's name would close it, for deletions too, but changes the stored format.
+  That only narrowed the gap between a check and its request. The run's identifier in each shard's name would close it, but changes the stored format. The generation is in the name already,
+  so a run in a bucket now draws its first from a billion. The price is a long number in its events.
 - **`TokenFiles` left out a folder's subfolders in silence,** since a listing of objects shows no folders. It now looks for them, and refuses them as on a disk.
 - **obstore panics at malformed variables,** such as an endpoint with no scheme or a key with a line break. Those are now checked and named. An endpoint with a bad port
   passed that check and still panicked, so any panic is now a refusal too.

@@ -157,6 +157,20 @@ def test_nothing_is_saved_under_another_runs_url(bucket):
     assert not shards.store.names()
 
 
+def test_a_request_that_was_sent_for_an_earlier_run_at_the_url_does_no_harm(bucket):
+    """Its check of ownership has passed, as if the process had been paused just after that."""
+    old, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    save_step(old, shards, 1)
+    late = old.latest.save
+    for folder in "log", "shards":
+        Bucket(bucket).delete_folder(folder)
+    save_step(start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards(), 1)
+    for request in (lambda: shards.put(late, 0, [b"late"]), lambda: shards.discard(late)):
+        request()
+        with checkpoint.read_saved(bucket) as reader:
+            assert_holds_step(reader)
+
+
 def test_a_save_that_outlasts_an_outage_leaves_alone_a_run_that_has_taken_its_url(bucket, proxy):
     log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
 

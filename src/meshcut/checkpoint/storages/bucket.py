@@ -28,6 +28,13 @@ class BucketLog:
     def __init__(self, folder: Bucket) -> None:
         self._folder = folder
 
+    def first_generation(self) -> int:
+        """Draws a number, so that no shard gets a name that an earlier run at this URL may still write or delete.
+
+        A bucket cannot make a check of ownership and a request one action, and a paused process may wake at any time.
+        """
+        return 1 + secrets.randbelow(10**9)
+
     def create(self, index: int, data: bytes) -> bool:
         with self._reaching():
             return self._folder.replace(entry_name(index), data, None) is not None
