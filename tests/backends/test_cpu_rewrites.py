@@ -222,7 +222,9 @@ def test_bf16_arithmetic_in_f32_rounds_every_value_as_xla_does():
     results = one_device.run(one_device.compile_local(function, arguments), arguments)
     expected = [*jax.jit(function)(*arguments)[:-1], a.astype(np.float32).max(1)]  # JAX's large maxima lose NaNs.
     for got, want in zip(results, expected, strict=True):
-        np.testing.assert_array_equal(got.astype(np.float32), np.asarray(want).astype(np.float32))
+        wide = np.stack([got, want]).astype(np.float32)
+        wide[abs(wide) < np.finfo(np.float32).tiny] = 0  # Which operations flush these depends on JAX's release.
+        np.testing.assert_array_equal(*wide)
 
 
 @pytest.mark.parametrize(
