@@ -58,7 +58,8 @@ should give 0.5%. Three runs that were to confirm that hit a time limit which wa
   of a run that had been started in the emptied URL. Now the whole save is repeated, as for a large shard. A conditional write would also stop a paused worker, but obstore has none for
   uploads in parts. And an export gave up on its pin after 2 s of throttling, so that its commit was collected. It now waits as long as for a read.
   That only narrowed the gap between a check and its request. The run's identifier in each shard's name would close it, but changes the stored format. The generation is in the name already,
-  so a run in a bucket now draws its first from a billion. The price is a long number in its events.
+  so a run in a bucket now starts from the time in milliseconds. The price is a long number in its events. A random start came first, and failed: a late shard of a higher
+  generation looks like a log that has lost entries. A clock that is behind the earlier run's can still cause that refusal, but loses nothing.
 - **`TokenFiles` left out a folder's subfolders in silence,** since a listing of objects shows no folders. It now looks for them, and refuses them as on a disk.
 - **obstore panics at malformed variables,** such as an endpoint with no scheme or a key with a line break. Those are now checked and named. An endpoint with a bad port
   passed that check and still panicked, so any panic is now a refusal too.

@@ -69,6 +69,7 @@ def test_a_damaged_commit_leaves_no_export(tmp_path, write):
 
 
 def test_exporting_and_importing_never_hold_an_array(tmp_path, monkeypatch):
+    monkeypatch.setattr("sys.intern", str)  # pathlib interns names, and the table of those may grow by megabytes.
     monkeypatch.setattr(selection, "WINDOW_BYTES", 1 << 20)
     schema = checkpoint.Schema.of(MESH, [leaf(MESH, "w", (2, 1500, 2000), "float32", "data", None, "model")])
     save_step(start_run(tmp_path, schema), checkpoint.Shards(tmp_path), 1)

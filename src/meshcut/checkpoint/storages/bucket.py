@@ -6,7 +6,7 @@ The log needs only that the store refuses to create an object which exists, so t
 import contextlib
 import functools
 import math
-import secrets
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
@@ -29,11 +29,11 @@ class BucketLog:
         self._folder = folder
 
     def first_generation(self) -> int:
-        """Draws a number, so that no shard gets a name that an earlier run at this URL may still write or delete.
+        """Returns the time in milliseconds, so that no shard gets the name of an earlier run's at this URL.
 
         A bucket cannot make a check of ownership and a request one action, and a paused process may wake at any time.
         """
-        return 1 + secrets.randbelow(10**9)
+        return time.time_ns() // 10**6
 
     def create(self, index: int, data: bytes) -> bool:
         with self._reaching():
