@@ -6,6 +6,7 @@ The log needs only that the store refuses to create an object which exists, so t
 import contextlib
 import functools
 import math
+import secrets
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
