@@ -1206,3 +1206,9 @@ The independent check ran unchanged, with seed 280108, on 19 scenarios with 81 f
 Of the reproductions, all 25 for wrong weights, tokens, code and copies exit with 0, as does the one for 144 machines. So do the older ones, which ran at several commits from
 the last hour of changes, but for five. Two cannot set up their fault, as before. Two need Python 3.12 and were started under 3.11, and `agent_in_another_runs_dir.sh` was left out.
 The six for Slurm's and etcd's newer releases and for moving etcd were not run, and nothing has been done about them. The verdicts in [promises.md](promises.md) have not been brought up to date.
+
+## After fused attention, unchanged leaves and the compacted log
+
+The same check ran unchanged at e6825450, with seed 280209, beside other tests. All 45 promises that it judges held, through 81 faults. The worst abort took 8.8 s, and the worst recovery 27 s.
+It has no bucket. Separate reviews tried buckets and frozen leaves, and each lost a commit: through [a late request of an earlier run](buckets.md), which is mended, and through silent decay of a partner's
+copy of an old file, for which [a window remains](../docs/promises.md). The reproduction for 144 machines and the six for Slurm and etcd exit with 0.

@@ -30,6 +30,7 @@ With `--mesh`, 29 chosen cases agree on six virtual devices.
 The cost is that a ninth batch can end a run that was accepted. It does so with a message, and never with a wrong answer.
 
 `torch.cond` computes both branches. A plain `where` of the results would let a NaN of the other branch into the gradients, so the gradients that leave a branch are selected too. A real `lax.cond` would need the backward pass as a second one, and was not built.
+An independent review found that a branch saw no `p.grad`, because it was shown a gated copy of `p`, so clipping was skipped in silence. A custom `autograd.Function` also went round the gate, and nested branches were refused. All three are mended.
 
 ## Whose rounding is it?
 

@@ -223,7 +223,8 @@ def test_bf16_arithmetic_in_f32_rounds_every_value_as_xla_does():
     expected = [*jax.jit(function)(*arguments)[:-1], a.astype(np.float32).max(1)]  # JAX's large maxima lose NaNs.
     for got, want in zip(results, expected, strict=True):
         wide = np.stack([got, want]).astype(np.float32)
-        wide[abs(wide) < np.finfo(np.float32).tiny] = 0  # Which operations flush these depends on JAX's release.
+        # Which operations flush a subnormal to zero depends on JAX's release.
+        wide[(abs(wide) < np.finfo(np.float32).tiny) & (wide[::-1] == 0)] = 0
         np.testing.assert_array_equal(*wide)
 
 
