@@ -3,8 +3,8 @@
 **The problem.** The decoder at size "small" on 4x2 was slower in bfloat16 than in float32, and reached 22% of the peak. The targets were 70% of the
 peak in float32, and twice the speed of PyTorch's FSDP2 in bfloat16 and with sequences of 2,048.
 
-All times are from eight virtual cores of an AMD Zen 5 whose other cores were busy. Runs of one command differ by up to a quarter, so small gains are
-judged by profiles or by steps that take turns within a run. Three runs on a quiet machine each passed a limit of five minutes and printed nothing, for a reason that we did not find.
+Until the last section, all times are from eight virtual cores of an AMD Zen 5 whose other cores were busy. Runs of one command differ by up to a quarter, so small gains are
+judged by profiles or by steps that take turns within a run.
 
 **The roofline.** One core issues 211 GFLOP/s in float32, 397 in bfloat16 and 853 GOP/s in int8. Eight together reach about 1.6 and 3.0 TFLOP/s, and copy 68 GB/s.
 The model's matmuls are 0.876 TFLOP, so the floors are 0.55 and 0.30 s.
@@ -112,6 +112,48 @@ These are from `benchmarks/builds.py`, for 66007733 and b7d0c097 in turn, with s
 | dropless_moe, again with 20 steps or more | 0.164, 0.202, 0.159 | 0.206, 0.197, 0.164 | 1.20 |
 | unet, a third time, without comparing answers | 0.154, 0.180, 0.176, 0.194 | 0.141, 0.185, 0.153, 0.149 | 0.85 |
 
-This machine cannot resolve 3%, so the target that no example is slower by more is not shown. In profiles, a worker's arithmetic fell from 148 to 131 ms for `unet`, and from 815 to 657 ms
+This machine cannot resolve 3%. In profiles, a worker's arithmetic fell from 148 to 131 ms for `unet`, and from 815 to 657 ms
 for `neural_operator`. We suspected the longer polling of slowing `unet`, but without it the third series took 0.156, 0.200, 0.191 and 0.137 s. `dropless_moe` and `corpus_stats` were not profiled.
 `decoder_unrolled` has no row, because 66007733 stopped at its check of an idle worker's memory.
+
+## On a quiet machine
+
+We measured again on a quiet machine of 32 cores, once at 43de503b and once, on a second such machine, at 0a223cc0. It is an AMD Zen 3 with **no AVX-512 and no bfloat16 instruction**,
+so it shows the fallbacks. Eight of its cores peak at 0.72 to 0.76 TFLOP/s, under half of the Zen 5's. It ran nothing else, but its host has other tenants: 66007733's float32 step ranged from 1.80 to 3.01 s.
+A star marks a run that was side by side with up to three others, each on eight cores of its own. The rest ran alone.
+
+These are single runs of eight steps.
+
+| | Step, s | 66007733, s | PyTorch, s | Speed-up over PyTorch | Share of the peak | Target |
+|---|--:|--:|--:|--:|--:|---|
+| float32, 43de503b* | 2.49 | 2.32 | 4.29 | 1.72 | 47% | **missed** |
+| float32, 0a223cc0 | 2.44 | 3.01 | 4.01 | 1.64 | 50% | **missed** |
+| bfloat16, 0a223cc0* | 2.31 | 2.67; 2.27 on the first machine | 47.6 and 50.1, for two steps | | | no fair test |
+| float32 at 2,048, 43de503b* | 4.78 | 9.58, on the second machine | 8.92 | 1.87 | 58% | **missed** |
+
+PyTorch's bfloat16 step takes twelve times its float32 one on this processor, so that ratio says nothing of Meshcut. The first run of that row was cut off at 150 s, and three earlier ones
+at five minutes, probably for this reason. The row's systems were then run by themselves, as was 66007733, so those losses were not compared.
+
+`benchmarks/builds.py` took 12 steps a run, with `MESHCUT_IDLE_MIB=200`, and the answers agreed. The rows marked (1) are of 43de503b.
+
+| Example | 66007733, s | After, s | Ratio |
+|---|---|---|--:|
+| corpus_stats | 0.114, 0.088, 0.089 | 0.109, 0.128, 0.096 | **1.22** |
+| corpus_stats* (1) | 0.076 | 0.102 | **1.35** |
+| corpus_stats* | 0.095 | 0.131 | **1.38** |
+| decoder | 1.796, 2.075 | 1.964, 1.823 | 0.98 |
+| decoder* | 2.275 | 2.983 | **1.31** |
+| unet* | 0.369, 0.401, 0.357 | 0.402, 0.405, 0.336 | **1.09** |
+| decoder_unrolled* (1) | 1.677 | 1.720 | 1.025 |
+| moe* | 1.309 | 1.304 | 1.00 |
+| dropless_moe* | 0.662, 0.508, 0.551 | 0.613, 0.544, 0.445 | 0.99 |
+| long_context* | 1.162 | 1.107 | 0.95 |
+| state_space* | 0.793 | 0.738 | 0.93 |
+| vit* | 1.281 | 1.185 | 0.93 |
+| recommender* | 0.943 | 0.811 | 0.86 |
+| gqa_lm* (1) | 1.345 | 1.096 | 0.81 |
+| neural_operator* (1) | 1.387 | 0.967 | 0.70 |
+| lstm* | 2.428 | 1.334 | 0.55 |
+
+So the target that no example is over 3% slower is **missed**. `corpus_stats` was slower in four pairs of five, and we have not looked for the cause. `unet`'s ranges overlap, and the decoder's 1.31
+did not repeat alone. That also shows how little a single pair proves, for the gains too.

@@ -1,7 +1,7 @@
 # Large saves on local disks
 
 An independent review found that a commit of 4.3 GB with two copies ran at about 200 MB/s, and that a step of 0.1 s then stalled for up to 5.7 s.
-The targets were 800 MB/s, or 40% of the disk's synced rate, and a longest step of 2.5 times the median. **Neither has been shown.**
+The targets were 800 MB/s, or 40% of the disk's synced rate, and a longest step of 2.5 times the median. **The rate is missed, at 353 to 517 MB/s, and the longest step met its target in one run of three.**
 
 ## The roofline
 
@@ -40,10 +40,20 @@ On a quiet machine of 32 cores, `benchmarks/saves.py large` gave these rates for
 | 440247f0 | cut off at the limit of 130 s; the others took 104 to 130 | 791, 452 | 557, 810 | 1.5, 1.5 |
 
 That job's step took 0.5 s, which flatters the last column. It now has no metric and takes 0.05 s. The snapshot's copy alone then made one step 3 to 4 times
-as long, and once 8. Two changes followed, and have not been timed on a quiet machine:
+as long, and once 8. Two changes followed:
 
 - The snapshot is copied on four threads. One run on three busy cores gave 2.7 times the median.
 - The agent's buffers are in huge pages. We had measured the roofline with those and built without them. Bare writes of 4 MB took 3,400 MB/s with them and 1,570 without.
+
+With both, the benchmark ran alone on [a quiet machine of 32 cores](cpu-step.md#on-a-quiet-machine), where the median step was 0.11 to 0.12 s. Each export was right.
+
+| | the two commits, MB/s | the disk, MB/s | the slower commit's share | longest step over the median | export, MB/s |
+|---|---|--:|--:|--:|--:|
+| 43de503b | 490, 353 | 2,283 | 15% | 2.6 | 429 |
+| 43de503b | 517, 371 | 2,370 | 16% | 1.8 | 477 |
+| 0a223cc0 | 413, 397 | 2,046 | 19% | 3.4 | 325 |
+
+These rates are below 440247f0's, and within 16419c2a's range. But the job differs, this disk was slower, and neither commit ran on this machine, so they show neither a gain nor a loss.
 
 A worker still writes through 512 kB, at about 0.9 GB/s, because its memory bound allows no more. And a shard is copied only once it is written, so the two never overlap.
 

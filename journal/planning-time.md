@@ -108,8 +108,19 @@ CPU seconds without XLA's, in single runs on six busy cores, so the ratios are r
 | Transformers' Llama 8B | 29.8 | 26.4 | 1.000 |
 | T5 | 204 | 122 | 1.012 |
 
-The regret benchmark takes the same CPU time as before, since described links now get more variants. Every target in the table above that
-was missed is probably still missed. We did not measure again on an idle machine.
+The regret benchmark takes the same CPU time as before, since described links now get more variants.
+
+## Against the release
+
+These are seconds from an empty cache on [a quiet machine of 32 cores](cpu-step.md#on-a-quiet-machine). A star marks a run on eight of them, beside three other runs. The rest ran alone, but on a host that was busier.
+
+| | 66007733 | 43de503b* | 0a223cc0 | Target | Largest process before and after, GB |
+|---|--:|--:|--:|--:|--:|
+| decoder, 64x8 | 8.5*, 8.9 | 13.3 | 17.7 | 5, **missed** | 1.1, 1.5 |
+| the same, unrolled | 41.6* | 29.5 | 48.0 | 10, **missed** | 1.4, 1.9 |
+| decoder, 512x8 | 16.4* | 9.7 | 12.6 | 8, **missed** | 2.0, 1.6 |
+
+So the decoder on 64x8 takes 1.6 to 2 times as long to plan as in the release, and longer than on 512x8. We have not profiled that.
 
 ## A mesh of 63x8
 

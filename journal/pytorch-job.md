@@ -72,8 +72,11 @@ Recording one layer and copying it would save most of that, but has to know that
 | 70B, PyTorch | 47,585 s | 30.6 GB | 625 GB | 52 s | 1.8 GB |
 | 70B, JAX | 46,869 s | 27.4 GB | 928 GB | 20 s | 1.4 GB |
 
-The aim for 8B was 30 s, and is missed. The PyTorch plans were timed at a load of about 150, and the twins' at about 40. Imports take 5 to 8 s, and the search builds two plans.
+The PyTorch plans were timed at a load of about 150, and the twins' at about 40. Imports take 5 to 8 s, and the search builds two plans.
 8B's predicted step was 4,885 s before the counter was shared and other changes were merged, so the search does not always find its best plan. The cause was not looked for.
+
+On [a quiet machine of 32 cores](cpu-step.md#on-a-quiet-machine), from an empty cache, 8B took 30.7 s on eight of them beside other runs, and 32.8 s alone, in 1.7 GB. That **misses** the aim of 30 s.
+70B took 51.4 s on eight, in 2.1 GB, which meets its 60 s and 4 GB.
 
 Median steps of `benchmarks/pytorch/decoder.py` and `examples/decoder.py` on 4x2, and of FSDP2 on 8 workers, in three alternating rounds. Each had eight workers on the same four cores:
 
@@ -83,8 +86,17 @@ Median steps of `benchmarks/pytorch/decoder.py` and `examples/decoder.py` on 4x2
 | JAX through Meshcut | 2.64 s | 2.01 s | 2.20 s |
 | FSDP2, float32 | 3.42 s | 3.36 s | 3.01 s |
 
-So it is no slower than its twin, and 1.4 to 1.9 times as fast as FSDP2. The machine's load moved the figures by more than the difference between the twins.
+There it was no slower than its twin, and 1.4 to 1.9 times as fast as FSDP2. The machine's load moved the figures by more than the difference between the twins.
 A cold start took 62 to 65 s against the twin's 24 to 26, and 18 s from the cache.
+
+On eight cores of the quiet machine:
+
+| | PyTorch through Meshcut | JAX through Meshcut | FSDP2 | Over the twin; aim 1.1 | Speed-up; aim 1.7 |
+|---|--:|--:|--:|--:|--:|
+| 0a223cc0, alone | 2.61 s | 2.44 s | 4.01 s | 1.07 | 1.54, **missed** |
+| 43de503b, beside three other runs | 2.96 s | 2.49 s | 4.29 s | 1.19, **missed** | 1.45, **missed** |
+
+The first took 108 s for its 12 steps, with the cold start. The second was stopped at a limit of 80 s, after about three steps.
 
 ## Memory
 
@@ -94,9 +106,11 @@ A cold start took 62 to 65 s against the twin's 24 to 26, and 18 s from the cach
 |---|--:|--:|--:|
 | Only the head is trained | 1.15 GB | 0.74 GB | 0.13 GB |
 | All is trained, under a cap of 1.5 GB | 1.87 GB | 1.17 GB | 0.13 GB |
+| All is trained, under a cap of 1.45 GB, in two runs | 1.92 and 1.93 GB | 1.07 GB | 0.13 GB |
 | All is trained, with no cap | 2.37 GB | 0.80 GB | 0.13 GB |
 
 So loading and exporting stay under a third of the model. Training all of it does not stay under half, because a worker holds its eighth three times: as weights, as gradients and as the snapshot.
+The lower cap, tried on the quiet machine, did not bring it under that aim of 1.83 GB either.
 
 ## Schedules
 

@@ -42,3 +42,19 @@ We expected the processor's cache to decide the size, and threads to help. The c
 Threads lost on two cores, presumably to the interpreter's lock, and were not timed alone on more. The errors agree with the old ones to 14 digits.
 
 Raising `malloc`'s thresholds for the whole process did nothing for compilation: a share of the fuzzer took 19.3 s against 17.8.
+
+## Results
+
+These are single runs of `benchmarks/waits.py`, each alone on [a quiet machine of 32 cores](cpu-step.md#on-a-quiet-machine). The release's starts ran on the second machine and 43de503b's on the first, so small differences mean little.
+
+| seconds | 66007733 | 43de503b | target |
+|---|--:|--:|---|
+| "small" on 4x2, cold | 16.8 | 15.5 | |
+| its first resume | 6.3 | 4.1 | |
+| warm | 4.9 | 4.1 | 3, **missed** |
+| "deep" on 8x8, cold | 44.9 | 69.0 | |
+| its first resume | 21.0 | 17.8 | |
+| warm | 18.6 | 17.5 | 6, **missed** |
+
+"deep" has two workers to a core here. We have not looked for why its cold start is slower.
+Both runs reached our time limit during `check`. By itself, at 0a223cc0, `check` took 64 s, which **misses** its 40. The release's was not timed there.
