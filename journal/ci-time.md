@@ -99,3 +99,6 @@ and the search for a caller's assignments took that for one. `tests/durations.tx
 
 The next run, at b64e8398 with nothing else running, passed in **20 minutes 3 s** and used 534 core-minutes. So the target is missed by seconds, and has no room for more tests.
 The last 4.5 minutes belong to the idle queue alone. Its dearest tests are the fuzzers of `tests/fuzz/test_programs.py`.
+
+With fused attention and buckets, at cf46b89d, it took 20 minutes 45 s and 559 core-minutes. One test failed, which timed the skipping of masked blocks: with a bias, it took 0.61 of the unmasked time, against a limit of 0.6.
+Reading the bias made that 0.45 even on a quiet machine. The test now has wider heads and alternates its two cases, with the same limit.

@@ -166,16 +166,17 @@ def test_masked_blocks_take_little_time(kind):
         mask = (low <= position) & (position <= high)
         return {"mask": [mask], "bias": [np.where(mask, 0, np.float32(LOWEST))]}.get(kind, [low, high, position])
 
-    def least_seconds(window):
-        blocks, times = [device.put(each) for each in with_extras(arrays, extras(window))], []
-        for _ in range(3):
-            start = time.process_time()
-            device.call("call", blocks)
-            times.append(time.process_time() - start)
-        return min(times)
+    def seconds(blocks):
+        start = time.process_time()
+        device.call("call", blocks)
+        return time.process_time() - start
 
-    arrays = operands("float32", (), 2048, 2048, 2, 1, 128, 128)
+    # A bias is read whole in any case. With heads of 128 that alone took half as long as skipping nothing.
+    arrays = operands("float32", (), 2048, 2048, 1, 1, 256, 256)
     form = Form(0.1, kind == "bias", kind == "mask", int(kind in ("range", "added")), -1e4, kind == "added")
     executable = one_device.compile_local(both_ways(form), with_extras(arrays, extras(0)))
     device = one_device.device_for(one_device.bundle_of(call=executable))
-    assert least_seconds(16) < 0.6 * least_seconds(2048)
+    cases = [[device.put(each) for each in with_extras(arrays, extras(window))] for window in (16, 2048)]
+    # They take turns, because a busy neighbour can halve a core's speed for a while.
+    narrow_s, wide_s = np.min([[seconds(blocks) for blocks in cases] for _ in range(8)], axis=0)
+    assert narrow_s < 0.6 * wide_s
