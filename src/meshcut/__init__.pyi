@@ -11,12 +11,17 @@ from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize
 from .api.training import train as train
+from .combining import Max as Max
+from .combining import Mean as Mean
+from .combining import Min as Min
+from .combining import Sum as Sum
 from .errors import BadInput as BadInput
 from .errors import DoesNotFit as DoesNotFit
 from .errors import IgnoredAnnotation as IgnoredAnnotation
 from .errors import MeshcutError as MeshcutError
 from .ir import constrain as constrain
 from .job import Job as Job
+from .job.evaluation import Evaluation as Evaluation
 from .report.plan import Plan as Plan
 from .rules import Factor as Factor
 from .rules import Rule as Rule

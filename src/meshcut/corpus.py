@@ -90,6 +90,12 @@ def recording_sources() -> Iterator[list[Source]]:
         del _recordings[block]
 
 
+def forget_source(source: object) -> None:
+    """Takes a source out of the open recordings, since it is for evaluation. If training calls it, it comes back."""
+    for _, sources in list(_recordings.values()):
+        sources[:] = [each for each in sources if each is not source]
+
+
 def hash_corpora(sources: Iterable[Source]) -> set[int]:
     """Returns the hashes of the sources' corpora. It reads that of a source only once, however often it is given."""
     return {source.hash_corpus() for source in dict.fromkeys(sources)}

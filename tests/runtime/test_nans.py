@@ -47,11 +47,11 @@ def test_a_nan_stops_the_run_and_the_commit_before_it_outlives_later_resumes(tmp
     with train_until(20, tmp_path, "--set", "nan_at=8", "--commit-every", 2, "--keep", 2) as run:
         assert "step 8" in run.refusal(exit_code=1)
         assert nans_of(run) == [(8, "weights")]
-    assert kept_steps(tmp_path) == [4, 6]
+    assert kept_steps(tmp_path) == [6, 7]
     with train_until(20, tmp_path) as run:  # Infinities, placeholders, padding and discarded NaNs stop nothing.
         run.result()
         assert len(nans_of(run)) == 1
-    assert kept_steps(tmp_path) == [save.step for save in checkpoint.Shards(tmp_path).saves()] == [6, 18, 20]
+    assert kept_steps(tmp_path) == [save.step for save in checkpoint.Shards(tmp_path).saves()] == [7, 18, 20]
 
 
 @pytest.mark.processes

@@ -20,15 +20,47 @@ def kept_steps(world: Scripted) -> list[int]:
     return [commit.step for commit in commits]
 
 
-@pytest.mark.parametrize(("nan_at", "kept"), [(20, [10]), (21, [10, 20]), (3, [])])
-def test_a_nan_ends_the_run_after_the_saves_before_it_and_without_any_other(nan_at, kept):
+@pytest.mark.parametrize(("nan_at", "kept"), [(20, [10, 19]), (21, [10, 20]), (3, [2]), (1, [])])
+def test_a_nan_ends_the_run_with_a_commit_of_the_step_before_it_and_no_later_one(nan_at, kept):
     world = Scripted(disk_s=0.05)
     world.nan_changes = {(nan_at, 3): {"w": 1}}
     world.run(10)
     assert reported(world) == [(nan_at, "w")]
-    assert world.events("step")[-1]["step"] == nan_at
+    assert [event["step"] for event in world.events("step")] == list(range(1, nan_at + 1))
+    assert not [event for name in ("abort", "failure", "resume") for event in world.events(name)]
     assert world.commits == kept_steps(world) == kept
     assert f"step {nan_at}" in world.outcome(0).error
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("victim", ["leader", "worker"])
+@pytest.mark.parametrize("delay_s", [0.0, 0.02, 0.1, 0.2, 0.3, 0.4])
+def test_the_last_good_step_is_committed_despite_a_death_while_it_is_replayed(delay_s, victim, copies):
+    world = Scripted(last_step=60, commit_every=10, num_coordinators=2, copies=copies)
+    world.nan_changes = {(18, 2): {"w": 1}}
+
+    def kill() -> None:
+        if not world.events("nan"):
+            (world.coordinator_hosts[0].coordinator if victim == "leader" else world.worker(1)).kill()
+
+    def kill_soon(event: str) -> None:
+        if event == "waiting" and world.commits:
+            world.on_event = None
+            world.operator.later(delay_s, kill)
+
+    world.on_event = kill_soon
+    world.run(40)
+    assert reported(world) == [(18, "w")]
+    assert kept_steps(world) == [10, 17]
+
+
+def test_a_nan_that_does_not_come_back_stops_nothing():
+    world = Scripted(last_step=30)
+    world.nan_changes = {(15, 2): {"w": 1}}
+    world.on_event = lambda event: event == "waiting" and world.commits and world.nan_changes.clear()
+    world.run(20)
+    assert not reported(world)
+    assert world.outcome(0).committed_step == 30
 
 
 def test_only_a_net_gain_in_a_leaf_is_reported_and_only_when_it_begins():

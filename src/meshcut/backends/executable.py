@@ -7,11 +7,19 @@ import ml_dtypes  # noqa: F401  (teaches NumPy the name "bfloat16")
 import msgspec
 import numpy as np
 
+from meshcut.backends.effects import Effect, count_arrays
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
 
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
+SET_PREFIX, LAST_BATCH = "evaluate/", "/last"
+"""The data set "valid" has the function "evaluate/valid", and "evaluate/valid/last" if its last batch is short."""
+
+
+def is_evaluation(function: str) -> bool:
+    """Returns whether a function is the job's `evaluate`, or that of one of its data sets."""
+    return function == "evaluate" or function.startswith(SET_PREFIX)
 
 
 class Leaf(msgspec.Struct, frozen=True):
@@ -130,7 +138,7 @@ class Bundle(msgspec.Struct, frozen=True):
 
         init:      (key data) -> state
         step:      (state..., batch...) -> (state..., metrics...), with the state donated
-        evaluate:  (state..., batch...) -> metrics, if the job has one
+        evaluate:  (state..., batch...) -> metrics, if the job has one, and likewise for each of its data sets
         derive:    (state..., key data, arrays that `init` reads...) -> state, if leaves follow from loaded weights
 
     A plain function becomes a bundle with the single function "call".
@@ -164,6 +172,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The most of the step's time that other shardings of the rewritten step could save, by the planner's model."""
     evaluate_hash: str = ""
     """The hash of the per-device `evaluate`. The other hashes leave it out, because a resumed run may change it."""
+    effects: dict[str, tuple[Effect, ...]] = {}
+    """The prints and checks of each function that has any. Their arrays follow the function's metrics."""
 
     @property
     def has_stand_ins(self) -> bool:
@@ -195,9 +205,23 @@ class Bundle(msgspec.Struct, frozen=True):
     @property
     def batch(self) -> tuple[Leaf, ...]:
         """The leaves of a training batch."""
-        return self.functions["step"].inputs[len(self.state) :]
+        return self.batch_of("step")
+
+    def batch_of(self, function: str) -> tuple[Leaf, ...]:
+        """Returns the inputs of a function that follow the state."""
+        return self.functions[function].inputs[len(self.state) :]
+
+    @property
+    def evaluations(self) -> list[str]:
+        """The names of the functions that evaluate."""
+        return list(filter(is_evaluation, self.functions))
 
     @property
     def metrics(self) -> tuple[Leaf, ...]:
         """The leaves of a step's metrics."""
-        return self.functions["step"].outputs[len(self.state) :]
+        return self.results_of("step")[len(self.state) :]
+
+    def results_of(self, function: str) -> tuple[Leaf, ...]:
+        """Returns the outputs that the user's function returns, without those of its prints and checks."""
+        outputs = self.functions[function].outputs
+        return outputs[: len(outputs) - count_arrays(self.effects.get(function, ()))]

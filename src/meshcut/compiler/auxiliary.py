@@ -7,6 +7,7 @@ shardings, `evaluate` must take it in them, and `derive` must do both.
 from dataclasses import replace
 from functools import partial
 
+from meshcut.backends.executable import is_evaluation
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.planned_function import Candidate, PlannedFunction
 from meshcut.compiler.proposals.attention import rerolled_and_fused
@@ -25,7 +26,7 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
     mesh = step.problem.mesh
     boundary = function.boundary(mesh)
     state = [Constraint(sharding.dims, "the state's sharding") for sharding in step.state_shardings]
-    if name != "evaluate":
+    if not is_evaluation(name):
         boundary = replace(boundary, outputs=state)
     if name != "init":
         boundary = replace(boundary, inputs=[*state, *boundary.inputs[len(state) :]])

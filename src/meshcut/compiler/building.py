@@ -9,7 +9,8 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes
+from meshcut.backends.effects import TEXT_BYTES
+from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes, is_evaluation
 from meshcut.backends.interface import BuildingBackend, HeldBytes
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -34,6 +35,8 @@ SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
+TOTAL_BYTES = 64
+"""What it takes to add up one element of a metric over a data set: totals, weights and temporaries of 64 bits."""
 
 Watcher = Callable[[PlannedFunction, int | None], None]
 _watchers = ContextVar[tuple[Watcher, ...]]("watchers", default=())
@@ -129,11 +132,12 @@ class Builder:
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
-        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
+        effects = {name: each.function.effects for name, each in functions.items() if each.function.effects}
+        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables, bool(effects)))
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
-            evaluate_hash=functions["evaluate"].hash if "evaluate" in functions else "",
+            evaluate_hash="".join(each.hash for name, each in functions.items() if is_evaluation(name)),
             engine=self.engine,
             mesh=mesh,
             target=target,
@@ -150,6 +154,7 @@ class Builder:
             rewrites=rewrites,
             has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),
             cap_bytes=self.cap_bytes,
+            effects=effects,
         )
         return Built(functions, bundle)
 
@@ -195,16 +200,16 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
     return numerics
 
 
-def _held_by_training(executables: Mapping[str, Executable]) -> HeldBytes:
+def _held_by_training(executables: Mapping[str, Executable], has_effects: bool = False) -> HeldBytes:
     """Returns what a worker holds besides a running function: a snapshot, batches made ahead, and metrics."""
     if "step" not in executables:
         return HeldBytes()
     state = executables["init"].outputs
-    batches = [
-        leaf for name in ("step", "evaluate") if name in executables for leaf in executables[name].inputs[len(state) :]
-    ]
-    state_bytes, batch_bytes = (sum(leaf.block_bytes for leaf in leaves) for leaves in (state, batches))
-    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, _metrics_bytes(executables))
+    batches = {name: sum(leaf.block_bytes for leaf in each.inputs[len(state) :]) for name, each in executables.items()}
+    batch_bytes = batches["step"] + max((batches[name] for name in filter(is_evaluation, batches)), default=0)
+    state_bytes = sum(leaf.block_bytes for leaf in state)
+    report_bytes = _metrics_bytes(executables) + TEXT_BYTES * has_effects
+    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, report_bytes)
 
 
 def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
@@ -214,7 +219,10 @@ def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
         return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)
 
     step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
-    return 2 * step + reported_bytes(executables["evaluate"].outputs) if "evaluate" in executables else step
+    if not (outputs := {name: each.outputs for name, each in executables.items() if is_evaluation(name)}):
+        return step
+    single = reported_bytes(outputs.pop("evaluate", ()))
+    return 2 * step + single + TOTAL_BYTES * sum(math.prod(leaf.shape) for each in outputs.values() for leaf in each)
 
 
 def _joined(parts: Iterable[object]) -> str:

@@ -5,13 +5,15 @@ import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from functools import partial, wraps
-from typing import Any
+from typing import Any, Literal
 
 import jax
 import numpy as np
 
+from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
+from meshcut.frontend.effects import drop_effects, lift_effects
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.frontend.jax.annotations import by_prefix, by_rules, of_state, replicated
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
@@ -45,7 +47,7 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
 
         init        (key data)      -> state
         step        (state, batch)  -> (state, metrics)
-        evaluate    (state, batch)  -> metrics               only if the job has one
+        evaluate    (state, batch)  -> metrics               only if the job has one; each data set has its own too
         derive      (state, key data, arrays that `init` reads) -> state
                                                              only if other leaves follow from those that are `loaded`
 
@@ -59,7 +61,7 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
     init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
     state = init.result
     state_leaves = of_state(job, state, use_metadata=not ignore_constraints)
-    functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves)}
+    functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves, effects="ignored")}
 
     batch = _batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
@@ -67,18 +69,39 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
     functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
 
-    evaluate = None
-    if job.evaluate and job.eval_batch:
-        batch = _batch_shapes(job.eval_batch, "eval_batch")
-        evaluate = make_jaxpr(job.evaluate, [state, batch], job.mesh, "evaluate")
+    evaluations = []
+    for name, (function, batch) in _evaluations(job).items():
+        evaluate = make_jaxpr(function, [state, batch], job.mesh, name)
+        evaluations.append(evaluate)
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
-        functions["evaluate"] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
+        functions[name] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
 
     # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.
-    require_one_program(job, step, evaluate)
+    require_one_program(job, step, evaluations)
     if loaded and (derive := _derive(trace_init(job, platform), loaded, functions["init"])):
         functions["derive"] = derive
     return functions
+
+
+def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
+    """Returns each function that evaluates, with the shapes of its batch. A short last batch gets its own."""
+    found = {}
+    if job.evaluate and job.eval_batch:
+        found["evaluate"] = job.evaluate, _batch_shapes(job.eval_batch, "eval_batch")
+    for name, each in job.evaluations.items():
+        with user_code(f'reading the data of the evaluation "{name}"', remedy=""):
+            make, length = each.batches
+        first, last = (_batch_shapes(make, f"{name}'s batch", number) for number in (0, length - 1))
+        found[SET_PREFIX + name] = each.evaluate, first
+        kinds = [{path: (x.dtype, x.ndim) for path, x in named_leaves(one).items()} for one in (first, last)]
+        if kinds[0] != kinds[1]:
+            raise BadInput(
+                f'The last batch of the evaluation "{name}" has {leaf_types(last)}, and the first has '
+                f"{leaf_types(first)}. It may be shorter, but needs the same leaves and dtypes."
+            )
+        if leaf_types(last) != leaf_types(first):
+            found[SET_PREFIX + name + LAST_BATCH] = each.evaluate, last
+    return found
 
 
 def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> TracedFunction | None:
@@ -110,7 +133,7 @@ def trace_function(
     inputs = by_prefix(shapes, in_shardings, "in_shardings")
     constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
     outputs = by_prefix(trace.result, out_shardings, "out_shardings")
-    return simplified(_to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:]))
+    return simplified(_to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:], effects="refused"))
 
 
 def _to_graph(
@@ -121,11 +144,12 @@ def _to_graph(
     outputs: list[AnnotatedLeaf],
     batch: Any = (),
     carried: int = 0,
+    effects: Literal["reported", "ignored", "refused"] = "reported",
 ) -> TracedFunction:
     """Converts a jaxpr, and warns of each request in it that will be ignored.
 
     `batch` is the pytree of the trailing inputs that microbatches divide. `carried` counts the leading outputs that are
-    fed back as inputs.
+    fed back as inputs. `effects` says what becomes of prints and checks.
     """
     ignored: list[str] = []
     settings = function_settings(trace.jaxpr.jaxpr)
@@ -133,13 +157,24 @@ def _to_graph(
         graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
         for param, leaf in zip(graph.params, inputs, strict=True):
             param.name = leaf.name
+        for source in drop_effects(graph) if effects != "reported" else ():
+            if effects == "refused":
+                raise BadInput(
+                    f"{source} calls back into Python to print or to check, which only a job's step and its "
+                    "evaluations can do.\nReturn the value, and look at it in the caller."
+                )
+            ignored.append(f"{source} prints or checks a value, which is left out of {trace.name}.")
+        lifted = lift_effects(graph)
+        arrays = [jax.ShapeDtypeStruct(*each.type) for each in graph.results[len(outputs) :]]
+        outputs = outputs + replicated({"(effects)": arrays})
         hashed = _fingerprint(graph, settings)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:
         warnings.warn(message, IgnoredAnnotation, stacklevel=1)
     logger.debug("The graph of %s has %d operations", trace.name, sum(1 for _ in graph.walk()))
     trailing = tuple(range(len(inputs) - len(jax.tree.leaves(batch)), len(inputs)))
-    return TracedFunction(graph, hashed, inputs, outputs, trace.result, carried, messages, trailing, settings)
+    described = trace.result, carried, messages, trailing, settings
+    return TracedFunction(graph, hashed, inputs, outputs, *described, effects=lifted)
 
 
 def simplified(function: TracedFunction) -> TracedFunction:
@@ -156,17 +191,17 @@ def _fingerprint(graph: Region, settings: Settings) -> Fingerprint:
     return fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
 
 
-def _batch_shapes(make_batch: Callable[[int], Any], name: str) -> Any:
-    """Makes batch 0, and returns it as a pytree of `ShapeDtypeStruct`s."""
-    with user_code(f"calling {name}(0)"):
-        batch = make_batch(0)
+def _batch_shapes(make_batch: Callable[[int], Any], name: str, number: int = 0) -> Any:
+    """Makes a batch, and returns it as a pytree of `ShapeDtypeStruct`s."""
+    with user_code(f"calling {name}({number})"):
+        batch = make_batch(number)
     for path, leaf in named_leaves(batch).items():
         dtype = leaf.dtype if hasattr(leaf, "dtype") else np.asarray(leaf).dtype
         # These kinds are objects, bytes, text, dates and durations.
         if isinstance(dtype, np.dtype) and (dtype.kind in "OSUMm" or not dtype.isnative):
             found = f"an array of {dtype}" if hasattr(leaf, "dtype") else f"a {type(leaf).__name__}"
             raise BadInput(
-                f'{name}(0) has {found} at "{path}". A batch may hold only arrays and numbers in JAX\'s types.'
+                f'{name}({number}) has {found} at "{path}". A batch may hold only arrays and numbers in JAX\'s types.'
             )
     return jax.tree.map(shape_of, batch)
 

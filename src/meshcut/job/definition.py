@@ -10,6 +10,7 @@ import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.job.evaluation import Evaluation
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -75,6 +76,8 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    evaluations: Mapping[str, Evaluation] = field(default_factory=dict)
+    """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -88,8 +91,13 @@ class Job:
                 raise BadInput(f"The job's `{name}` is {value!r}. Give {wanted}, or None.")
         if not isinstance(self.logical_axis_rules, Mapping) and not all(map(_is_pair, self.logical_axis_rules)):
             raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
+        require_evaluations(self.evaluations)
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
+
+    def batch_of_set(self, name: str, number: int) -> Any:
+        """Makes a batch of one of the `evaluations`."""
+        return self.evaluations[name].batches.batch(number)
 
     @staticmethod
     def like(source: Any, mesh: Mapping[str, int]) -> "Job":
@@ -103,6 +111,15 @@ class Job:
             name: value for name, value in given.items() if value is not None or name in _REQUIRED
         }
         return Job(dict(mesh), **optional)
+
+
+def require_evaluations(given: Any) -> None:
+    """Raises BadInput unless this can be a job's `evaluations`."""
+    if not (isinstance(given, Mapping) and all(isinstance(each, Evaluation) for each in given.values())):
+        raise BadInput('Write the job\'s `evaluations` like {"valid": meshcut.Evaluation(evaluate, batches)}.')
+    for name in given:
+        if not (isinstance(name, str) and name and "/" not in name):
+            raise BadInput(f'The job has an evaluation named {name!r}. Use a word with no slash, such as "valid".')
 
 
 def _is_pair(rule: Any) -> bool:

@@ -50,6 +50,8 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return None
         case "eval":
             return f"step {event['step']}  evaluation: {describe_metrics(scalars(event['metrics']))}"
+        case "print":
+            return f"step {event['step']}  {event['text']}"
         case "failure":
             return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
         case "nan":

@@ -24,7 +24,7 @@ from meshcut.api.checking import rounding
 from meshcut.api.checking.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.checking.reference import Reference
 from meshcut.api.checking.variants import with_float32_sums
-from meshcut.backends.executable import Leaf
+from meshcut.backends.executable import LAST_BATCH, SET_PREFIX, Leaf, is_evaluation
 from meshcut.compiler import Compiled
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.jaxprs import type_of
@@ -67,6 +67,8 @@ class Lockstep:
             name: partial(_derive, compiled.functions[name].function.graph) if name == "derive" else getattr(job, name)
             for name in bundle.functions
         }
+        for name, each in job.evaluations.items():
+            functions |= dict.fromkeys((SET_PREFIX + name, SET_PREFIX + name + LAST_BATCH), each.evaluate)
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
@@ -90,6 +92,11 @@ class Lockstep:
             if job.evaluate and job.eval_batch:
                 batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
                 comparisons += compare("evaluate", "evaluate", state, batch)[1]
+            for name, each in job.evaluations.items():
+                ends = {SET_PREFIX + name: 0, SET_PREFIX + name + LAST_BATCH: each.batches.length - 1}
+                for function in filter(bundle.functions.__contains__, ends):
+                    batch = _batch(each.batches.batch, ends[function], bundle.batch_of(function))
+                    comparisons += compare(function, function, state, batch)[1]
         return comparisons
 
     def _load_weights(self, on_mesh: MeshCall, start: Start, state: Any, seed: int) -> tuple[Any, list[Comparison]]:
@@ -128,7 +135,7 @@ class Lockstep:
         logger.debug("Comparing %s", stage)
         arguments, result = reference
         dtypes = self._references[function].float_dtypes(*arguments)
-        got = on_mesh(_arrays(arguments), function)
+        got = on_mesh(_arrays(arguments), function)[: len(self._bundle.results_of(function))]
         wanted, before = _arrays(result), self._state_before(function, arguments)
         expected = [
             Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)
@@ -167,15 +174,15 @@ class Lockstep:
                 yield _Run(moved, self._references[function](*moved))
 
     def _names(self, function: str) -> list[str]:
-        outputs = self._bundle.functions[function].outputs
-        in_state = 0 if function == "evaluate" else len(self._bundle.state)
+        outputs = self._bundle.results_of(function)
+        in_state = 0 if is_evaluation(function) else len(self._bundle.state)
         metrics = [f"metrics/{leaf.name}".rstrip("/") for leaf in outputs[in_state:]]
         return [leaf.name or "state" for leaf in outputs[:in_state]] + metrics
 
     def _state_before(self, function: str, arguments: Sequence[Any]) -> list[np.ndarray | None]:
         """Returns for each of the function's outputs the array that it updates, or None."""
         state = _arrays(arguments[0]) if function == "step" else []
-        return [*state, *[None] * (len(self._bundle.functions[function].outputs) - len(state))]
+        return [*state, *[None] * (len(self._bundle.results_of(function)) - len(state))]
 
 
 def _derive(graph: Region, state: Any, key: jax.Array, reads: list[Any]) -> Any:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import jax
 import jax.numpy as jnp
 
+from meshcut.frontend.effects import drop_effects
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.frontend.jax.jaxprs import make_jaxpr
 from meshcut.frontend.jax.placement import ConstraintPolicy
@@ -55,6 +56,7 @@ def trace_init(job: Job, platform: str = "cpu") -> InitGraph:
     settings = function_settings(trace.jaxpr.jaxpr)
     with own_settings(settings):
         region = import_jaxpr(trace.jaxpr, decomposition_for, platform, constraints=ConstraintPolicy(ignore_all=True))
+        drop_effects(region)
     names = named_leaves(trace.result[0])
     labels = [f"{name} (read {number})" for number, (_, name) in enumerate(places)]
     leaves = dict(zip(names, region.results, strict=False))

@@ -7,6 +7,7 @@ have few cases to handle:
 - So is a `shard_map` on one device, whose collectives become plain operations.
 - `scan`, `while` and `cond` become the typed operations of ir/control_flow.py.
 - Every way to ask for a sharding becomes a `Constrain`, unless placement.py finds that it means nothing.
+- Prints and checks become `EffectOp`s, which frontend/effects.py turns into results.
 - Primitives that return their operand unchanged are dropped.
 - A primitive that has a decomposition is replaced by the simpler operations that it decomposes into.
 """
@@ -21,6 +22,7 @@ from jax.extend.core import ClosedJaxpr, Jaxpr, jaxprs_in_params
 
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.batched_while import with_scalar_test
+from meshcut.frontend.jax.callbacks import Inline, read_checks, read_error_if, read_print
 from meshcut.frontend.jax.constants import ConstantFolder
 from meshcut.frontend.jax.manual_axes import on_one_device, require_one_device
 from meshcut.frontend.jax.placement import ConstraintPolicy, ignored_request, platform_branch
@@ -70,7 +72,7 @@ IDENTITIES = {
 }
 """Primitives that return their operands unchanged."""
 
-HOST_CALLBACKS = {"debug_callback", "debug_print", "io_callback", "pure_callback", "buffer_callback"}
+HOST_CALLBACKS = {"debug_callback", "io_callback", "pure_callback", "buffer_callback"}
 """Primitives that run Python on the host, which workers cannot do."""
 
 SIMPLER_IF_CONSTANT = {"dynamic_slice", "dynamic_update_slice", "while", "cond"}
@@ -245,6 +247,8 @@ class _Importer:
     def add_cond(self, op: Op) -> list[Value]:
         """Adds a conditional, or just inlines one branch if the choice is known at compile time."""
         index, branches = op.operands[0], op.params["branches"]
+        if guarding := read_error_if(op, self.inliner(op.source)):
+            return self.emit(guarding(self.inline(branches[0], op.operands[1:], op.source)))
         if index.constant is not None:
             chosen = min(max(int(index.constant), 0), len(branches) - 1)
             return self.inline(branches[chosen], op.operands[1:], op.source)
@@ -254,6 +258,17 @@ class _Importer:
             )
         regions = (self.region(branch, op.source, op.operands[1:]) for branch in branches)
         return self.emit(Cond(op.operands, op.results, source=op.source, regions=tuple(regions)))
+
+    def inliner(self, source: Source) -> Inline:
+        return lambda function, operands: self.inline(jaxpr_of(function, operands), operands, source)
+
+    def add_print(self, op: Op) -> list[Value]:
+        return self.emit(read_print(op, self.inliner(op.source)))
+
+    def add_checks(self, op: Op) -> list[Value]:
+        for check in read_checks(op, self.inliner(op.source)):
+            self.emit(check)
+        return []
 
     def add_platform_index(self, op: Op) -> list[Value]:
         """Replaces the branch index of a `lax.platform_dependent` with a constant."""
@@ -272,6 +287,8 @@ STRUCTURED: dict[str, Callable[[_Importer, Op], list[Value]]] = {
     "shard_map": _Importer.add_shard_map,
     "remat2": _Importer.add_checkpoint,
     "optimization_barrier": _Importer.add_optimization_barrier,
+    "debug_print": _Importer.add_print,
+    "check": _Importer.add_checks,
     "platform_index": _Importer.add_platform_index,
     "device_put": _Importer.add_device_put,
 }
@@ -282,7 +299,7 @@ def _refuse_if_unsupported(op: Op) -> None:
     if op.name in HOST_CALLBACKS:
         raise BadInput(
             f"{op.source} calls back into Python ({op.name}), but workers run only compiled code.\n"
-            "Return the value as a metric, or do this work in the job's batch function."
+            "Return the value as a metric, print it with jax.debug.print, or do this work in the job's batch function."
         )
     if _draws_from_hidden_state(op.name, op.params):
         raise BadInput(

@@ -11,13 +11,14 @@ So the step is traced for each signature that it can meet, and the job is refuse
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
 import jax
 
+from meshcut.backends.executable import SET_PREFIX
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.equivalence import ValueNumbering
 from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
@@ -65,7 +66,7 @@ class Retracer:
         return ValueNumbering(self._compiled.jaxpr)
 
 
-def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) -> list[Any]:
+def require_one_program(job: Job, step: Trace, evaluations: Sequence[Trace] = ()) -> list[Any]:
     """Raises BadInput if what the step does to the state's signature would change `step` or `evaluate`.
 
     The traces are for the initial state and batch 0. Returns every signature that the state takes, the initial first.
@@ -73,7 +74,7 @@ def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) ->
     initial, batch = step.arguments
     states = [initial]
     Retracer(job, step).follow_state(step.result[0], batch, states)
-    if evaluate:
+    for evaluate in evaluations:
         retracer, eval_batch = Retracer(job, evaluate), evaluate.arguments[1]
         for state in states[1:]:
             retracer.require_same_program(state, eval_batch, "step changes the state", describe_change(initial, state))
@@ -146,4 +147,5 @@ class _CheckedBatches:
 
 
 def _trace(job: Job, name: str, state: Any, batch: Any) -> Trace:
-    return make_jaxpr(getattr(job, name), [state, batch], job.mesh, name)
+    function = job.evaluations[name.split("/")[1]].evaluate if name.startswith(SET_PREFIX) else getattr(job, name)
+    return make_jaxpr(function, [state, batch], job.mesh, name)

@@ -129,6 +129,10 @@ class Batches:
         return map_leaves(lambda name, leaf: convert(name, leaf) if name in self.arrays else leaf, self.first)
 
 
+Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]
+"""The user's function and the batches of each evaluation, by the name under which it is compiled."""
+
+
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
     """Returns what the program depends on: the dtype of each array, and everything else as it is."""
     return {name: dtype_in_step(leaf) if isinstance(leaf, ARRAYS) else leaf for name, leaf in leaves.items()}

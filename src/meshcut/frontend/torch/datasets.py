@@ -3,6 +3,8 @@
 import contextlib
 import random
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
+from functools import lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -13,6 +15,7 @@ from meshcut.data import Examples, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import ARRAYS, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of
+from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.user_code import user_code
 
 _HASHED_EXAMPLES = 64
@@ -33,6 +36,30 @@ def as_batch_function(source: Any, batch_size: int | None, shuffle: bool, name: 
         raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
     with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
         return _Batches(source, batch_size, shuffle)
+
+
+def one_pass(given: Evaluation, name: str) -> Pass:
+    """Returns the batches of an evaluation, whose data may also be a map-style dataset or a `DataLoader` over one."""
+    data = given.data
+    is_loader = isinstance(data, torch.utils.data.DataLoader) and data.batch_size
+    if is_loader and not isinstance(data.dataset, torch.utils.data.IterableDataset):
+        return Pass(partial(_batch_of_loader, data), min(len(data), given.count or len(data)))
+    if given.batch_size and not (callable(data) or isinstance(data, (Mapping, tuple, *ARRAYS))):
+        given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
+    return given.batches
+
+
+def _batch_of_loader(loader: Any, number: int) -> Any:
+    """Returns what a `DataLoader` yields if it takes its sampler's examples in their order."""
+    with _seeded(number):
+        indices = _indices_of(loader)[number * loader.batch_size : (number + 1) * loader.batch_size]
+        return loader.collate_fn([loader.dataset[index] for index in indices])
+
+
+@lru_cache(maxsize=16)
+def _indices_of(loader: Any) -> list[int]:
+    with _seeded(0):
+        return sorted(loader.sampler)
 
 
 class _Batches(Examples):

@@ -14,7 +14,7 @@ import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
 from meshcut.frontend.torch.adoption import preserved
-from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
+from meshcut.frontend.torch.batches import Batches, Evaluations, dtype_in_step, leaves_of
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.program import Program, evaluation_key, step_key
 from meshcut.frontend.torch.replay import Replay
@@ -30,12 +30,12 @@ would not count as rounding noise. The reference therefore computes them in floa
 
 
 @contextlib.contextmanager
-def eager_run(code: Code, program: Program, batches: Batches, eval_batches: Batches | None) -> Iterator["EagerRun"]:
+def eager_run(code: Code, program: Program, batches: Batches, evaluations: Evaluations) -> Iterator["EagerRun"]:
     """Makes the real model, and yields its run. Afterwards the user's variables are as they were."""
     with code.undone(), preserved(program.adopted), torch.random.fork_rng([]), torch.compiler.set_stance("force_eager"):
         with devices.as_on_gpu():
             session = Session(code)
-        yield EagerRun(session, program.dtypes, {"step": batches, "evaluate": eval_batches or batches})
+        yield EagerRun(session, program.dtypes, batches, evaluations)
 
 
 class EagerRun:
@@ -43,8 +43,8 @@ class EagerRun:
 
     name = "eager PyTorch"
 
-    def __init__(self, session: Session, dtypes: Mapping[str, Any], batches: Mapping[str, Batches]) -> None:
-        self._session, self._dtypes, self._batches = session, dtypes, batches
+    def __init__(self, session: Session, dtypes: Mapping[str, Any], batches: Batches, evaluations: Evaluations) -> None:
+        self._session, self._dtypes, self._batches, self._evaluations = session, dtypes, batches, evaluations
         self._scheduler = session.code.schedule(session.optimizer) if session.code.schedule else None
 
     def __call__(self, function: str, state: Any, batch: Any) -> dict[str, Any]:
@@ -56,10 +56,11 @@ class EagerRun:
             value = tensor_of(wide.join(name, self._dtypes[name], state))
             if not torch.equal(tensor, value):  # An expanded tensor could not be written.
                 tensor.data.copy_(value)
-        batch = self._batches[function].assemble(convert)
+        evaluate, batches = self._evaluations.get(function, (None, self._batches))
+        batch = batches.assemble(convert)
         self._session.restart_generators(self._session.snapshot())
         with devices.as_on_gpu(), _SameDraws(step_key(state) if function == "step" else evaluation_key(state)):
-            returned = getattr(self._session, function)(batch)
+            returned = self._session.evaluate(evaluate, batch) if evaluate else self._session.step(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
         if function == "step":
             results |= self._tensors()

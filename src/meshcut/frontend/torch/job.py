@@ -8,9 +8,10 @@ import jax
 import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
+from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import Batches
-from meshcut.frontend.torch.datasets import as_batch_function
+from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import eager_run
 from meshcut.frontend.torch.folder import describe_folder
 from meshcut.frontend.torch.program import Program
@@ -19,6 +20,8 @@ from meshcut.frontend.torch.schedule import Schedule
 from meshcut.frontend.torch.session import Code
 from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
+from meshcut.job.definition import require_evaluations
+from meshcut.job.evaluation import Evaluation
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 
@@ -34,6 +37,7 @@ def job(
     shuffle: bool = False,
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,
+    evaluations: Mapping[str, Evaluation] | None = None,
     tokenizer: Any = None,
     batch_rules: Mapping[str, PartitionSpec] | None = None,
     **options: Any,
@@ -56,6 +60,7 @@ def job(
         shuffle: Whether each pass over a dataset has a new order.
         evaluate: Takes the model and a batch, and returns metrics. It runs in eval mode, without gradients.
         eval_batch: The same as `batch`, for `evaluate`.
+        evaluations: Evaluations over whole data sets, by name. Their functions are like `evaluate`.
         tokenizer: What an export includes, in place of the tokenizer that was published with the model.
         batch_rules: Shardings for the batch's leaves, as in `meshcut.Job`.
         options: Other fields of `meshcut.Job`, such as `state_rules` and `memory_per_device`.
@@ -67,7 +72,10 @@ def job(
     eval_batches = None
     if eval_batch is not None:
         eval_batches = Batches(as_batch_function(eval_batch, batch_size, False, "eval_batch"), "eval_batch")
-    it = _Translation(Code(make, step, schedule, evaluate), batches, eval_batches if evaluate else None, tokenizer)
+    it = _Translation(Code(make, step, schedule, evaluate), batches, tokenizer)
+    if evaluate and eval_batches:
+        it.evaluations["evaluate"] = evaluate, eval_batches
+    require_evaluations(evaluations or {})
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     return Job(
@@ -76,27 +84,47 @@ def job(
         init_reading=lambda key, read: it.program.init(key, read),
         batch=it.batch,
         step=lambda state, batch: it.program.step(state, batch),
-        evaluate=(lambda state, batch: it.program.evaluate(state, batch)) if evaluate else None,
+        evaluate=(lambda state, batch: it.program.evaluate("evaluate", state, batch)) if evaluate else None,
         eval_batch=eval_batches,
+        evaluations={name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()},
         batch_rules=batch_rules or {},
-        original=lambda: eager_run(it.code, it.program, batches, eval_batches),
+        original=lambda: eager_run(it.code, it.program, batches, it.evaluations),
         model_folder=it.model_folder,
         **options,
     )
 
 
+def _shapes(arrays: Mapping[str, Any]) -> str:
+    return str(sorted((name, tuple(getattr(array, "shape", ()))) for name, array in arrays.items()))
+
+
 class _Translation:
     """Records the user's code when it is first needed. A batch loader needs only `make`, and that for a schedule."""
 
-    def __init__(self, code: Code, batches: Batches, eval_batches: Batches | None, tokenizer: Any) -> None:
-        self.code, self._batches, self._eval_batches, self._tokenizer = code, batches, eval_batches, tokenizer
+    def __init__(self, code: Code, batches: Batches, tokenizer: Any) -> None:
+        self.code, self._batches, self._tokenizer = code, batches, tokenizer
+        self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
+
+    def add_evaluation(self, name: str, given: Evaluation) -> Evaluation:
+        """Returns an evaluation of the model as one of the state. Its last batch gets its own recording if need be."""
+        make, length = one_pass(given, name)
+        first, last = Batches(make, f"{name}'s batch"), Batches(lambda _: make(length - 1), f"{name}'s last batch")
+        functions: dict[str, str] = {}
+        for function, batches in ((SET_PREFIX + name, first), (SET_PREFIX + name + LAST_BATCH, last)):
+            if functions.setdefault(_shapes(batches.arrays), function) == function:
+                self.evaluations[function] = given.evaluate, batches
+
+        def evaluate(state: Any, batch: Any) -> Any:
+            return self.program.evaluate(functions[_shapes(batch)], state, batch)
+
+        return Evaluation(evaluate, first, count=length)
 
     @cached_property
     def program(self) -> Program:
-        for batches in filter(None, (self._batches, self._eval_batches)):
+        for batches in (self._batches, *(each for _, each in self.evaluations.values())):
             batches.prepare()
         with jax.core.eval_context(), without_garbage_collection():
-            return Program(self.code, self._batches, self._eval_batches)
+            return Program(self.code, self._batches, self.evaluations)
 
     @cached_property
     def _schedule(self) -> Schedule | None:

@@ -13,10 +13,11 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.batches import Batches, Evaluations
 from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import stored_behind
+from meshcut.frontend.torch.prints import PRINTED, emit_prints
 from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, recording
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit
 from meshcut.frontend.torch.refusals import Untraceable
@@ -35,7 +36,7 @@ _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as 
 class Program:
     """A PyTorch job's functions, as pure functions of JAX arrays."""
 
-    def __init__(self, code: Code, batches: Batches, eval_batches: Batches | None) -> None:
+    def __init__(self, code: Code, batches: Batches, evaluations: Evaluations) -> None:
         changing = Changing()
         while True:
             with recording(code, changing) as recorder:
@@ -45,7 +46,8 @@ class Program:
                     if self._merged.selects:  # The steps differ, and a third shows whether that is all.
                         _require_same(later, recorder.later_step(batches))
                     recorder.require_batches_apart(batches)
-                    self._evaluated = recorder.evaluate(eval_batches) if eval_batches else Recorded({})
+                    self._evaluated = {name: recorder.evaluate(*each) for name, each in evaluations.items()}
+                    self._prints = later.prints
                     break
         self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
         self.adopted = recorder.adopted
@@ -67,7 +69,8 @@ class Program:
         results, reached = self._merged.results, set[Call]()
         kept = {name for name in self._leaves.values() if name.startswith(_ALWAYS_KEPT)} | recorder.always_kept
         new = kept | (results.keys() - set(self._leaves.values()))
-        waiting = [*self._evaluated.values, *(results[name] for name in new if name in results)]
+        waiting = [value for each in self._evaluated.values() for value in each.values]
+        waiting += [results[name] for name in new if name in results]
         while calls := calls_behind(waiting, reached.__contains__):
             reached.update(calls)
             new = {self._leaves[call] for call in calls if call in self._leaves}
@@ -78,7 +81,7 @@ class Program:
         for call, shared in shared_leaves(self._leaves, self._initial, results).items():
             self._results[shared] = self._results.pop(self._leaves[call])
             self._leaves[call] = shared
-        metrics = [value for name, value in results.items() if name.startswith(_METRIC)]
+        metrics = [x for name, x in results.items() if name.startswith(_METRIC) and PRINTED not in name]
         self._checks = [name for name in results if name.startswith("checks/")]
         self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
 
@@ -112,6 +115,7 @@ class Program:
         """Takes one step, whether or not it is the first."""
         results = self._emit(self._results, state, batch, step_key(state))
         metrics = {name.removeprefix(_METRIC): results.pop(name) for name in list(results) if name.startswith(_METRIC)}
+        emit_prints(self._prints, metrics)
         narrow = _narrowed(metrics)
         if _TOO_LARGE in self._checks:
             with jax.enable_x64():
@@ -120,11 +124,14 @@ class Program:
         checks = {name: jnp.where(results.pop(name), state[name], np.float32("nan")) for name in self._checks}
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
 
-    def evaluate(self, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
+    def evaluate(self, name: str, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
         """Returns the metrics of an evaluation. They are all spoilt if one of its checks fails."""
-        results = self._emit(dict(enumerate(self._evaluated.values)), state, batch, evaluation_key(state))
-        arrays, count = list(results.values()), len(self._evaluated.metrics)
-        metrics = _narrowed(dict(zip(self._evaluated.metrics, arrays[:count], strict=True)))
+        recorded = self._evaluated[name]
+        results = self._emit(dict(enumerate(recorded.values)), state, batch, evaluation_key(state))
+        arrays, count = list(results.values()), len(recorded.metrics)
+        metrics = dict(zip(recorded.metrics, arrays[:count], strict=True))
+        emit_prints(recorded.prints, metrics)
+        metrics = _narrowed(metrics)
         is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
         return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in metrics.items()}
 

@@ -7,7 +7,7 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache, reduce
 from numbers import Integral, Real
@@ -27,6 +27,7 @@ from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.heap import Change, Place
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.prints import Print, recording_prints
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
@@ -55,6 +56,7 @@ class Recorded:
     metrics: dict[str, Value] = field(default_factory=dict)
     checks: dict[str, list[Value]] = field(default_factory=dict)
     """The booleans that are false if eager PyTorch would raise an error, by its message."""
+    prints: list[Print] = field(default_factory=list)
 
     @property
     def values(self) -> list[Value]:
@@ -206,7 +208,8 @@ class Recorder:
 
     def step(self, batches: Batches) -> Recorded:
         """Records the next step."""
-        metrics = self._metrics(self._run_step(batches), "step")
+        with recording_prints(self._replay.value) as (prints, printed):
+            metrics = self._metrics(self._run_step(batches), "step") | printed
         self._snapshot = self.session.snapshot()
         for place, kind in self._changing.numbers.values():
             if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
@@ -214,7 +217,7 @@ class Recorder:
         if self._changing.numbers:
             self._snapshot = self.session.snapshot()
         self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
-        self._latest = self._finished(Recorded(self._read_state(), metrics, self._checks()))
+        self._latest = self._finished(Recorded(self._read_state(), metrics, self._checks(), prints))
         return self._latest
 
     def later_step(self, batches: Batches) -> Recorded | None:
@@ -236,13 +239,13 @@ class Recorder:
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
         return recorded
 
-    def evaluate(self, batches: Batches) -> Recorded:
-        """Records the evaluation. Nothing else can be recorded after it."""
+    def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches) -> Recorded:
+        """Records an evaluation. No step can be recorded after it."""
         batch = self._begin(batches)
-        with tracing_python_math(self._snapshot):
-            metrics = self._metrics(self.session.evaluate(batch), "evaluate")
+        with tracing_python_math(self._snapshot), recording_prints(self._replay.value) as (prints, printed):
+            metrics = self._metrics(self.session.evaluate(function, batch), "evaluate") | printed
         self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
-        return self._finished(Recorded({}, metrics, self._checks()))
+        return self._finished(Recorded({}, metrics, self._checks(), prints))
 
     def require_batches_apart(self, batches: Batches) -> None:
         """Refuses a batch function that tells the step something through a variable, and not through the batch."""
@@ -251,6 +254,8 @@ class Recorder:
 
     def results(self, first: Recorded, later: Recorded) -> tuple[dict[str, Value], dict[str, Value]]:
         """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
+        if [each.fmt for each in first.prints] != [each.fmt for each in later.prints]:
+            raise BadInput("The first step calls jax.debug.print with other texts than later ones. Keep them the same.")
         shapes = [{name: value.shape for name, value in each.metrics.items()} for each in (first, later)]
         if odd := sorted(shapes[0].items() ^ shapes[1].items()):
             raise BadInput(

@@ -9,12 +9,14 @@ import contextlib
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Future
+from functools import partial
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from meshcut import places, rpc
+from meshcut.backends.executable import SET_PREFIX
 from meshcut.corpus import hash_corpora, recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
@@ -29,7 +31,7 @@ BATCH_TIMEOUT_S = 24 * 3600.0
 
 
 class Request(msgspec.Struct):
-    """Asks for the result of "batch" or "eval_batch" for a step, or for the hashes of the "corpora"."""
+    """Asks for the result of "batch", "eval_batch" or a data set for a step, or for the hashes of the "corpora"."""
 
     function: str
     step: int
@@ -59,6 +61,10 @@ class RemoteJob:
     def eval_batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches an evaluation batch."""
         return self._fetch(Request("eval_batch", step))
+
+    def batch_of_set(self, name: str, number: int) -> dict[str, np.ndarray]:
+        """Fetches a batch of a named data set."""
+        return self._fetch(Request(SET_PREFIX + name, number))
 
     def hash_corpora(self) -> set[int]:
         """Fetches the hashes of the sources that `batch(0)` calls."""
@@ -119,6 +125,8 @@ def _hash_corpora(job: Job) -> Reply:
 
 def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
+    if request.function.startswith(SET_PREFIX):
+        make = partial(job.batch_of_set, request.function.removeprefix(SET_PREFIX))
     placing = contextlib.nullcontext() if request.offsets is None else places.placing(request.offsets)
     try:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:

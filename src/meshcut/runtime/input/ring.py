@@ -39,12 +39,35 @@ def eval_leaves(bundle: Bundle) -> tuple[Leaf, ...]:
     return bundle.functions["evaluate"].inputs[len(bundle.state) :] if "evaluate" in bundle.functions else ()
 
 
-class _StoredBlock(NamedTuple):
-    leaf: Leaf
-    rank: int
-    """One of the ranks that hold this block."""
-    offset: int
-    """Its position from the start of an entry, in bytes."""
+class BlockLayout:
+    """The places of the distinct blocks that some ranks need of one batch."""
+
+    def __init__(self, leaves: Sequence[Leaf], ranks: Sequence[int]) -> None:
+        self.size_bytes = 0
+        self._distinct: list[tuple[Leaf, int, int]] = []
+        """Each block's leaf, one of the ranks that hold it, and its offset."""
+        self._of_rank: dict[int, list[tuple[Leaf, int]]] = {rank: [] for rank in ranks}
+        for leaf in leaves:
+            offsets: dict[Box, int] = {}
+            for rank in ranks:
+                if (box := leaf.sharding.box(leaf.shape, rank)) not in offsets:
+                    offsets[box] = self.size_bytes
+                    self._distinct.append((leaf, rank, self.size_bytes))
+                    self.size_bytes += leaf.block_bytes
+                self._of_rank[rank].append((leaf, offsets[box]))
+
+    def write(self, file: int, start: int, arrays: Mapping[str, Any]) -> None:
+        """Copies the blocks of a batch, which is given as whole arrays by leaf name."""
+        for leaf, rank, offset in self._distinct:
+            write_block(file, start + offset, block_of(arrays[leaf.name], leaf, rank))
+
+    def read(self, file: int, start: int, rank: int) -> list[np.ndarray]:
+        """Returns one rank's blocks, in the order of the leaves."""
+        arrays = []
+        for leaf, offset in self._of_rank[rank]:
+            arrays.append(np.empty(leaf.block_shape, leaf.dtype))
+            read_block(file, start + offset, arrays[-1])
+        return arrays
 
 
 class BatchRing:
@@ -54,48 +77,38 @@ class BatchRing:
         self.ranks = tuple(ranks)
         self._file = file
         self._depth = batches_ahead(bundle, workers)
-        self._blocks: dict[str, dict[tuple[str, Box], _StoredBlock]] = {}
-        """For each function, its blocks by leaf name and by the part of the array that they cover."""
+        self._layouts: dict[str, tuple[int, BlockLayout]] = {}
+        """For each function, the offset of its batch in an entry, and the places of its blocks."""
         self._entry_bytes = _STEP_NUMBER.size
         for function, leaves in (("step", bundle.batch), ("evaluate", eval_leaves(bundle))):
-            blocks = self._blocks[function] = {}
-            for leaf in leaves:
-                for box, rank in {leaf.sharding.box(leaf.shape, rank): rank for rank in ranks}.items():
-                    blocks[leaf.name, box] = _StoredBlock(leaf, rank, self._entry_bytes)
-                    self._entry_bytes += leaf.block_bytes
+            self._layouts[function] = self._entry_bytes, (layout := BlockLayout(leaves, ranks))
+            self._entry_bytes += layout.size_bytes
 
     def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
         """Copies this machine's blocks of one function's batch, which is given as whole arrays by leaf name."""
-        start = step % self._depth * self._entry_bytes
+        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
         os.pwrite(self._file, _STEP_NUMBER.pack(step), start)
-        for leaf, rank, offset in self._blocks[function].values():
-            write_block(self._file, start + offset, block_of(arrays[leaf.name], leaf, rank))
+        layout.write(self._file, start + offset, arrays)
 
-    def reader(self, rank: int) -> "BatchReader":
-        """Returns a reader of one rank's blocks."""
-        own = {
-            function: [
-                block for (_, box), block in blocks.items() if box == block.leaf.sharding.box(block.leaf.shape, rank)
-            ]
-            for function, blocks in self._blocks.items()
-        }
-        return BatchReader(self._file, self._depth, self._entry_bytes, own)
-
-
-class BatchReader:
-    """Reads one rank's blocks from the ring."""
-
-    def __init__(self, file: int, depth: int, entry_bytes: int, blocks: dict[str, list[_StoredBlock]]) -> None:
-        self._file, self._depth, self._entry_bytes, self._blocks = file, depth, entry_bytes, blocks
-
-    def read(self, step: int, function: str) -> list[np.ndarray]:
-        """Returns the rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
-        start = step % self._depth * self._entry_bytes
-        arrays = []
-        for leaf, _, offset in self._blocks[function]:
-            arrays.append(np.empty(leaf.block_shape, leaf.dtype))
-            read_block(self._file, start + offset, arrays[-1])
+    def read(self, step: int, function: str, rank: int) -> list[np.ndarray]:
+        """Returns a rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
+        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
+        arrays = layout.read(self._file, start + offset, rank)
         # As in a seqlock, the number is written first and read last, so it vouches for everything that was read.
         if os.pread(self._file, _STEP_NUMBER.size, start) != _STEP_NUMBER.pack(step):
             raise RuntimeError(f"The batch of step {step} was overwritten before it was used.")
         return arrays
+
+    def reader(self, rank: int) -> "BatchReader":
+        """Returns a reader of one rank's blocks."""
+        return BatchReader(self, rank)
+
+
+class BatchReader(NamedTuple):
+    """Reads one rank's blocks from the ring."""
+
+    ring: BatchRing
+    rank: int
+
+    def read(self, step: int, function: str) -> list[np.ndarray]:
+        return self.ring.read(step, function, self.rank)

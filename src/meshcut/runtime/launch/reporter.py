@@ -23,6 +23,7 @@ class Reporter:
         self._tail: EventTail | None = None
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
+        self._evaluation: dict[str, object] | None = None
         self._failures = 0
 
     @property
@@ -79,12 +80,15 @@ class Reporter:
             measured_process_bytes=outcome.measured_process_bytes,
             failures=self._failures,
             stopped_by=stopped_by,
+            evaluation=self._evaluation,
         )
 
     def _count(self, event: Event) -> None:
         if event["event"] == "step":
             self._step_times.add(event["time"])
             self._metrics = event["metrics"]
+        elif event["event"] == "eval":
+            self._evaluation = event["metrics"]
         elif event["event"] == "failure":
             self._failures += 1
             self.saw_damage = event["cause"] == "damage"

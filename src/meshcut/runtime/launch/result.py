@@ -35,6 +35,8 @@ class TrainResult:
     """How many times the run had to recover."""
     stopped_by: int | None
     """The signal that ended the run early, if one did."""
+    evaluation: dict[str, object] | None = None
+    """The metrics of the last evaluation that this command ran."""
 
 
 def advise_after_going_back(message: str) -> str:

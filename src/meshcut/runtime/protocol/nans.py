@@ -61,5 +61,6 @@ def explain_stop(step: int, leaf: str, committed: int | None) -> str:
     kept = "No step was committed before it." if committed is None else f"Step {committed} is committed, and is kept."
     return (
         f'The state gained a NaN at step {step}, in the leaf "{leaf}". {kept}\n'
+        "To find the line that made it, run `meshcut replay JOB --run-dir DIR` with this job and this directory.\n"
         "Fix the step or the data, and run the command again to resume. If the NaN is meant, add --on-nan continue."
     )

@@ -13,7 +13,7 @@ import contextlib
 import os
 import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import partial
 from typing import Literal
 
@@ -31,12 +31,13 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
-from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of, open_device
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.nan_count import NanCounter
+from meshcut.runtime.worker.reporting import StepReport
+from meshcut.runtime.worker.set_batches import SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot
 
 CROWDED_NICENESS = 10
@@ -53,6 +54,7 @@ class Worker:
         self._program = program
         self._bundle = bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
+        self._sets = SetBatches(agent_link, setup, program.set_lengths)
         self._rank: int | None = None
         self._state: list[Block] = []
         self._sent_bytes = 0
@@ -163,12 +165,23 @@ class Worker:
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-        metrics, evaluation = self._metrics(rank, self._bundle.metrics, results[count:]), None
+        report = StepReport(self._bundle, device, rank)
+        report.add_step(results[count:])
         del results
         if self._program.evaluates_after(step):
-            values = self._call("evaluate", step, batches)
-            evaluation = self._metrics(rank, self._bundle.functions["evaluate"].outputs, values)
-        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+            self._evaluate(step, batches, report)
+        return report.message(step)
+
+    def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
+        """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
+
+        def call(function: str) -> list[Block]:
+            blocks = list(map(self._device.put, self._sets.next_batch(self._bundle, batches)))
+            return self._device.call(function, [*self._state, *blocks])
+
+        if "evaluate" in self._bundle.functions:
+            report.add_evaluation(self._call("evaluate", step, batches))
+        report.evaluate_sets(self._program.set_lengths, call)
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""
@@ -186,11 +199,6 @@ class Worker:
         ]
         self._recorder.add([call, *collectives])
         return results
-
-    def _metrics(self, rank: int, leaves: Sequence[Leaf], blocks: Sequence[Block]) -> Metrics:
-        """Converts metrics for sending. They are replicated, so only rank 0 reports them."""
-        reported = zip(leaves, blocks, strict=True) if rank == 0 else ()
-        return to_message({leaf.name or "value": self._device.view(block) for leaf, block in reported})
 
     def _initialise(self, generation: int, rank: int) -> None:
         """Runs the job's `init`, replaces the leaves that have weights, and computes again what follows from those."""

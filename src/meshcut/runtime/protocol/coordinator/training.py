@@ -8,6 +8,7 @@ from meshcut.checkpoint import Checkpoint, Placement
 from meshcut.checkpoint.shards import replicas
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.bad_steps import BadStep, Doubts, explain_failed_check
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
@@ -34,6 +35,7 @@ class Training:
         effects: list[s.Effect],
     ) -> None:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
+        self.doubts = Doubts()
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
@@ -58,6 +60,8 @@ class Training:
         window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
         if early_save is not None:
             window.save_at(early_save)
+        for step in self.doubts.steps:
+            window.save_at(step - 1)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
         start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
@@ -76,15 +80,34 @@ class Training:
         """Records the steps that a working machine's status completes."""
         for done in state.hear(now, member.status):
             self._membership.stepped_in = state.generation
-            if config.stops_on_nan and state.unlogged_nans:
-                break  # Workers run a few steps ahead. Those after the NaN are thrown away.
-            self._record("step", step=done.step, metrics=to_json(done.metrics))
-            if done.evaluation is not None:
-                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
-            if nan := state.find_nan(done.step):
-                self._record("nan", step=nan.step, leaf=nan.leaf)
+            if state.bad_step or (config.stops_on_nan and state.unlogged_nans):
+                break  # Workers run a few steps ahead. Those after a bad one are thrown away.
+            self._take_step(now, config, state, done)
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
+
+    def _take_step(self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics) -> None:
+        """Records a step that every worker has finished, unless it is bad and has to be run again first."""
+        step, nan = done.step, state.find_nan(done.step)
+        if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
+            state.bad_step = BadStep(step, None, now)
+            symptom = "failed a check" if done.failed_check else "made a NaN"
+            self._record("waiting", reason=f"step {step} {symptom}, and is run again once the one before is committed")
+            return
+        if self.doubts.is_replayed(state.generation, step) and step not in self.doubts.steps:
+            return
+        for text in done.prints:
+            self._record("print", step=step, text=text)
+        if done.failed_check:
+            self._record("check_failed", step=step, text=done.failed_check)
+            state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
+            return
+        self._record("step", step=step, metrics=to_json(done.metrics))
+        if done.evaluation is not None:
+            self._record("eval", step=step, metrics=to_json(done.evaluation))
+        if nan:
+            state.unlogged_nans.append(nan)
+            self._record("nan", step=step, leaf=nan.leaf)
 
     def review(
         self, now: float, config: CoordinatorConfig, state: GenerationState, is_stopping: bool, may_end: bool
@@ -101,6 +124,10 @@ class Training:
             if may_end and ((is_stopping and self._log_queue.idle) or (is_verified and not commits.is_going_back)):
                 yield End(None)
             return
+        if (bad := state.bad_step) and all(save >= bad.step for save in window.saves) and not state.unlogged_nans:
+            if self._log_queue.idle and (decision := bad.decide(now, window, self.interval.step_s)):
+                yield decision
+            return
         yield from self._compare_batches(state)
         if window.grant_retry(now):
             yield Tell.WORKING
@@ -111,7 +138,7 @@ class Training:
         yield from self._move_ranks(now, state)
         # Once a machine is leaving, no step beyond its save could be kept.
         last_saves = {member.leaves_after for member in self._membership.working} | {state.move and state.move.step}
-        if any(map(window.ends_with, last_saves)) or (config.stops_on_nan and state.unlogged_nans):
+        if any(map(window.ends_with, last_saves)) or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
             return
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save

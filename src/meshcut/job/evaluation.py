@@ -1,0 +1,91 @@
+"""Defines an evaluation over a whole data set, and cuts that set into batches."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property, partial
+from typing import Any, NamedTuple
+
+import jax
+import numpy as np
+
+from meshcut.corpus import forget_source
+from meshcut.data import Examples, Rows
+from meshcut.errors import BadInput
+
+
+class Pass(NamedTuple):
+    """One pass over a data set."""
+
+    batch: Callable[[int], Any]
+    length: int
+    """The number of batches."""
+
+
+@dataclass(frozen=True, eq=False)
+class Evaluation:
+    """An evaluation over every batch of a data set. Only the last batch may have other shapes than the first.
+
+    A plain metric is taken as a mean over its batch's examples. `meshcut.Mean`, `Sum`, `Max` and `Min` mark others.
+    """
+
+    evaluate: Callable[[Any, Any], Any]
+    """Takes the state and a batch, and returns metrics."""
+    data: Any
+    """A list of batches, a `TokenFiles` or `Examples`, or with `count` any function from a number to a batch. With
+    `batch_size` it is a dict or a tuple of arrays whose rows are the examples, or a dataset with `len` and indexing."""
+    batch_size: int | None = None
+    count: int | None = None
+    """The most batches to use."""
+
+    def __post_init__(self) -> None:
+        if not callable(self.evaluate):
+            raise BadInput(f"An Evaluation's first argument is a {type(self.evaluate).__name__}. Make it a function.")
+        for name in ("batch_size", "count"):
+            if (value := getattr(self, name)) is not None and not (isinstance(value, int | np.integer) and value > 0):
+                raise BadInput(f"An Evaluation's `{name}` is {value!r}. Give a whole number above 0.")
+        forget_source(self.data)
+
+    @cached_property
+    def batches(self) -> Pass:
+        """The batches to evaluate on."""
+        batch, length = self._whole_pass()
+        if not length:
+            raise BadInput("An Evaluation has no examples. Check where it reads them from.")
+        return Pass(batch, int(min(length, self.count or length)))
+
+    def _whole_pass(self) -> Pass:
+        data, kind = self.data, type(self.data).__name__
+        if hasattr(data, "examples_a_pass"):
+            if self.batch_size not in (None, data.batch_size):
+                raise BadInput(f"An Evaluation's {kind} has its own batch size of {data.batch_size}. Give only that.")
+            return Pass(partial(_up_to_the_end, data), -(-data.examples_a_pass // data.batch_size))
+        if callable(data):
+            if not self.count:
+                raise BadInput("An Evaluation's data is a function. Say how many batches it has, with count=.")
+            return Pass(data, self.count)
+        if not (hasattr(data, "__getitem__") and hasattr(data, "__len__")):
+            raise BadInput(f"An Evaluation's data is a {kind}, which cannot be indexed. Make a list of its batches.")
+        if self.batch_size is None:
+            if not isinstance(data, Sequence) or (isinstance(data, tuple) and all(hasattr(x, "shape") for x in data)):
+                raise BadInput(f"An Evaluation's data is a {kind}. Give a batch_size=, or a list of batches.")
+            return Pass(data.__getitem__, len(data))
+        if isinstance(data, Mapping | tuple) or hasattr(data, "dtype"):
+            return _pass_over_rows(dict(data) if isinstance(data, Mapping) else data, self.batch_size)
+        return Evaluation(self.evaluate, Examples(data, self.batch_size)).batches
+
+
+def _pass_over_rows(arrays: Any, size: int) -> Pass:
+    lengths = {np.shape(array)[:1] for array in jax.tree.leaves(arrays)}
+    if len(lengths) != 1 or () in lengths:
+        found = " and ".join(str(each[0]) if each else "no" for each in sorted(lengths)) or "no"
+        raise BadInput(f"An Evaluation's arrays have {found} rows. Give arrays with one row for each example.")
+    ((rows,),) = lengths
+    return Pass(lambda at: jax.tree.map(lambda array: array[at * size : (at + 1) * size], arrays), -(-rows // size))
+
+
+def _up_to_the_end(source: Any, number: int) -> Any:
+    """Returns a batch of a source that repeats its examples, without those of the second pass."""
+    batch, rows = source(number), source.examples_a_pass - number * source.batch_size
+    if rows >= source.batch_size:
+        return batch
+    return jax.tree.map(lambda leaf: leaf[:rows] if isinstance(leaf, Rows) else leaf, batch)
