@@ -77,7 +77,7 @@ The price leaves out what the loop around cuDNN costs for such lengths: a read b
 - An independent review found four kinds that were fused wrongly, and that the random check had passed since its inputs are ordinary. The factor above was
   applied to a bias but not to a causal fill, so padded rows saw the future; now all get it. A window of 2^31 - 1 wrapped its bound, which now saturates.
   Two fills were merged although a bias could empty a row. And a log-sum-exp loses the total of a row at -1e9, so that form is left alone where rows may be empty.
-- **Still open.** The same review found bfloat16 gradients of the queries and keys 40% to 63% off, against under 1% as written, for heads with a sink or with a common
+- The same review found bfloat16 gradients of the queries and keys 40% to 63% off, against under 1% as written, for heads with a sink or with a common
   offset in their keys and values. Each row's mean comes from the rounded result, so its scores' gradients no longer sum to zero. The remedies are weighed below.
   Those inputs were constructed. On SmolLM2's real activations the queries' gradient was at most 0.9% off, against 0.3%.
 
@@ -92,7 +92,7 @@ Likewise a difference of positions becomes a range only if it cannot wrap. One e
 
 The cost is that two biases added one by one are no longer fused. Transformers' eager Llama, GPT-2, BLOOM, Falcon, MPT, GPT-J, CodeGen, GPT-Neo, OPT and BERT stay fused with padding, with and without autocast.
 
-## Remedies for the 16-bit gradients, none of them built
+## Remedies for the 16-bit gradients
 
 These are errors of dq / dk in percent, in a NumPy model of the kernel's roundings, for one causal head of 256 by 64. Let r be the sum of a row's gradients of the scores, which should be zero.
 The costs are estimates, from counting matmuls against the kernel's seven.
@@ -106,4 +106,16 @@ The costs are estimates, from counting matmuls against the kernel's seven.
 | that key takes its share, and the mean key the rest | 0.1 / 0.1 | 0.9 / 0.8 | 0.9 / 0.8 | 307 / 0.8 | no matmul |
 | keep a float32 result, divided by the total of the rounded weights | 0.2 / 0.2 | 0.2 / 0.2 | 2.7 / 0.2 | 0.2 / 0.2 | no matmul, but four more bytes kept for each element of the result |
 
-Each cheap correction makes another input worse. The float32 result is the one to build. It changes the operation's results and the memory of every 16-bit plan, and would not help cuDNN.
+Each cheap correction makes another input worse. We had meant to build the float32 result, and built the first sweep instead. The float32 result changes the graph, so stored plans
+would no longer apply. It also costs memory in every 16-bit plan, on GPUs too, where cuDNN cannot use it. The sweep changes only the two kernels, and is a little more exact.
+
+| Measured in the CPU kernel, dq / dk in percent | sharp scores | a sink | offset in k | offset in k and v |
+|---|--:|--:|--:|--:|
+| before | 0.6 / 0.5 | 40 / 48 | 3.6 / 0.2 | 63 / 1.1 |
+| with the sweep | 0.2 / 0.2 | 0.3 / 0.2 | 2.1 / 0.2 | 2.1 / 0.2 |
+| `jax.nn`, which keeps the scores' gradients in float32 | 0.2 / 0.2 | 0.2 / 0.2 | 0.2 / 0.2 | 0.8 / 0.8 |
+
+What is left comes from rounding the scores' gradients for their matmuls. The sweep adds two matmuls to seven, in 16 bits only.
+
+**cuDNN is not cured.** It takes the result in 16 bits and derives the means itself. A correction needs each row's r, which only a second backward call or our own loop could give.
+That would add an estimated 70% to attention's time, or lose cuDNN altogether, to differ from what every model that was trained with FlashAttention has had. So the manual states it as a limit.

@@ -36,7 +36,12 @@ int64_t query_span(const Attention& attention) {
 struct Part {
   int64_t head, query_span, key_span;
   bool begins_queries, begins_keys;  // Whether no earlier task has written their gradients.
+  bool finds_means = false;          // Whether it only sweeps all the keys for `Attention::means`.
 };
+
+// A 16-bit result is too coarse to give the means. `_means` in rules/attention/blockwise.py says why.
+template <class Stored>
+constexpr bool kSweepsForMeans = sizeof(Stored) < sizeof(float);
 
 // What one thread needs in either direction.
 template <class Stored>
@@ -235,6 +240,9 @@ class Backward : Scorer<Stored> {
   void run(Part part) {
     Base::aim_at(part);
     for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
+    if constexpr (kSweepsForMeans<Stored>) {
+      if (part.finds_means) return find_means();
+    }
     const int64_t end = smaller(attention_.keys, (part.key_span + 1) * kKeySpan);
     for (int64_t first = part.key_span * kKeySpan; first < end; first += kBlock) take_keys(first, part.begins_keys);
     for (int64_t b = 0; b < blocks_; ++b) {
@@ -260,14 +268,29 @@ class Backward : Scorer<Stored> {
     state.is_packed = false;
   }
 
-  void pack_queries(const QueryBlock& block, State& state) {
-    const Rows inputs = rows(block, features_), outputs = rows(block, value_features_);
+  void pack_transposed(const QueryBlock& block, State& state) {
     const Stored *q = typed(attention_.q), *d_out = typed(attention_.d_out);
-    state.q = inputs.as_right(q, state.q_rooms[0]);
-    state.q_transposed = inputs.transposed_as_right(q, state.q_rooms[1]);
-    state.d_out = outputs.as_right(d_out, state.d_out_rooms[0]);
-    state.d_out_transposed = outputs.transposed_as_right(d_out, state.d_out_rooms[1]);
-    // The weighted mean of the gradients of a row's weights is also the dot product of its result and that's gradient.
+    state.q_transposed = rows(block, features_).transposed_as_right(q, state.q_rooms[1]);
+    state.d_out_transposed = rows(block, value_features_).transposed_as_right(d_out, state.d_out_rooms[1]);
+  }
+
+  void pack_queries(const QueryBlock& block, State& state) {
+    pack_transposed(block, state);
+    state.q = rows(block, features_).as_right(typed(attention_.q), state.q_rooms[0]);
+    state.d_out = rows(block, value_features_).as_right(typed(attention_.d_out), state.d_out_rooms[0]);
+    kSweepsForMeans<Stored> ? read_means(block, state) : derive_means(block, state);
+    clear(state.d_q, features_);
+    state.is_packed = true;
+  }
+
+  void read_means(const QueryBlock& block, State& state) {
+    for (int64_t i = 0; i < block.count; ++i) state.means[i] = attention_.means[Base::place_of(block, i)];
+  }
+
+  // The weighted mean of the gradients of a row's weights is also the dot product of its result and that's gradient.
+  void derive_means(const QueryBlock& block, State& state) {
+    const Rows outputs = rows(block, value_features_);
+    const Stored* d_out = typed(attention_.d_out);
     for (int64_t i = 0; i < block.count; ++i) {
       state.means[i] = dot(typed(attention_.out) + outputs[i], d_out + outputs[i], value_features_);
       // An infinite gradient reaches every key, and plain code would subtract one infinity from another.
@@ -276,39 +299,85 @@ class Backward : Scorer<Stored> {
         state.means[i] = __builtin_nanf("");
       }
     }
-    clear(state.d_q, features_);
-    state.is_packed = true;
+  }
+
+  void find_means() {
+    for (int64_t b = 0; b < blocks_; ++b) {
+      pack_transposed(queries_[b], states_[b]);
+      std::memset(states_[b].means, 0, sizeof states_[b].means);
+    }
+    for (int64_t first = 0; first < attention_.keys; first += kBlock) {
+      visit_blocks(
+          first, [&] { pack_keys_as_left(); },
+          [&](const QueryBlock& block, State& state, Allowed allowed) {
+            score_twice(block, state, allowed);
+            for (int64_t i = 0; i < block.count; i += kFloatLanes) add_to_means(state, i);
+          });
+    }
+    for (int64_t b = 0; b < blocks_; ++b) {
+      for (int64_t i = 0; i < queries_[b].count; ++i) {
+        attention_.means[Base::place_of(queries_[b], i)] = states_[b].means[i] * states_[b].inverse_totals[i];
+      }
+    }
+  }
+
+  void add_to_means(State& state, int64_t i) {
+    const Floats shift = load(state.shifts + i);
+    Floats sum{};
+#pragma GCC unroll 4
+    for (int64_t at = i, end = keys_.count * kBlock; at < end; at += kBlock) {
+      sum = multiply_add<float>(exponential(load(scores_ + at) - shift), load(d_scores_ + at), sum);
+    }
+    store(state.means + i, load(state.means + i) + sum);
+  }
+
+  // Visits the blocks of queries that give some weight to a block of keys. Returns whether there were any.
+  bool visit_blocks(int64_t first_key, auto pack, auto visit) {
+    mask_.describe(keys_, first_key);
+    bool is_packed = false;
+    for (int64_t b = 0; b < blocks_; ++b) {
+      const Allowed allowed = mask_.allowed(queries_[b], keys_);
+      if (is_negligible(mask_.ceiling(queries_[b], keys_, allowed), states_[b].least_shift)) continue;
+      if (!std::exchange(is_packed, true)) pack();
+      visit(queries_[b], states_[b], allowed);
+    }
+    return is_packed;
+  }
+
+  // Computes a block's scores, and the gradients of its weights.
+  void score_twice(const QueryBlock& block, const State& state, Allowed allowed) {
+    Base::score(block, state.q_transposed, k_left_, allowed);
+    multiply_blocks<Stored>(
+        v_, state.d_out_transposed, keys_.count, block.count, value_features_,
+        [to = d_scores_](int64_t key, int64_t i, Floats sums) { store(to + key * kBlock + i, sums); });
+  }
+
+  void pack_keys_as_left() {
+    k_left_ = rows(keys_, features_).as_left(typed(attention_.k), k_rooms_[0]);
+    v_ = rows(keys_, value_features_).as_left(typed(attention_.v), v_room_);
   }
 
   void pack_keys() {
-    const Rows keys = rows(keys_, features_);
-    k_left_ = keys.as_left(typed(attention_.k), k_rooms_[0]);
-    k_right_ = keys.as_right(typed(attention_.k), k_rooms_[1]);
-    v_ = rows(keys_, value_features_).as_left(typed(attention_.v), v_room_);
+    pack_keys_as_left();
+    k_right_ = rows(keys_, features_).as_right(typed(attention_.k), k_rooms_[1]);
     clear(d_k_, features_);
     clear(d_v_, value_features_);
   }
 
   void take_keys(int64_t first, bool begins) {
-    mask_.describe(keys_, first);
-    bool is_packed = false;
-    for (int64_t b = 0; b < blocks_; ++b) {
-      const Allowed allowed = mask_.allowed(queries_[b], keys_);
-      if (is_negligible(mask_.ceiling(queries_[b], keys_, allowed), states_[b].least_shift)) continue;
-      if (!std::exchange(is_packed, true)) pack_keys();
-      if (!states_[b].is_packed) pack_queries(queries_[b], states_[b]);
-      add_block(queries_[b], states_[b], allowed);
-    }
+    const bool is_packed = visit_blocks(
+        first, [&] { pack_keys(); },
+        [&](const QueryBlock& block, State& state, Allowed allowed) {
+          if (!state.is_packed) pack_queries(block, state);
+          add_block(block, state, allowed);
+        });
     write(keys_, features_, d_k_, attention_.d_k, is_packed, begins);
     write(keys_, value_features_, d_v_, attention_.d_v, is_packed, begins);
   }
 
   void add_block(const QueryBlock& block, const State& state, Allowed allowed) {
     const int64_t queries = block.count, keys = keys_.count;
-    Base::score(block, state.q_transposed, k_left_, allowed);
-    multiply_blocks<Stored>(
-        v_, state.d_out_transposed, keys, queries, value_features_,
-        [to = d_scores_](int64_t key, int64_t i, Floats sums) { store(to + key * kBlock + i, sums); });
+    score_twice(block, state, allowed);
     const bool has_replaced = allowed != Allowed::kAll && !attention_.adds_fill;
     for (int64_t i = 0; i < queries; i += kFloatLanes) differentiate(state, i, has_replaced);
     for (int64_t key = 0; queries % kTerms<Stored> && key < keys; ++key) {  // Completes the last word with a zero.
@@ -398,9 +467,13 @@ void attend(const Attention& attention, const Workspace& workspace) {
     Threads<Forward<Stored>> threads(attention, workspace);
     return threads.run(heads * query_spans, multiplies_per_key * attention.keys, part_of);
   }
+  Threads<Backward<Stored>> threads(attention, workspace);
+  if constexpr (kSweepsForMeans<Stored>) {
+    threads.run(heads * query_spans, multiplies_per_key * attention.keys,
+                [&](int64_t task) { return Part{task / query_spans, task % query_spans, 0, false, false, true}; });
+  }
   // Parts that run together must share neither queries nor keys, so a round takes one diagonal of the grid of spans.
   // A head with a long diagonal is finished before the next, while it is in the cache.
-  Threads<Backward<Stored>> threads(attention, workspace);
   const int64_t diagonal = smaller(query_spans, key_spans), rounds = query_spans + key_spans - diagonal;
   const int64_t together = diagonal < 4 ? heads : 1;
   for (int64_t first = 0; first < heads; first += together) {

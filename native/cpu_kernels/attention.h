@@ -42,6 +42,8 @@ struct Attention {
   // With `d_out`, the kernel reads `out`, `shift` and `total`, and writes the three gradients.
   const void* d_out;
   float *d_q, *d_k, *d_v;
+  // Room for the weighted mean of the gradients of each row's weights, laid out as `shift`. Only 16-bit types use it.
+  float* means;
 };
 
 void attend_portable(const Attention& attention, const Workspace& workspace);

@@ -63,7 +63,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
   Buffers buffers(operands, results);
   if (backward) {
     buffers.take_operands(attention.out, attention.shift, attention.total, attention.d_out);
-    buffers.take_results(attention.d_q, attention.d_k, attention.d_v);
+    buffers.take_results(attention.d_q, attention.d_k, attention.d_v, attention.means);
   } else {
     buffers.take_results(attention.out, attention.shift, attention.total);
   }

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from meshcut.backends.cpu import attention
+from meshcut.rules.attention import blockwise
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 
@@ -52,7 +53,7 @@ def textbook(form, q, k, v, dout, *extras):
     ]
 
 
-def both_ways(form):
+def both_ways(form, attention=attention):
     def function(q, k, v, dout, *extras):
         out, *statistics = attention.forward(q, k, v, *extras, form=form)
         gradients = attention.backward(q, k, v, out, *statistics, dout, *extras, form=form, out_dtype=np.float32)
@@ -97,6 +98,21 @@ def test_causal_attention_of_any_size(dtype, sizes, instruction_sets):
     queries, keys = sizes[1:3]
     extras = band(queries, keys, -queries, max(keys - queries, 0))
     assert_right(instruction_sets, operands(dtype, *sizes), extras, ranges=1)
+
+
+@pytest.mark.parametrize("code", [attention, blockwise], ids=["kernel", "loop"])
+@pytest.mark.parametrize(("dtype", "length"), [("bfloat16", 48), ("bfloat16", 600), ("float16", 200)])
+def test_16_bit_gradients_survive_a_sink_and_offsets(code, dtype, length):
+    """Means that were taken from the rounded result left half of `dq` wrong in bfloat16."""
+    q, k, v, dout = operands(batch=(1,), queries=length, keys=length, groups=2, features=64, values=64)
+    sinking_q, sinking_k = q.copy(), k.copy()
+    sinking_q[..., 0], sinking_k[:, 1:, :, 0], sinking_k[:, 0, :, 0] = 8, 0, 12
+    form, executable = Form(scale=1 / 8, ranges=1), None
+    for inputs in (sinking_q, sinking_k, v), (q, k + 50 * (np.arange(64) < 4), v + 5):
+        arrays = with_extras([x.astype(jnp.dtype(dtype)) for x in (*inputs, dout)], band(length, length, -length, 0))
+        executable = executable or one_device.compile_local(both_ways(form, code), arrays)
+        for got, want in zip(one_device.run(executable, arrays), textbook(form, *arrays), strict=False):
+            assert np.linalg.norm(got - want) < 4 * float(jnp.finfo(dtype).eps) * np.linalg.norm(want)
 
 
 def test_a_window_in_a_long_sequence(instruction_sets):

@@ -127,9 +127,6 @@ def test_large_numbers_round_the_scores_as_written_or_nothing_is_fused(name):
         assert_all_close(got, run_on_one_device(attention, arguments), 1e-4, name)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The backward pass takes its means from the rounded result."
-)
 def test_gradients_in_bfloat16_survive_an_offset_in_the_keys_and_the_values():
     def gradient(q, k, v, dout):
         return jax.vjp(lambda q: jax.nn.dot_product_attention(q, k, v, is_causal=True), q)[1](dout)

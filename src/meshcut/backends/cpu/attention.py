@@ -23,8 +23,10 @@ def backward(*operands: jax.Array, form: Form, out_dtype: Any) -> Sequence[jax.A
     """Returns the gradients. The kernel sums them in its results, which are therefore float32."""
     if not _suits_kernel(operands[:3], operands[7:], form):
         return blockwise.backward(*operands, form=form, out_dtype=out_dtype)
-    sums = [jax.ShapeDtypeStruct(each.shape, np.float32) for each in operands[:3]]
-    return [each.astype(out_dtype) for each in _call(operands, sums, form, backward=True)]
+    q, k, v, _, shift = operands[:5]
+    types = [jax.ShapeDtypeStruct(each.shape, np.float32) for each in (q, k, v, shift)]
+    *sums, _room_for_means = _call(operands, types, form, backward=True)
+    return [each.astype(out_dtype) for each in sums]
 
 
 def _suits_kernel(qkv: Sequence[jax.Array], extras: Sequence[jax.Array], form: Form) -> bool:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial, reduce
 from typing import Any, NamedTuple, TypeVar
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
@@ -155,18 +156,42 @@ def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Ar
 
 def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
     """Computes the backward primitive by plain operations."""
-    whole, (q, k) = Block(operands[:7], operands[7:]), operands[:2]
-    if (side := _side(k)) >= max(q.shape[-4], k.shape[-3]):
-        return [each.astype(out_dtype) for each in plain.backward(*whole, form)]
-    if not (form.ranges or form.has_mask):
-        return backward_loop(whole, side, out_dtype, lambda block: plain.backward(*block, form))
-    ceiling = _highest_masked_score(whole, form)
+    whole, (q, k, v, out, shift, total, dout) = Block(operands[:7], operands[7:]), operands[:7]
+    is_one_block = (side := _side(k)) >= max(q.shape[-4], k.shape[-3])
+    ceiling = _highest_masked_score(whole, form) if (form.ranges or form.has_mask) and not is_one_block else None
 
-    def terms(block: Block) -> list[Array]:
+    def unless_skipped(terms: Callable[..., State], block: Block) -> State:
+        computed = partial(terms, *block, form)
+        if ceiling is None:
+            return computed()
         is_skipped = block.is_masked(form) & _vanishes(ceiling, block.operands[4])
-        return list(lax.cond(is_skipped, partial(no_terms, block, np.float32), lambda: plain.backward(*block, form)))
+        made: State = lax.cond(is_skipped, lambda: jax.tree.map(jnp.zeros_like, jax.eval_shape(computed)), computed)
+        return made
 
-    return backward_loop(whole, side, out_dtype, terms)
+    if out.dtype == np.float32:
+        means = plain.means_from_result(out, dout)
+    else:
+        means = _means(whole, side, partial(unless_skipped, plain.means))
+    whole = whole._replace(operands=(q, k, v, means, shift, total, dout))
+    if is_one_block:
+        return [each.astype(out_dtype) for each in plain.backward(*whole, form)]
+    return backward_loop(whole, side, out_dtype, partial(unless_skipped, plain.backward))
+
+
+def _means(whole: Block, side: int, terms: Callable[[Block], Array]) -> Array:
+    """Sums each row's `plain.means` in a sweep of its own, because a 16-bit result is too coarse to give them.
+
+    The gradients of a row's scores must sum to zero. Whatever they miss that by is multiplied by the row's typical
+    key, which can be far larger than the true gradient if the keys share an offset or one of them takes all the weight.
+    """
+    q, k = whole.operands[:2]
+
+    def for_queries(queries: _Span, means: Array) -> Array:
+        stripe, start = whole.of_queries(queries), queries.of(means, -4)
+        found = _for_spans(k.shape[-3], side, lambda keys, total: total + terms(stripe.of_keys(keys)), start)
+        return queries.put(means, found, -4)
+
+    return _for_spans(q.shape[-4], side, for_queries, jnp.zeros((*q.shape[:-1], 1), np.float32))
 
 
 def no_terms(block: Block, dtype: Any) -> list[Array]:

@@ -61,15 +61,29 @@ def forward(q: Array, k: Array, v: Array, extras: Sequence[Array], form: Form) -
     return Rows(_matmul("...hgst,...the->...shge", weights, v, form), shift, weights.sum(-1))
 
 
-def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> list[Array]:
-    """Returns this block's float32 terms of the three gradients. `operands` are the primitive's first seven."""
-    q, k, v, out, shift, total, dout = operands
-    # A huge score could otherwise overflow, if its last bit is not what it was in the forward pass.
-    weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form) - shift[..., None], 0)) / total[..., None]
-    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
+def means(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> Array:
+    """Returns these keys' terms of each row's mean gradient of its weights, weighted by those weights.
+
+    `operands` are the backward primitive's first seven. The result is laid out to broadcast against `out`.
+    """
+    weights, of_weights = _weights_and_gradients(operands, extras, form)
+    return beside_out((weights * of_weights).sum(-1))
+
+
+def means_from_result(out: Array, dout: Array) -> Array:
+    """Returns the sum of `means` over all keys, which is also the dot product of a row's result and its gradient."""
     # An infinite gradient reaches every key, and plain code would subtract one infinity from another.
-    mean = jnp.where(jnp.moveaxis(jnp.isinf(dout).any(-1), -3, -1), np.nan, mean)
-    of_scores = weights * (_matmul("...shge,...the->...hgst", dout, v, form) - mean[..., None])
+    return jnp.where(jnp.isinf(dout).any(-1, keepdims=True), np.nan, (out * dout).sum(-1, keepdims=True))
+
+
+def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> list[Array]:
+    """Returns this block's float32 terms of the three gradients.
+
+    `operands` are the primitive's first seven, with the sum of `means` over all keys in the place of `out`.
+    """
+    q, k, _, mean, _, _, dout = operands
+    weights, of_weights = _weights_and_gradients(operands, extras, form)
+    of_scores = weights * (of_weights - jnp.moveaxis(mean, -4, -2))
     if not form.adds_fill and (mask := allowed(extras, form)) is not None:
         of_scores = jnp.where(mask, of_scores, 0)
     return [
@@ -77,6 +91,13 @@ def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> 
         _matmul("...hgst,...shgd->...thd", of_scores, q, form) * np.float32(form.scale),
         _matmul("...hgst,...shge->...the", weights, dout, form),
     ]
+
+
+def _weights_and_gradients(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> tuple[Array, Array]:
+    q, k, v, _, shift, total, dout = operands
+    # A huge score could otherwise overflow, if its last bit is not what it was in the forward pass.
+    weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form) - shift[..., None], 0)) / total[..., None]
+    return weights, _matmul("...shge,...the->...hgst", dout, v, form)
 
 
 def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form) -> Array:
