@@ -48,13 +48,14 @@ def answers(plan, other):
 
 
 def test_a_plan_answers_as_one_of_a_built_job_does_even_after_its_process_has_gone_and_its_file_too(job, tmp_path):
-    before = set(psutil.Process().children())
     built = meshcut.plan(load_job(JobSpec(str(job)), MESH))
     built.title = job.name
+    expected = answers(built, built)
+    before = set(psutil.Process().children())  # Compiling here has left an idle compiler, which ends in its own time.
     plans = [meshcut.plan(job, MESH) for _ in range(file_plan.MOST_PROCESSES + 1)]
     assert len(children := set(psutil.Process().children()) - before) == file_plan.MOST_PROCESSES
     job.write_text("")
-    assert answers(plans[-1], built) == answers(plans[0], plans[1]) == answers(built, built)
+    assert answers(plans[-1], built) == answers(plans[0], plans[1]) == expected
     with pytest.raises(meshcut.BadInput, match="No array is called"):
         plans[0].why("nothing")
     plans[0].save(tmp_path / "plan")
