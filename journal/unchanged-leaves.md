@@ -51,8 +51,9 @@ is used behind a newer one. They missed the use of a failed save in 2,000 schedu
 ## What an independent review found
 
 - **A partner's copy of a base could decay unseen.** Only the writer read its bases at each save, and a partner left its copy to the slow scrub. Twelve commits were reported
-  after one bit had flipped there, and the loss of the writer's disk then cost every commit. Each agent now reads a part of its copies at each save too. Reading them whole
-  would close the window, but would cost about as much as writing them, so the promise states the window.
+  after one bit had flipped there, and the loss of the writer's disk then cost every commit. The first fix had each agent read a sixteenth of its copies at each save, and
+  stated a window of 18 commits in the promise. That traded safety for speed, and a note is no fix. Writer and partner now read their bases whole before
+  each commit. A commit of frozen weights thus costs a read of them, on a thread beside the steps, where it once cost a write, a copy over the network and a second write.
 - **Bases could fill a disk that had been large enough.** Layers that froze one by one left four nearly whole saves on disk, each for a seventh of its bytes.
   A rank's stale pieces may now take the room of one shard. Such a job writes some frozen layers again.
 - **In a bucket, the wait for a base's commit counted as a call of the store.** When one machine was cut off, all looked stuck, and no spare took over. The wait now comes before that call.

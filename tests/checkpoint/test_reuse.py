@@ -160,14 +160,12 @@ def test_damage_to_a_base_is_reported_and_spoils_no_later_commit(run, damage, is
     run.check_step(4)
 
 
-def test_decay_is_found_within_a_few_saves(run, monkeypatch):
+def test_decay_is_found_by_the_next_save(run, monkeypatch):
     monkeypatch.setattr(run.shards.store, "version", lambda _: "the same")
-    monkeypatch.setattr(reuse, "SCRUB_BYTES", 1)
     for _ in range(12):
         run.commit()
     flip_byte(run.file(1), 5000)
-    for _ in range(round(1 / reuse.SCRUB_SHARE)):
-        run.commit()
+    run.commit()
     assert run.damage == [1]
     run.check_step()
 

@@ -11,7 +11,7 @@ A save may use only the latest commit's own files and bases. So a file that no k
 and a collector whose view is out of date still does no harm.
 
 Sameness is measured and never assumed: it takes an equal 128-bit hash, under a random seed, of all of a piece's bytes.
-Each save also checks its bases, and writes afresh what a damaged one held.
+Each save also reads its bases whole, and writes afresh what a damaged one held.
 """
 
 import secrets
@@ -31,13 +31,6 @@ from meshcut.checkpoint.shards.shards import Shards
 
 MIN_BYTES, MIN_SHARE = 1 << 16, 1 / 8
 """A file is kept whole for as long as it is used, so it is used only for this much, and for this share of its size."""
-SCRUB_BYTES, SCRUB_SHARE = 1 << 25, 1 / 16
-"""Each save reads the next part of every base, by the larger of these, since decay leaves a file's version as it is."""
-
-
-def scrub_part(base: ShardFile, offset: int) -> int:
-    """Checks one save's part of a base, or raises BadCopy. It returns the offset at which the next save goes on."""
-    return base.verify_from(offset, max(SCRUB_BYTES, int(SCRUB_SHARE * base.size))) % base.size
 
 
 class Written(NamedTuple):
@@ -57,7 +50,6 @@ class _File:
     hashes: dict[str, int] | None = None
     """The hash of each piece by name, as of when the file had `version`. It is None until the file has been read."""
     version: str | None = None
-    scrubbed_bytes: int = 0
 
     def unchanged(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> dict[str, int]:
         """Returns the size in bytes of each of the pieces that the file is known to hold with these hashes."""
@@ -165,7 +157,7 @@ class ShardWriter:
         if version is None or version != file.version:
             file.hashes, file.version = shard.hash_pieces(self._seed), version
         else:
-            file.scrubbed_bytes = scrub_part(shard, file.scrubbed_bytes)
+            shard.verify()  # Decay leaves a file's version as it is.
         return set(file.unchanged(pieces, hashes))
 
     def _hash(self, piece: Piece, array: np.ndarray) -> int:
