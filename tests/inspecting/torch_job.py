@@ -23,7 +23,10 @@ def make():
 def evaluate(model, batch):
     x, labels = batch
     logits = model(x)
-    return {"loss": nn.functional.cross_entropy(logits, labels), "hits": meshcut.Sum((logits.argmax(1) == labels).sum())}
+    return {
+        "loss": nn.functional.cross_entropy(logits, labels),
+        "hits": meshcut.Sum((logits.argmax(1) == labels).sum()),
+    }
 
 
 def build(mesh, plant=""):

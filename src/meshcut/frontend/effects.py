@@ -171,7 +171,8 @@ def _conditional(lifted: Lifted, region: Region) -> Lifted:
     effect, values, source = lifted
     if effect.is_conditional:
         return lifted
-    choice = _filled(ArrayType((), np.dtype(np.int32)), 0, source, region.ops)
+    trips = values[0].shape[: len(effect.loops)] if values else ()
+    choice = _filled(ArrayType(trips, np.dtype(np.int32)), 0, source, region.ops)
     return Lifted(replace(effect, is_conditional=True), [choice, *values], source)
 
 

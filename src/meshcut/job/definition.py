@@ -95,6 +95,11 @@ class Job:
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
 
+    def function(self, name: str) -> Callable[..., Any]:
+        """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
+        own, *of_set = name.split("/")
+        return self.evaluations[of_set[0]].evaluate if of_set else getattr(self, own)
+
     def batch_of_set(self, name: str, number: int) -> Any:
         """Makes a batch of one of the `evaluations`."""
         return self.evaluations[name].batches.batch(number)

@@ -64,11 +64,9 @@ class Lockstep:
         job, bundle = with_checked_batches(job), compiled.bundle
         self._job, self._bundle, self._start, axes = job, bundle, start, list(job.mesh)
         functions = {
-            name: partial(_derive, compiled.functions[name].function.graph) if name == "derive" else getattr(job, name)
+            name: partial(_derive, compiled.functions[name].function.graph) if name == "derive" else job.function(name)
             for name in bundle.functions
         }
-        for name, each in job.evaluations.items():
-            functions |= dict.fromkeys((SET_PREFIX + name, SET_PREFIX + name + LAST_BATCH), each.evaluate)
         self._references = {name: Reference(each, name, axes) for name, each in functions.items()}
         # XLA adds bfloat16 up in bfloat16. That error is a bias, so changing the inputs does not reveal it.
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}

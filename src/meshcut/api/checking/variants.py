@@ -28,6 +28,8 @@ def for_one_cpu(function: Callable[..., Any]) -> Callable[..., Any]:
                 return equation.replace(primitive=copy_p, params={})
             case "psum_invariant":
                 return equation.replace(primitive=psum_p, params=equation.params | {"axis_index_groups": None})
+            case "check":  # JAX cannot compile one by itself, but leaves out a `debug_check`.
+                return equation.replace(params=equation.params | {"debug": True})
             case "shard_map":
                 return equation.replace(params=equation.params | {"check_vma": False})
             case "pallas_call":

@@ -18,7 +18,6 @@ from typing import Any
 
 import jax
 
-from meshcut.backends.executable import SET_PREFIX
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.equivalence import ValueNumbering
 from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
@@ -147,5 +146,4 @@ class _CheckedBatches:
 
 
 def _trace(job: Job, name: str, state: Any, batch: Any) -> Trace:
-    function = job.evaluations[name.split("/")[1]].evaluate if name.startswith(SET_PREFIX) else getattr(job, name)
-    return make_jaxpr(function, [state, batch], job.mesh, name)
+    return make_jaxpr(job.function(name), [state, batch], job.mesh, name)

@@ -61,7 +61,5 @@ def _examples(bundle: Bundle, batch: SetBatch) -> int:
     functions = [each for each in bundle.evaluations if (each + "/").startswith(f"{SET_PREFIX}{batch.name}/")]
     leaves = zip(*map(bundle.batch_of, (batch.function, *functions)), strict=True)
     shapes = (zip(*(leaf.shape for leaf in alike), strict=True) for alike in leaves)
-    differing = [
-        (dim, sizes[0]) for each in shapes for dim, sizes in enumerate(each) if len(set(sizes)) > 1
-    ]
+    differing = [(dim, sizes[0]) for each in shapes for dim, sizes in enumerate(each) if len(set(sizes)) > 1]
     return min(differing, key=lambda pair: pair[0], default=(0, 1))[1]

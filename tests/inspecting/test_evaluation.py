@@ -1,0 +1,79 @@
+"""An evaluation over a data set equals a plain loop's, whatever form the set has."""
+
+import jax
+import numpy as np
+import pytest
+
+import meshcut
+from meshcut.combining import Totals
+from meshcut.corpus import recording_sources
+from meshcut.data import Examples, TokenFiles
+from meshcut.frontend.trace import trace_job
+from meshcut.job import named_leaves
+
+ROWS = np.arange(22, dtype=np.int32).reshape(11, 2)
+
+
+def rows_of(data, **options) -> list[list]:
+    batch, length = meshcut.Evaluation(print, data, **options).batches
+    return [np.asarray(jax.tree.leaves(batch(number))[0]).tolist() for number in range(length)]
+
+
+@pytest.mark.parametrize(
+    ("data", "options"),
+    [
+        (ROWS, {"batch_size": 4}),
+        ({"x": ROWS, "y": ROWS[:, 0]}, {"batch_size": 4}),
+        ((ROWS, ROWS[:, 0]), {"batch_size": 4}),
+        ([{"x": row} for row in ROWS], {"batch_size": 4}),
+        (Examples(ROWS, 4), {}),
+        ([ROWS[:4], ROWS[4:8], ROWS[8:]], {}),
+        (lambda number: ROWS[4 * number :][:4], {"count": 3}),
+    ],
+)
+def test_every_form_of_data_gives_each_example_once(data, options):
+    assert rows_of(data, **options) == [ROWS[:4].tolist(), ROWS[4:8].tolist(), ROWS[8:].tolist()]
+    assert len(rows_of(data, **options | {"count": 2})) == 2
+
+
+def test_token_files_give_each_sequence_once_and_are_no_part_of_the_training_data(tmp_path):
+    np.save(tmp_path / "tokens.npy", np.arange(45, dtype=np.uint16))
+    with recording_sources() as sources:
+        evaluation = meshcut.Evaluation(print, TokenFiles(str(tmp_path / "*.npy"), batch_size=3, length=4))
+    assert not sources
+    assert sorted(row[0] for batch in rows_of(evaluation.data) for row in batch) == list(range(0, 44, 4))
+
+
+def test_totals_are_those_of_the_whole_set():
+    values, totals = np.random.default_rng(0).normal(size=(11, 3)).astype(np.float32), Totals()
+    is_counted = (values > 0) & (np.arange(11) >= 4)[:, None]  # The first batch's weighted means are 0 / 0.
+    for rows in (slice(4), slice(4, 8), slice(8, 11)):
+        x, weight = values[rows], is_counted[rows].sum(0)
+        with np.errstate(invalid="ignore"):
+            mean = meshcut.Mean((x * is_counted[rows]).sum(0) / weight, weight)
+        metrics = {"plain": x.mean(), "nested": {"mean": mean}}
+        metrics |= {"sum": meshcut.Sum(np.int32(2**31 - 1)), "max": meshcut.Max(x.max()), "min": meshcut.Min(x.min())}
+        totals.add(named_leaves(metrics), examples=len(x))
+    result = totals.result()
+    assert result.pop("nested/mean") == pytest.approx(values.mean(0, where=is_counted))
+    assert result.pop("plain") == pytest.approx(values.mean())
+    assert result == {"sum": 3 * (2**31 - 1), "max": values.max(), "min": values.min()}
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "text"),
+    [
+        (lambda number: ROWS, {}, "count="),
+        (ROWS, {}, "batch_size="),
+        ((ROWS, ROWS), {}, "batch_size="),
+        (iter([ROWS]), {}, "cannot be indexed"),
+        ([], {}, "no examples"),
+        ((ROWS, ROWS[1:]), {"batch_size": 4}, "10 and 11 rows"),
+        ([ROWS, ROWS / 2], {}, "same leaves and dtypes"),
+        (ROWS, {"batch_size": 0}, "above 0"),
+    ],
+)
+def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):
+    with pytest.raises(meshcut.BadInput, match=text):
+        evaluations = {"valid": meshcut.Evaluation(lambda state, batch: state, data, **options)}
+        trace_job(meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations))
