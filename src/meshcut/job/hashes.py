@@ -65,6 +65,18 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
     hash: int = 0
     marks: dict[int, int] = {}
     """What the hash was after the first step, and after some evenly spaced ones. They tell where a difference lies."""
+    follows_given: bool = False
+    """Whether a caller gave the batch of the step before `first`. Nothing up to that step can be checked or replayed."""
+
+    @staticmethod
+    def after_given(step: int) -> "Chain":
+        """Returns the empty chain that begins after a step whose batch was given."""
+        return Chain(step + 1, step, follows_given=True)
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it has no batch yet."""
+        return self.last < self.first
 
     def then(self, batch: int) -> "Chain":
         """Returns the chain with one more batch."""
@@ -72,7 +84,7 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
         spacing = 1 << ((step - self.first) // MOST_MARKS).bit_length()
         marks = (self.marks | {step: chained}).items()
         kept = {at: value for at, value in marks if at == self.first or (at - self.first + 1) % spacing == 0}
-        return Chain(self.first, step, chained, kept)
+        return Chain(self.first, step, chained, kept, self.follows_given)
 
     def hash_after(self, step: int) -> int | None:
         """Returns what the hash was after a step, if that is recorded."""

@@ -104,6 +104,8 @@ def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str
     chain = record.chain
     if change := find_change(record.identity, totals_of(identify(job, sources)), chain.last):
         return change
+    if chain.is_empty:
+        return None
     is_marked = chain.first < chain.last and chain.first in chain.marks
     if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, record.places))) != chain.marks[chain.first]:
         return describe_change((chain.first, chain.first))

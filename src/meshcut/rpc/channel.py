@@ -85,6 +85,10 @@ class Channel:
             self._writer.close()
             self._loop.call_later(LINGER_S, _drop_unsent, self._socket)
 
+    def abort(self) -> None:
+        """Closes the channel at once, and drops whatever is unsent."""
+        self._writer.transport.abort()
+
     def detach(self) -> socket.socket:
         """Ends the channel without a word to the peer, and returns its connection (see bulk.py)."""
         try:

@@ -62,7 +62,7 @@ class DataCheck:
         """The commit, if the run may go on from it with other batches."""
         self.audit = AuditRequest(
             log.generation,
-            step=record.chain.last if record else None,
+            step=record.chain.last if record and not record.chain.is_empty else None,
             is_waived="data" in training.allow_changes,
             waits_for_training=not training.job_file and any(source.is_sequential for source in self._sources),
             allocation=_slurm_allocation(),

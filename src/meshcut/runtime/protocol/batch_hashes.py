@@ -48,6 +48,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     """The rows that it has loaded only to check another machine's."""
     places: Places = ()
     """How far the sources that the batch has called have come."""
+    is_given: bool = False
+    """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
 
     @property
     def totals(self) -> Totals:
@@ -99,7 +101,9 @@ class BatchHistory:
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
         chain, places = self._chains.get(step - 1, (Chain(step, step - 1), self._first_places))
         reached = (place for hashes in by_agent.values() for place in hashes.places)
-        self._chains[step] = chain.then(hash_of_batch(totals)), furthest([*places, *reached])
+        is_given = any(hashes.is_given for hashes in by_agent.values())
+        chain = Chain.after_given(step) if is_given else chain.then(hash_of_batch(totals))
+        self._chains[step] = chain, furthest([*places, *reached])
         return None
 
     def to_commit(self, step: int) -> DataRecord | None:
@@ -107,7 +111,7 @@ class BatchHistory:
         if step not in self._totals:
             return None
         chain, places = self._chains[step]
-        return DataRecord.of(chain, self._totals[step], places)
+        return DataRecord.of(chain, self._totals[step] or self._identity, places)
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""

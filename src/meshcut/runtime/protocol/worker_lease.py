@@ -21,9 +21,9 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint import Save
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
-from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, StepDone, Timing
+from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, Returned, StepDone, Timing
 
-LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
+LeaseEvent = Join | Lease | Abort | StepDone | Returned | Failed | AgentGone | Tick
 
 
 class WorkerLease:
@@ -35,7 +35,7 @@ class WorkerLease:
         self._timing = timing
         self._awake_at = float("inf")
         self._rank = 0
-        self._finished = 0
+        self._finished = self._returned = 0
         self._last_save: tuple[int, int, int] | None = None
 
     def holds(self, generation: int) -> bool:
@@ -48,6 +48,11 @@ class WorkerLease:
         return (
             lease is not None and lease.generation == generation and now < lease.lease_until and step <= lease.run_until
         )
+
+    def due_call(self, now: float, generation: int) -> int:
+        """Returns the number of a call that the worker is to make now, or 0."""
+        lease = self.current
+        return lease.call if lease and lease.call > self._returned and self.allows(now, generation, 0) else 0
 
     def begin_save(self, now: float, generation: int, step: int) -> bool:
         """Returns whether the worker may now begin the save that `owes_save`, and if so notes that it has."""
@@ -77,11 +82,14 @@ class WorkerLease:
         self._discount_own_pause(now)
         match event:
             case Join(rank, start, lease):
-                self._rank, self._finished, self.current = rank, start.step, lease
+                self._rank, self._finished, self._returned, self.current = rank, start.step, 0, lease
             case Lease() if self.current and self.holds(event.generation):
                 self.current = replace(event, lease_until=max(event.lease_until, self.current.lease_until))
             case StepDone(generation, step) if self.holds(generation):
                 self._finished = step
+                return [Tell(event)]
+            case Returned(generation, call) if self.holds(generation):
+                self._returned = call
                 return [Tell(event)]
             case Abort(generation, fault) if self.holds(generation):
                 return self._abort(generation, fault)

@@ -26,6 +26,7 @@ from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.errors import BadInput, MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.input.parcels import Parcels
 from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
@@ -37,6 +38,7 @@ from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of, open_device
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.nan_count import NanCounter
+from meshcut.runtime.worker.orders import WorkerOrders
 from meshcut.runtime.worker.snapshot import Snapshot
 
 CROWDED_NICENESS = 10
@@ -55,6 +57,7 @@ class Worker:
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._rank: int | None = None
         self._state: list[Block] = []
+        self._orders: WorkerOrders | None = None
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -99,6 +102,8 @@ class Worker:
         rank, start = join.rank, join.start
         self._rank, self._shards.owner = rank, start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
+        if self._program.caller_port:
+            self._orders = WorkerOrders(self._setup.orders_path, Parcels(self._bundle), join, self._device)
         self._recorder.rank, span = rank, self._recorder.span
         may_block = self._agent_link.blocking_io if self._device.connect_may_block else contextlib.nullcontext
         with may_block(), span("connect", start.step + 1):
@@ -124,6 +129,10 @@ class Worker:
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s)
+            elif isinstance(turn, m.Returned) and self._orders:
+                self._orders.call(self._state)
+                self._check_memory(generation, processes.peak_resident_bytes())
+                self._agent_link.apply(turn)
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
@@ -142,14 +151,19 @@ class Worker:
         network_wait_s = self._device.network_wait_s()
         return (0.0, 0.0) if network_wait_s is None else (time.monotonic() - network_wait_s, network_wait_s)
 
-    def _await_turn(self, generation: int, step: int) -> Literal["save", "step"]:
-        """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""
+    def _await_turn(self, generation: int, step: int) -> Literal["save", "step"] | m.Returned:
+        """Waits until the lease lets the worker save `step`, if that is due, or else make a call or run the next step.
+
+        For a call it returns the report that is to follow it.
+        """
         lease = self._agent_link.lease
 
-        def turn() -> Literal["save", "step"] | None:
+        def turn() -> Literal["save", "step"] | m.Returned | None:
             now = time.monotonic()
             if lease.owes_save(step):
                 return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
+            if call := lease.due_call(now, generation):
+                return m.Returned(generation, call)
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
 
         return self._agent_link.wait(turn, generation)
@@ -160,6 +174,8 @@ class Worker:
         sent_before, stalled_before_s, began_at = device.sent_bytes(), device.stalled_s(), time.monotonic()
         results = self._call("step", step, batches)
         self._state = results[:count]
+        if self._orders:
+            self._orders.give_metrics(results[count:])
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
@@ -173,7 +189,8 @@ class Worker:
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""
         device = self._device
-        inputs = [*self._state, *map(device.put, batches.read(step, function))]
+        given = self._orders.given_batch() if self._orders else None
+        inputs = [*self._state, *(map(device.put, batches.read(step, function)) if given is None else given)]
         if not self._recorder.wants(step):
             return device.call(function, inputs)
         device.record_collectives(MAX_COLLECTIVES_A_CALL)

@@ -18,6 +18,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         batches_until=progress.batches_until,
         batch_hashes=progress.next_batch_hashes,
         batches_failed=progress.batch_error is not None,
+        call=progress.orders.call,
         metrics=tuple(metrics for metrics in progress.metrics if metrics.step <= progress.finished),
         nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
         saves=tuple(progress.saves.values()),
@@ -42,14 +43,15 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
 
     A worker that is past that step counts as stalled in it, because it will send nothing more for it. Until a
     generation's first step is granted, getting the state is judged in the same way, as if it were the step before.
-    The leader's clock is at least `offset_s` ahead of this machine's.
+    So is a call. The leader's clock is at least `offset_s` ahead of this machine's.
     """
     step = max(progress.grant.finished, progress.grant.computed) + 1
     is_starting = progress.grant.run_until <= progress.start.step
     judged, workers = progress.start.step if is_starting else step, processes.by_rank.values()
-    lasted_s, since = processes.stall(now, judged)
-    may_overrun = any(child.may_overrun and child.finished < judged for child in workers)
-    is_idle = is_starting and all(child.finished >= judged for child in workers)
+    call = progress.grant.call if progress.grant.call == progress.orders.call else 0
+    lasted_s, since = processes.stall(now, judged, call)
+    may_overrun = any(child.may_overrun and not child.is_past(judged, call) for child in workers)
+    is_idle = bool(is_starting or call) and all(child.is_past(judged, call) for child in workers)
     link, traffic = (
         processes.silent_link(),
         (processes.traffic, processes.unanswered_link(), processes.feared_traffic(now)),

@@ -48,6 +48,11 @@ class Commits:
         """Whether a rollback is proposed."""
         return self.log is not None and self.log.has_proposal
 
+    @property
+    def is_reported(self) -> bool:
+        """Whether the latest commit is known to have all its copies."""
+        return self._unreported is None and not self.awaits_healing
+
     def begin_generation(self, log: s.LogState, has_copies: bool, has_led: bool) -> None:
         """Takes the log as a generation begins. `has_led` says that this coordinator led the one before."""
         self.awaits_healing |= has_copies and has_led and log.step != self.step

@@ -48,6 +48,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The name of the machine that this coordinator runs on."""
     is_open: bool = True
     """Whether other machines can join."""
+    has_caller: bool = False
+    """Whether a caller drives the run (see calls.py)."""
     are_saves_dear: bool = False
     """Whether the storage charges for each request, so that the default interval between commits is longer."""
     has_stages: bool = False

@@ -83,6 +83,8 @@ class Training:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
             if nan := state.find_nan(done.step):
                 self._record("nan", step=nan.step, leaf=nan.leaf)
+            if not (nan and config.stops_on_nan):
+                state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
 
@@ -168,6 +170,7 @@ class Training:
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
+        state.save_error = report.error
         if report.is_disk_full or report.room == 0:
             self._commits.make_room()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]

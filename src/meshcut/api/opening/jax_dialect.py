@@ -1,0 +1,34 @@
+"""Takes what a caller gives an open run of a JAX job, by `jax.jit`'s rules."""
+
+from collections.abc import Callable
+from functools import partial, wraps
+from typing import Any
+
+from meshcut.api.jitting.calls import Call, Parameters
+from meshcut.frontend.jax.retracing import CheckedBatches
+from meshcut.job import Job
+from meshcut.job.calls import Arguments, Translated
+
+_ALL_TRACED = Parameters((), (), (), ())
+
+
+class JaxDialect:
+    """Takes pytrees of arrays, and gives them back with NumPy's."""
+
+    def __init__(self, job: Job) -> None:
+        self._batches = CheckedBatches(job, "step", "batch")
+
+    def batch(self, given: Any, step: int) -> Any:
+        return self._batches.check(given, "The batch")
+
+    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], earlier_calls: int) -> Arguments:
+        call = Call(_ALL_TRACED, args, kwargs)
+        return Arguments(call.arguments, call.signature, partial(_translate, call))
+
+
+def _translate(call: Call, function: Callable[..., Any]) -> Translated:
+    @wraps(function)
+    def with_state(state: Any, *arrays: Any) -> Any:
+        return call.bind(partial(function, state))(*arrays)
+
+    return Translated(with_state, lambda results: results)

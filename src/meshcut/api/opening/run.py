@@ -1,0 +1,239 @@
+"""Defines `meshcut.open`, and the run that it returns."""
+
+import atexit
+import contextlib
+import os
+import signal
+import sys
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import jax
+import numpy as np
+
+from meshcut import runtime
+from meshcut.api.opening.functions import Functions, as_pytree
+from meshcut.api.opening.jax_dialect import JaxDialect
+from meshcut.api.training import Request
+from meshcut.backends.executable import Leaf
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.ir.keys import to_stored
+from meshcut.job.target_devices import on_host
+from meshcut.job.user_code import user_code
+from meshcut.report.monitor import Monitor
+from meshcut.report.progress import Notices
+from meshcut.report.run_metrics import RunMetrics
+from meshcut.runtime.input.loader import checked_arrays
+from meshcut.runtime.input.parcels import Answer
+from meshcut.runtime.launch.driven import DrivenRun
+from meshcut.runtime.protocol import caller
+from meshcut.runtime.telemetry.events import Observer
+from meshcut.storage import refuse_url
+
+_OWN_BATCH: Any = object()
+
+
+def open(  # noqa: A001
+    job: Any,
+    mesh: Mapping[str, int] | None = None,
+    *,
+    run_dir: str | Path,
+    devices: int | None = None,
+    settings: Mapping[str, str] | None = None,
+    cluster: runtime.Cluster | None = None,
+    observers: Sequence[Observer] | None = None,
+    tensorboard: str | Path | None = None,
+    metrics_port: str | int | None = None,
+    **options: Any,
+) -> "Run":
+    """Starts a job's workers for a loop of your own. If `run_dir` has a commit, the run goes on from it.
+
+        with meshcut.open(job, run_dir="runs/a") as run:
+            while run.steps_done < 1000:
+                run.step(score(run.call(generate, prompts)))
+
+    The arguments are those of `meshcut.train`. A job's file is run in this process, where your functions are traced.
+    `observers` are called on another thread. By default, only failures and waits are printed.
+    """
+    refuse_url(tensorboard or "")
+    if "steps" in options:
+        raise BadInput("`open` takes no number of steps. Loop until run.steps_done has reached it.")
+    figures = RunMetrics(last_step=0)
+    with contextlib.ExitStack() as stack:
+        monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port))
+        request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
+        training = request.training(monitor.say)
+        driven = DrivenRun(training, cluster, [monitor, *([Notices(figures)] if observers is None else observers)])
+        return Run(driven, training, cluster or runtime.Cluster(), stack.pop_all())
+
+
+class Run:
+    """An open run. A failure of any worker or machine is recovered inside the method that it interrupts.
+
+    Any thread may use it, and they take turns. A method that Ctrl-C interrupts still takes effect.
+    """
+
+    def __init__(
+        self, driven: DrivenRun, training: runtime.Training, cluster: runtime.Cluster, stack: contextlib.ExitStack
+    ) -> None:
+        self.result: runtime.TrainResult | None = None
+        """Once the run is closed, its last commit, its digest and its figures."""
+        self._driven, self._stack, self._pid = driven, stack, os.getpid()
+        self._turn, self._is_open, self._is_settled = threading.RLock(), True, True
+        assert driven.prepared.for_caller
+        self._job, compiled = driven.prepared.for_caller
+        self._dialect = self._job.dialect or JaxDialect(self._job)
+        ignores_constraints = training.compiler_options["ignore_constraints"]
+        self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
+        self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
+        self._program, self._programs, self._calls_since_step = "", 0, 0
+        self._has_loaders = bool(training.job_file) or not cluster.secret_file
+        """Whether every machine can make the job's own batches."""
+        atexit.register(self._close_after)
+        stack.callback(atexit.unregister, self._close_after)
+
+    @property
+    def steps_done(self) -> int:
+        """The number of steps that the state has had, with those from before the run was opened."""
+        with self._turn:
+            if self._is_open and not self._is_settled:
+                with contextlib.suppress(MeshcutError):
+                    self._ask(caller.Settle())
+            return self._driven.steps_done
+
+    @property
+    def peak_bytes(self) -> int:
+        """The bound on a worker's memory that the cap applies to, with the functions that it has loaded."""
+        return self._bundle.peak_bytes
+
+    @property
+    def process_bytes(self) -> int:
+        """The same for a worker's resident memory."""
+        return self._bundle.process_bytes
+
+    def step(self, batch: Any = _OWN_BATCH) -> Any:
+        """Takes one step, on this batch or else on the job's own, and returns its metrics."""
+        with self._using():
+            step, self._calls_since_step = self.steps_done, 0
+            if batch is _OWN_BATCH and self._has_loaders:
+                request = caller.Step(None)
+            else:
+                arrays = self._arrays_of(batch, step)
+                request = caller.Step(arrays, sum(array.nbytes for array in arrays))
+            return as_pytree(self._metric_shapes, self._ask(request).arrays)
+
+    def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """Returns `function(state, *args, **kwargs)`, computed on the workers. The state stays as it is.
+
+        For a PyTorch job, the function takes the model in place of the state. It is planned and certified at its first
+        call with each signature. If it raises DoesNotFit or BadInput, the run can go on.
+        """
+        if not callable(function):
+            raise BadInput(f"run.call was given a {type(function).__name__}. Give a function of the state.")
+        with self._using():
+            arguments = self._dialect.arguments(args, kwargs, self._calls_since_step)
+            found = self._functions.find(function, arguments, self.steps_done)
+            if found.name not in self._bundle.functions:
+                bundle, self._programs = self._functions.bundle.with_latest(), self._programs + 1
+                self._program, self._bundle = self._driven.load(bundle, f"calls{self._programs}"), bundle
+            leaves = self._bundle.functions[found.name].inputs[len(self._bundle.state) :]
+            arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
+            self._calls_since_step += 1
+            return found.results(self._ask(caller.Call(arrays, found.name, self._program)).arrays)
+
+    def commit(self) -> int:
+        """Saves the state, and returns its step once the commit is durable."""
+        with self._using():
+            self._ask(caller.Commit())
+            return self.steps_done
+
+    def close(self) -> runtime.TrainResult | None:
+        """Commits, ends the workers, and returns `result`. Leaving a `with` block does this."""
+        self._close(is_patient=True)
+        return self.result
+
+    def __enter__(self) -> Self:
+        self._stack.enter_context(_leaving_on_sigterm())
+        return self
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is None:
+            self.close()
+        else:
+            self._close_after(error)
+
+    def _close_after(self, error: BaseException | None = None) -> None:
+        """Commits the steps that are finished, which no exception can have spoilt, and hides no exception."""
+        try:
+            self._close(is_patient=False)
+        except MeshcutError as failure:
+            if failure is not error:
+                print(f"meshcut: {failure}", file=sys.stderr)
+
+    def _close(self, is_patient: bool) -> None:
+        if os.getpid() != self._pid:
+            return  # A forked child has a copy of this object, but the workers are its parent's.
+        with self._turn, self._stack:
+            if self._is_open:
+                self._is_open = False
+                self.result = self._driven.close(is_patient)
+
+    @contextlib.contextmanager
+    def _using(self) -> Iterator[None]:
+        if os.getpid() != self._pid:
+            raise BadInput("This run was opened by another process. Use it only there.")
+        with self._turn, on_host():
+            if not self._is_open:
+                raise BadInput("This run is closed. Open it again to go on from its latest commit.")
+            yield
+
+    def _ask(self, request: caller.Request) -> Answer:
+        self._is_settled = False
+        answer = self._driven.ask(request)
+        self._is_settled = True
+        return answer
+
+    def _arrays_of(self, batch: Any, step: int) -> list[np.ndarray]:
+        """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""
+        if batch is _OWN_BATCH:
+            with user_code(f"running batch({step})", remedy=""):
+                batch = self._job.batch(step)
+        else:
+            batch = self._dialect.batch(batch, step)
+        try:
+            arrays = checked_arrays(batch, self._bundle.batch)
+        except BadInput as problem:
+            raise BadInput(f"The step cannot take this batch: {problem}") from None
+        return [_copied(arrays[leaf.name], leaf) for leaf in self._bundle.batch]
+
+
+def _copied(array: Any, leaf: Leaf) -> np.ndarray:
+    return np.array(to_stored(array), leaf.dtype)
+
+
+@contextlib.contextmanager
+def _leaving_on_sigterm() -> Iterator[None]:
+    """Makes SIGTERM raise SystemExit, so that the run commits, unless the program handles that signal itself."""
+    if threading.current_thread() is not threading.main_thread() or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
+        yield
+        return
+    pid, has_left = os.getpid(), False
+
+    def leave(number: int, _: object) -> None:
+        nonlocal has_left
+        if os.getpid() != pid:  # A forked child, such as one of a pool that computes rewards, dies as it would have.
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+        if not has_left:
+            has_left = True
+            sys.exit(128 + number)
+
+    signal.signal(signal.SIGTERM, leave)
+    try:
+        yield
+    finally:
+        if signal.getsignal(signal.SIGTERM) is leave:
+            with contextlib.suppress(ValueError):  # Another thread has closed the run.
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)

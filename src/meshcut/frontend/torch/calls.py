@@ -1,0 +1,82 @@
+"""Translates what a caller gives an open run of a PyTorch job. A function takes the model in place of the state.
+
+It is recorded as `evaluate` is: in eval mode, without gradients, and with whatever it does to the model forgotten.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import jax
+import numpy as np
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, leaves_of, map_leaves
+from meshcut.frontend.torch.dtypes import tensor_of
+from meshcut.frontend.torch.program import Program, evaluation_key
+from meshcut.frontend.torch.session import Code
+from meshcut.garbage import without_garbage_collection
+from meshcut.job.calls import Arguments, Translated
+
+
+class TorchDialect:
+    """Takes and gives tensors, in any nest of containers. `scheduled` returns the schedule's leaves of a batch."""
+
+    def __init__(self, code: Code, batches: Batches, scheduled: Callable[[int], dict[str, Any]]) -> None:
+        self._code, self._batches, self._scheduled = code, batches, scheduled
+
+    def batch(self, given: Any, step: int) -> dict[str, Any]:
+        return self._batches.flatten(given, "The batch") | self._scheduled(step)
+
+    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], earlier_calls: int) -> Arguments:
+        given = Batches(lambda _: (args, kwargs), "arguments")
+        signature = repr(map_leaves(_describe, given.first))
+        return Arguments((given(0), np.uint32(earlier_calls)), signature, partial(self._translate, given))
+
+    def _translate(self, arguments: Batches, function: Callable[..., Any]) -> Translated:
+        returned: list[Any] = []
+
+        def run(model: Any, given: Any) -> Any:
+            result = function(model, *given[0], **given[1])
+            returned[:] = [map_leaves(lambda _, leaf: _kind(leaf), result)]
+            return result
+
+        run.__name__ = getattr(function, "__name__", "the function")
+        with jax.core.eval_context(), without_garbage_collection():
+            program = Program(self._code, self._batches, arguments, run)
+
+        def in_jax(state: dict[str, Any], arrays: dict[str, Any], earlier_calls: Any) -> Any:
+            if missing := sorted(name for name in program.dtypes if name not in state):
+                raise BadInput(f"{run.__name__} reads {missing[0]}, which no step keeps. Make it a buffer.")
+            return program.apply(state, arrays, jax.random.fold_in(evaluation_key(state), earlier_calls))
+
+        return Translated(in_jax, partial(_restore, returned[0]))
+
+
+def _describe(_: str, leaf: Any) -> Any:
+    """Returns what the recording depends on. Of an object that has no literal, that is its identity."""
+    if isinstance(leaf, ARRAYS):
+        return type(leaf) in (bool, int, float), tuple(getattr(leaf, "shape", ())), dtype_in_step(leaf)
+    if isinstance(leaf, str | bytes | torch.dtype | None):
+        return leaf
+    raise BadInput(f"An argument holds a {type(leaf).__name__}. Give tensors and numbers, and close over the rest.")
+
+
+def _kind(leaf: Any) -> Any:
+    return leaf.dtype if isinstance(leaf, torch.Tensor) else leaf if leaf is None else type(leaf)
+
+
+def _restore(kinds: Any, results: tuple[dict[str, np.ndarray], dict[str, np.ndarray]]) -> Any:
+    """Returns the results as eager PyTorch would, or raises the error that it would."""
+    arrays, checks = results
+    if failed := [message for message, holds in checks.items() if not holds]:
+        raise BadInput(f"In eager PyTorch this call would fail: {failed[0]}.")
+
+    def restored(name: str, kind: Any) -> Any:
+        if isinstance(kind, torch.dtype):
+            return tensor_of(arrays[name]).to(kind)
+        return kind and (arrays[name] if kind is np.ndarray else arrays[name].item())
+
+    assert leaves_of(kinds).keys() >= arrays.keys()
+    return map_leaves(restored, kinds)

@@ -1,0 +1,33 @@
+"""Defines how a front end takes what a caller gives an open run: functions, their arguments, and batches."""
+
+from collections.abc import Callable, Hashable
+from typing import Any, NamedTuple, Protocol
+
+
+class Translated(NamedTuple):
+    """One of the caller's functions, in JAX."""
+
+    function: Callable[..., Any]
+    """Takes the state and the arrays of `Arguments`."""
+    restore: Callable[[Any], Any]
+    """Turns its results into what the caller expects."""
+
+
+class Arguments(NamedTuple):
+    """The arguments of one call."""
+
+    arrays: tuple[Any, ...]
+    """The pytrees that the translated function takes after the state."""
+    signature: Hashable
+    """Everything about them that can change the program."""
+    translate: Callable[[Callable[..., Any]], Translated]
+
+
+class Dialect(Protocol):
+    """The form in which a job's front end takes and gives arrays."""
+
+    def batch(self, given: Any, step: int) -> Any:
+        """Returns a batch that the caller gives as the job's own `batch(step)` would, or raises BadInput."""
+
+    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], earlier_calls: int) -> Arguments:
+        """Takes the arguments of a call, and the number of calls since the last step."""

@@ -1,0 +1,132 @@
+"""Starts a run that this process drives, and supervises it from a thread. `meshcut.open` is built on this.
+
+The run is the one that `train` would start, with no last step, and with a caller's service for its orders.
+"""
+
+import contextlib
+import dataclasses
+import queue
+import signal
+import threading
+import time
+from collections.abc import Sequence
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from meshcut.backends.executable import Bundle
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.input.parcels import Answer
+from meshcut.runtime.launch.prepare import with_bucket_client
+from meshcut.runtime.launch.reporter import Reporter
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.result import TrainResult
+from meshcut.runtime.launch.train import conclude, launch, located
+from meshcut.runtime.os.addresses import open_side_listener
+from meshcut.runtime.os.supervisor import Interrupted, Signals
+from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
+from meshcut.runtime.protocol.calls import NO_LAST_STEP
+from meshcut.runtime.services.caller import CallerService
+from meshcut.runtime.telemetry.events import Observer
+
+LOOK_EVERY_S = 0.5
+
+
+class DrivenRun:
+    """A run and its caller. Only one thread may use it at a time, and it must be closed."""
+
+    def __init__(self, training: Training, cluster: Cluster | None, observers: Sequence[Observer]) -> None:
+        training, cluster = located(training, cluster)
+        _check_drivable(training, cluster)
+        self._signals, reporter = Signals(), Reporter(observers, time.time(), has_standbys=False)
+        self._result: TrainResult | BaseException | None = None
+        with contextlib.ExitStack() as stack:
+            listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
+            training = dataclasses.replace(training, steps=NO_LAST_STEP, caller_port=listener.getsockname()[1])
+            launched = launch(training, cluster, reporter, self._signals, stack)
+            assert not isinstance(launched, TrainResult)
+            self._launched, self.prepared = launched, launched.prepared
+            self._service = CallerService(listener, launched.secret, self.prepared.program)
+            stack.callback(self._service.close)
+            self._supervisor = threading.Thread(target=self._supervise, name="meshcut-supervisor", daemon=True)
+            self._supervisor.start()
+            stack.callback(self._abandon)
+            self.ask(Settle())
+            self._stack = stack.pop_all()
+
+    @property
+    def steps_done(self) -> int:
+        """The number of steps that have been answered, with those of the commit that the run began at."""
+        return self._service.machine.steps_done
+
+    def ask(self, request: Request) -> Answer:
+        """Waits for a request's answer. If that is interrupted, the request is still carried out."""
+        return self._unwrap(self._service.ask(request).get())
+
+    def load(self, bundle: Bundle, name: str) -> str:
+        """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
+        own = self.prepared.program
+        bundle = with_bucket_client(bundle, self._launched.training.run_dir, own.weights)
+        self._service.offer(program := replace(own, id=f"{own.id}-{name}", bundle=bundle))
+        return program.id
+
+    def close(self, is_patient: bool = True) -> TrainResult:
+        """Commits the steps so far, and ends the run.
+
+        If `is_patient`, it waits for missing machines and for the check of the earlier batches, as `train` does.
+        Otherwise it leaves that check to the next resume, and waits for machines only up to the stall limit.
+        """
+        with self._stack:
+            if is_patient:
+                self.ask(Commit())
+                self._service.end()
+            else:
+                self._commit_if_possible()
+                self._signals.received = signal.SIGTERM
+            self._supervisor.join()
+        if isinstance(self._result, BaseException):
+            raise self._result
+        assert self._result
+        return dataclasses.replace(self._result, stopped_by=None)
+
+    def _commit_if_possible(self) -> None:
+        replies, idle_s = self._service.ask(Commit()), 0.0
+        while idle_s < self.prepared.policy.stall_limit_s:
+            with contextlib.suppress(queue.Empty):
+                self._unwrap(replies.get(timeout=LOOK_EVERY_S))
+                return
+            standing = self._service.machine.standing
+            idle_s += 0.0 if standing and standing.generation else LOOK_EVERY_S
+        raise MeshcutError(f"Step {self.steps_done} was not committed: the mesh has not been whole for {idle_s:g} s.")
+
+    def _unwrap(self, reply: Reply | BaseException) -> Answer:
+        if isinstance(reply, BaseException):
+            raise reply
+        return self._service.parcels.assemble(reply.order, reply.results) if reply.order else Answer([], 0, 0)
+
+    def _supervise(self) -> None:
+        try:
+            self._result = conclude(self._launched)
+        except Interrupted:
+            pass
+        except BaseException as error:
+            self._service.fail(error)
+            self._result = error
+        self._service.fail(MeshcutError("The run has ended. Open it again to go on from its latest commit."))
+
+    def _abandon(self) -> None:
+        self._signals.is_abandoned = True
+        self._supervisor.join()
+
+
+def _check_drivable(training: Training, cluster: Cluster) -> None:
+    if cluster.has_standbys:
+        raise BadInput(
+            "A standby coordinator could not go on without your loop, so `open` takes only one. "
+            "If its machine is lost, start your program again on another."
+        )
+    if training.eval_every not in (UNSET, None):
+        raise BadInput("`open` runs only what you ask for. Leave out eval_every, and evaluate with run.call.")
+    if training.from_step is not None:
+        step = training.from_step
+        raise BadInput(f"`open` goes on from the latest commit. First run `train --from-step {step} --steps {step}`.")

@@ -1,0 +1,64 @@
+"""The leader's part in a run that a caller drives (see calls.py): it follows the caller's wishes, and reports to it."""
+
+from collections.abc import Iterator
+
+from meshcut.runtime.protocol.calls import Standing, ToCaller, Wishes
+from meshcut.runtime.protocol.coordinator.commits import Commits
+from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, EndAfter, Tell
+from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.events import Effect
+from meshcut.runtime.protocol.messages import Cause, Fault
+
+
+class Driving:
+    """The leader's policy towards its caller. It does nothing in a run that has none."""
+
+    def __init__(self, commits: Commits, effects: list[Effect]) -> None:
+        self.wishes: Wishes | None = None
+        self._commits, self._effects = commits, effects
+        self._reported: Standing | None = None
+        self._saves_tried = 0
+        self._failed_save: tuple[int, str] | None = None
+
+    def review(self, config: CoordinatorConfig, state: GenerationState | None, is_stopping: bool) -> Iterator[Decision]:
+        """Acts on the wishes. `state` is the generation that is running, if one is."""
+        if not (wishes := self.wishes):
+            return
+        if wishes.last_step < config.last_step:
+            yield EndAfter(wishes.last_step)
+        if not state:
+            return
+        window = state.window
+        window.last_step = min(window.last_step, wishes.last_step)
+        state.may_commit_until = window.run_until if is_stopping else wishes.heard
+        if wishes.program not in ("", config.program) and not is_stopping:
+            yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
+            return
+        if state.grant_call():
+            yield Tell.WORKING
+        if wishes.save == window.run_until != self._commits.step and wishes.save not in window.saves:
+            if window.abandoned != wishes.save or window.may_try_again or self._saves_tried < wishes.saves_asked:
+                self._saves_tried = wishes.saves_asked
+                window.save_soon()
+                yield Tell.WORKING
+            else:
+                self._failed_save = wishes.saves_asked, state.save_error
+
+    def report(self, config: CoordinatorConfig, state: GenerationState | None) -> None:
+        """Tells the caller where the run stands, if that has changed."""
+        if not self.wishes or not (log := self._commits.log):
+            return
+        standing = Standing(
+            generation=state.generation if state else 0,
+            program=config.program,
+            workers=len(config.rank_order),
+            finished=state.reported if state else self._commits.step or 0,
+            committed=log.step if self._commits.is_reported else None,
+            digest=log.digest,
+            awaited_step=next(iter(state.window.saves), None) if state else None,
+            failed_save=self._failed_save,
+        )
+        if standing != self._reported:
+            self._reported = standing
+            self._effects.append(ToCaller(standing))

@@ -1,0 +1,144 @@
+"""The caller's service, which runs on a thread of the user's process and serves the run's agents and coordinator.
+
+It connects the `Caller` state machine to their connections. So the steps since the last commit are replayed after a
+failure even while the user's own code is at work.
+"""
+
+import asyncio
+import contextlib
+import queue
+import selectors
+import socket
+import threading
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from meshcut import rpc
+from meshcut.errors import MeshcutError
+from meshcut.runtime.config import Hello, NewProgram, Program
+from meshcut.runtime.input.parcels import Parcels
+from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
+from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes
+from meshcut.runtime.services.caller_links import PIECE_BYTES, send_pieces
+
+Replies = queue.SimpleQueue[Reply | BaseException]
+"""Where a request is answered. A `concurrent.futures.Future` would not do, since Ctrl-C can leave its lock held."""
+
+
+class CallerService:
+    """Carries out the actions of a `Caller`. Any thread may use the public methods, and read `machine`."""
+
+    def __init__(self, listener: socket.socket, secret: rpc.Secret, program: Program) -> None:
+        self.machine = Caller()
+        self.parcels = Parcels(program.bundle)
+        self._program: tuple[str, bytes] | None = None
+        self._leader: rpc.Channel | None = None
+        self._waiting: deque[Replies] = deque()
+        self._failure: BaseException | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+        # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
+        self._loop = asyncio.SelectorEventLoop(selectors.PollSelector())
+        self._closed = asyncio.Event()
+        self._thread = threading.Thread(target=self._run, args=(listener, secret), name="meshcut-caller", daemon=True)
+        self._thread.start()
+
+    def ask(self, request: Request) -> Replies:
+        """Passes on a request. It is carried out even if nobody waits for the reply."""
+        self._loop.call_soon_threadsafe(self._ask, request, replies := Replies())
+        return replies
+
+    def offer(self, program: Program) -> None:
+        """Gives the coordinator a program that later calls may name. No call may be under way."""
+        encoded = program.id, msgspec.msgpack.encode(program)
+        self._loop.call_soon_threadsafe(self._offer, encoded, Parcels(program.bundle))
+
+    def end(self) -> None:
+        """Has the run end with the steps so far."""
+        self._loop.call_soon_threadsafe(lambda: self._perform(self.machine.end()))
+
+    def fail(self, failure: BaseException) -> None:
+        """Answers every request with this exception from now on."""
+        self._loop.call_soon_threadsafe(self._fail, failure)
+
+    def close(self) -> None:
+        """Closes the connections, and ends the thread."""
+        self._loop.call_soon_threadsafe(self._closed.set)
+        self._thread.join()
+
+    def _run(self, listener: socket.socket, secret: rpc.Secret) -> None:
+        async def serve() -> None:
+            listener.setblocking(False)
+            with contextlib.closing(rpc.Server(listener, secret, Hello | Standing | Attending | Piece, self._serve)):
+                await self._closed.wait()
+
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(serve())
+
+    def _ask(self, request: Request, replies: Replies) -> None:
+        if self._failure:
+            replies.put(self._failure)
+        else:
+            self._waiting.append(replies)
+            self._perform(self.machine.ask(request))
+
+    def _offer(self, program: tuple[str, bytes], parcels: Parcels) -> None:
+        self._program, self.parcels = program, parcels
+        self._brief_leader()
+
+    def _fail(self, failure: BaseException) -> None:
+        self._failure = self._failure or failure
+        while self._waiting:
+            self._waiting.popleft().put(self._failure)
+
+    def _brief_leader(self) -> None:
+        """Sends the coordinator the latest program, and then the wishes, which may name it."""
+        if not self._leader:
+            return
+        name, data = self._program or ("", b"")
+        for start in range(0, len(data), PIECE_BYTES):
+            self._leader.send(NewProgram(name, data[start : start + PIECE_BYTES], start + PIECE_BYTES >= len(data)))
+        self._leader.send(self.machine.wishes)
+
+    async def _serve(self, channel: rpc.Channel) -> None:
+        results = bytearray()
+        try:
+            async for message in channel:
+                match message:
+                    case Hello():
+                        self._leader = channel
+                        self._brief_leader()
+                    case Standing() if channel is self._leader:
+                        self._perform(self.machine.hear_leader(message))
+                    case Attending():
+                        self._perform(self.machine.hear_agent(channel, message))
+                    case Piece(order, data, is_last):
+                        results += data
+                        if is_last:
+                            self._perform(self.machine.hear_results(channel, order, results))
+                            results = bytearray()
+        except Exception as error:  # Otherwise the program would wait for ever.
+            self._fail(error)
+        finally:
+            self.machine.lose_agent(channel)
+
+    def _perform(self, actions: Iterable[Action]) -> None:
+        for action in () if self._failure else actions:
+            match action:
+                case Wishes() if self._leader:
+                    self._leader.send(action)
+                case Reply():
+                    self._waiting.popleft().put(MeshcutError(action.error) if action.error else action)
+                case SendOrder(channel, ranks, order, arguments):
+                    blocks = self.parcels.of(order, ranks).pack(arguments or ())
+                    sending = send_pieces(channel, order, (block.reshape(-1).view(np.uint8).data for block in blocks))
+                    self._tasks.add(task := self._loop.create_task(sending))
+                    task.add_done_callback(self._sent)
+
+    def _sent(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._fail(error)

@@ -1,0 +1,62 @@
+"""A worker's end of a caller's orders. Their arrays are in a file of the agent's (see input/parcels.py).
+
+A call reads its arguments straight into the buffers that `peak_bytes` counts, and writes its results straight from
+those, so the worker holds no other copy.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterator, Sequence
+from functools import partial
+
+import numpy as np
+
+from meshcut.backends.interface import Block, Device
+from meshcut.runtime.input.block_files import read_block
+from meshcut.runtime.input.parcels import Parcel, Parcels, read_order
+from meshcut.runtime.os import processes
+from meshcut.runtime.protocol.calls import Order
+from meshcut.runtime.protocol.messages import Join
+from meshcut.runtime.worker.agent_link import GenerationOver
+
+
+class WorkerOrders:
+    """Reads and answers the orders of one generation, as one rank."""
+
+    def __init__(self, path: str, parcels: Parcels, join: Join, device: Device) -> None:
+        self._path, self._parcels, self._join, self._device = path, parcels, join, device
+
+    def given_batch(self) -> list[Block] | None:
+        """Returns this rank's blocks of the ordered step's batch, or None if the step is on the job's own."""
+        with self._opened() as (file, order, parcel):
+            return self._arguments(file, parcel) if order.has_arguments else None
+
+    def give_metrics(self, metrics: Sequence[Block]) -> None:
+        """Writes the ordered step's metrics for the caller."""
+        with self._opened() as (file, _, parcel):
+            parcel.write_results(file, self._join.rank, map(self._device.view, metrics), (0, 0))
+
+    def call(self, state: Sequence[Block]) -> None:
+        """Carries out the ordered call, and writes its results for the caller."""
+        device, sent_before = self._device, self._device.sent_bytes()
+        with self._opened() as (file, order, parcel):
+            results = device.call(order.function, [*state, *self._arguments(file, parcel)])
+            costs = device.sent_bytes() - sent_before, processes.peak_resident_bytes()
+            parcel.write_results(file, self._join.rank, map(device.view, results), costs)
+
+    @contextlib.contextmanager
+    def _opened(self) -> Iterator[tuple[int, Order, Parcel]]:
+        """Opens the latest order's file. Each has a new one, so a worker that wakes late cannot spoil another's."""
+        file = os.open(self._path, os.O_RDWR)
+        try:
+            if (order := read_order(file)).generation != self._join.lease.generation:
+                raise GenerationOver
+            yield file, order, self._parcels.of(order, self._join.machine_ranks)
+        finally:
+            os.close(file)
+
+    def _arguments(self, file: int, parcel: Parcel) -> list[Block]:
+        return [
+            self._device.fill(leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, offset))
+            for leaf, offset in zip(parcel.arguments, parcel.argument_offsets(self._join.rank), strict=True)
+        ]
