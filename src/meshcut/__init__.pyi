@@ -7,6 +7,8 @@ from .api.checking.result import CheckResult as CheckResult
 from .api.exporting import export as export
 from .api.jitting.jit import jit as jit
 from .api.jitting.nnx import nnx_jit as nnx_jit
+from .api.opening.run import Run as Run
+from .api.opening.run import open as open
 from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize

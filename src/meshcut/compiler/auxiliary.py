@@ -25,7 +25,7 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
     mesh = step.problem.mesh
     boundary = function.boundary(mesh)
     state = [Constraint(sharding.dims, "the state's sharding") for sharding in step.state_shardings]
-    if name != "evaluate":
+    if name in ("init", "derive"):
         boundary = replace(boundary, outputs=state)
     if name != "init":
         boundary = replace(boundary, inputs=[*state, *boundary.inputs[len(state) :]])

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes
-from meshcut.backends.interface import BuildingBackend, HeldBytes
+from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
 from meshcut.compiler.auxiliary import plan_auxiliary
@@ -18,6 +18,7 @@ from meshcut.compiler.planned_function import Candidate, PlannedFunction, define
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
+from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.target import Target
 from meshcut.units import describe_bytes
@@ -129,7 +130,7 @@ class Builder:
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
-        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
+        bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
@@ -139,7 +140,7 @@ class Builder:
             target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
-            peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, self.cap_bytes),
+            peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
@@ -162,6 +163,14 @@ class Builder:
         build = self.backend.build(planned_function.device_function, self.numerics)
         builds.append((planned_function, build))
         return build
+
+
+def memory_figures(
+    backend: BuildingBackend, executables: Mapping[str, Executable], mesh: Mesh, target: Target, cap_bytes: int | None
+) -> MemoryBounds:
+    """Returns the bounds of a bundle with these functions."""
+    bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
+    return bounds._replace(peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes))
 
 
 def build_effort(planned: PlannedFunction) -> int:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 from meshcut.backends.executable import Bundle
 from meshcut.compiler.planned_function import PlannedFunction, main_name
@@ -21,10 +22,16 @@ class Compiled:
     cap_bytes: int | None
     _planned: Callable[[], Mapping[str, PlannedFunction]]
     """Returns the planned functions. A cached bundle needs them only if somebody asks to see them."""
+    _result_shapes: Mapping[str, Any] | None = None
 
     @cached_property
     def functions(self) -> Mapping[str, PlannedFunction]:
         return self._planned()
+
+    @property
+    def result_shapes(self) -> Mapping[str, Any]:
+        """What each function returns, as a pytree of `ShapeDtypeStruct`s."""
+        return self._result_shapes or {name: each.function.result_shapes for name, each in self.functions.items()}
 
     @property
     def main(self) -> PlannedFunction:

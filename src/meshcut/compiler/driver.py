@@ -71,7 +71,8 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
         return compiled
 
     if shortcuts and (entry := shortcuts.follow(_request(mesh, cap_bytes, options))):
-        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions)
+        shapes = {name: each.result_shapes for name, each in imported.items()}
+        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions, shapes)
     return the_long_way()
 
 

@@ -8,6 +8,7 @@ from meshcut.compiler import allowance
 from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
+from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import quick_search
 from meshcut.errors import DoesNotFit, MeshcutError
@@ -29,8 +30,28 @@ def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) ->
     functions, bundle = built
     name = max(functions, key=lambda name: bundle.functions[name].peak_bytes)
     explanation = Explanation(functions[name].problem, bundle.target, functions[name].strategies, cap_bytes)
-    live = explanation.live_at()
     subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
+    lines = _describe(subject, explanation, bundle, cap_bytes, functions[name])
+    lines += captured_warnings(functions)
+    lines += _annotations_to_drop(explanation, bundle, cap_bytes, request, builder)
+    lines += _suggestions(explanation, bundle, cap_bytes)
+    return DoesNotFit("\n".join(lines))
+
+
+def refusal_of_call(title: str, bundle: Bundle, function: PlannedFunction) -> DoesNotFit:
+    """Returns the error for a caller's function, given the job's bundle with its smallest build."""
+    assert bundle.cap_bytes is not None
+    explanation = Explanation(function.problem, bundle.target, function.strategies, bundle.cap_bytes)
+    lines = _describe(f"Beside the state, {title}", explanation, bundle, bundle.cap_bytes, function)
+    lines += captured_warnings({title: function})
+    lines.append("The run goes on. Call it on smaller arguments, or open the run with more devices or memory.")
+    return DoesNotFit("\n".join(lines))
+
+
+def _describe(
+    subject: str, explanation: Explanation, bundle: Bundle, cap_bytes: int, function: PlannedFunction
+) -> list[str]:
+    live = explanation.live_at()
     lines = [
         f"{subject} does not fit: the smallest plan found needs {describe_at_least(bundle.peak_bytes)} a device, "
         f"and the cap is {describe_bytes(cap_bytes)}.",
@@ -39,14 +60,11 @@ def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) ->
     ]
     if live and (copies := explanation.replicated_over(live[0].sharding)):
         lines.append(f'The first is copied {num_shards(copies)} times over "{describe_sub_axes(copies)}".')
-    if not functions[name].may_rewrite:
+    if not function.may_rewrite:
         lines.append("Without --as-written, Meshcut would try to make it fit, by recomputing activations for example.")
-    elif rewrites := functions[name].describe_rewrites():
+    elif rewrites := function.describe_rewrites():
         lines += ["That is after Meshcut chose to:", *(f"  {each}" for each in rewrites)]
-    lines += captured_warnings(functions)
-    lines += _annotations_to_drop(explanation, bundle, cap_bytes, request, builder)
-    lines += _suggestions(explanation, bundle, cap_bytes)
-    return DoesNotFit("\n".join(lines))
+    return lines
 
 
 def _annotations_to_drop(

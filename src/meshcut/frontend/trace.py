@@ -113,6 +113,22 @@ def trace_function(
     return simplified(_to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:]))
 
 
+def trace_on_state(
+    function: Callable[..., Any],
+    name: str,
+    arguments: Sequence[Any],
+    mesh: Mapping[str, int],
+    ignore_constraints: bool,
+    platform: str,
+) -> TracedFunction:
+    """Traces a caller's function, whose first argument is a job's state. Every sharding is left open."""
+    state, *rest = jax.tree.map(shape_of, list(arguments))
+    trace = make_jaxpr(function, [state, *rest], mesh, name)
+    inputs = by_prefix(state, None, "") + by_prefix({"arguments": rest}, None, "")
+    constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
+    return simplified(_to_graph(constraints, platform, trace, inputs, by_prefix(trace.result, None, ""), rest))
+
+
 def _to_graph(
     constraints: ConstraintPolicy,
     platform: str,

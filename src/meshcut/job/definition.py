@@ -10,6 +10,7 @@ import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.job.calls import Dialect
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -75,6 +76,8 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    dialect: Dialect | None = None
+    """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

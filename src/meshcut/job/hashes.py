@@ -66,7 +66,7 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
     marks: dict[int, int] = {}
     """What the hash was after the first step, and after some evenly spaced ones. They tell where a difference lies."""
     follows_given: bool = False
-    """Whether a caller gave the batch of the step before `first`. Nothing up to that step can be checked or replayed."""
+    """Whether a caller gave the batch of the step before `first`. No step up to that can be checked or replayed."""
 
     @staticmethod
     def after_given(step: int) -> "Chain":

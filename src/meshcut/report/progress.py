@@ -1,5 +1,6 @@
 """Describes a run's progress in words. `PlainProgress` prints them as lines, and the dashboard uses them too."""
 
+import contextlib
 import sys
 from typing import TextIO
 
@@ -31,6 +32,18 @@ class PlainProgress:
 
     def close(self) -> None:
         """Does nothing, since every line is flushed as it is printed."""
+
+
+class Notices:
+    """An observer for a run that a caller drives, whose loop prints what it likes of the steps."""
+
+    def __init__(self, run: RunMetrics) -> None:
+        self._run = run
+
+    def __call__(self, event: Event) -> None:
+        if event["event"] not in ("compiled", "resume") and (line := notice_for(event, self._run)):
+            with contextlib.suppress(OSError):
+                print(f"meshcut: {line}", file=sys.stderr, flush=True)
 
 
 def notice_for(event: Event, run: RunMetrics) -> str | None:

@@ -93,7 +93,7 @@ class PartitionedFunction:
         shapes, structure = jax.tree.flatten(function.result_shapes)
         with own_settings(function.settings):
             inputs = [np.asarray(to_stored(given), leaf.dtype) for given, leaf in zip(call.leaves, leaves, strict=True)]
-            results = list(map(_result, self._run(plan, inputs), shapes))
+            results = list(map(restored_result, self._run(plan, inputs), shapes))
         with locating_nans(self._function, *args, **kwargs):
             check_for_nans(plan.title, results)
         return jax.tree.unflatten(structure, results)
@@ -140,7 +140,7 @@ def _close_own(by_process: dict[int, _PerProcess]) -> None:
         own.close()
 
 
-def _result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:
+def restored_result(data: np.ndarray, shape: jax.ShapeDtypeStruct) -> Any:
     """Returns a NumPy array, or a JAX array for a typed key or a weak type, which NumPy cannot represent."""
     if shape.weak_type:
         return weakly_typed(data)

@@ -1,1 +1,1 @@
-"""`meshcut.open`, which lets a researcher's own loop drive a run whose state stays on the workers. Start with run.py."""
+"""`meshcut.open`, which lets a researcher's own loop drive a run whose state stays on the workers."""

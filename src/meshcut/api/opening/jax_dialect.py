@@ -8,6 +8,7 @@ from meshcut.api.jitting.calls import Call, Parameters
 from meshcut.frontend.jax.retracing import CheckedBatches
 from meshcut.job import Job
 from meshcut.job.calls import Arguments, Translated
+from meshcut.job.target_devices import on_host
 
 _ALL_TRACED = Parameters((), (), (), ())
 
@@ -17,6 +18,9 @@ class JaxDialect:
 
     def __init__(self, job: Job) -> None:
         self._batches = CheckedBatches(job, "step", "batch")
+        if job.batch_shapes is None:
+            with on_host():
+                self._batches(0)
 
     def batch(self, given: Any, step: int) -> Any:
         return self._batches.check(given, "The batch")

@@ -35,7 +35,7 @@ from meshcut.storage import refuse_url
 _OWN_BATCH: Any = object()
 
 
-def open(  # noqa: A001
+def open(
     job: Any,
     mesh: Mapping[str, int] | None = None,
     *,

@@ -82,11 +82,11 @@ def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) ->
 
 def with_checked_batches(job: Job) -> Job:
     """Returns the job with batch functions that raise BadInput if a batch would change the program."""
-    eval_batch = _CheckedBatches(job, "evaluate", "eval_batch") if job.evaluate else job.eval_batch
-    return replace(job, batch=_CheckedBatches(job, "step", "batch"), eval_batch=eval_batch)
+    eval_batch = CheckedBatches(job, "evaluate", "eval_batch") if job.evaluate else job.eval_batch
+    return replace(job, batch=CheckedBatches(job, "step", "batch"), eval_batch=eval_batch)
 
 
-class _CheckedBatches:
+class CheckedBatches:
     """A job's batch function, which compares the signature of each batch with that of batch 0.
 
     If the job declares `batch_shapes`, the step was compiled for those, so they take the place of batch 0.
@@ -105,17 +105,21 @@ class _CheckedBatches:
         if not self._has_first and step != 0:
             self(0)  # This comes before the step's own batch is made, because a loader may reuse its buffers.
         batch = self._make(step)
-        shapes = jax.tree.map(shape_of, batch)
         if not self._has_first:
-            self._has_first, self._first = True, shapes
+            self._has_first, self._first = True, jax.tree.map(shape_of, batch)
+        return self.check(batch, f"{self._name}({step})")
+
+    def check(self, batch: Any, label: str) -> Any:
+        """Returns a batch from anywhere, after comparing it with the first. Errors call it `label`."""
+        shapes = jax.tree.map(shape_of, batch)
         is_known = any(same_signature(shapes, each) for each in (self._first, *self._accepted))
         if not is_known and leaf_types(shapes) == leaf_types(self._first):
             if list(leaf_types(shapes)) != list(leaf_types(self._first)):  # Traces are compared by position.
                 raise BadInput(
-                    f"{self._name}({step}) has the leaves of {self._name}(0) in another order. "
+                    f"{label} has the leaves of {self._name}(0) in another order. "
                     "Keep one order, or use a plain dict, whose keys JAX sorts."
                 )
-            self._require_same_program(shapes, f"{self._name}({step}) differs from {self._name}(0)")
+            self._require_same_program(shapes, f"{label} differs from {self._name}(0)")
             self._accepted.append(shapes)
         return batch
 

@@ -100,26 +100,30 @@ class Batches:
         _ = self._form
 
     def __call__(self, step: int) -> dict[str, Any]:
-        form = self._form  # This comes first, because the user's function may reuse its buffers.
-        leaves = leaves_of(self._make(step))
+        self.prepare()  # This comes first, because the user's function may reuse its buffers.
+        return self.flatten(self._make(step), f"{self._name}({step})")
+
+    def flatten(self, batch: Any, label: str) -> dict[str, Any]:
+        """Returns the arrays of a batch, after comparing it with the first. Errors call it `label`."""
+        form, leaves = self._form, leaves_of(batch)
         if (found := _form_of(leaves)) != form:
             name = next(name for name in form | found if form.get(name, Rows) != found.get(name, Rows))
             raise BadInput(
-                f'{self._name}({step}) has {found.get(name)!r:.60} at "{name}", and {self._name}(0) has '
+                f'{label} has {found.get(name)!r:.60} at "{name}", and {self._name}(0) has '
                 f"{form.get(name)!r:.60}. The step is compiled once, so only the values of arrays may differ."
             )
         if list(found) != list(form):
-            raise BadInput(f"{self._name}({step}) has the leaves of {self._name}(0) in another order. Keep one order.")
-        return {name: self._array(name, leaves[name], step) for name in self.arrays}
+            raise BadInput(f"{label} has the leaves of {self._name}(0) in another order. Keep one order.")
+        return {name: self._array(name, leaves[name], label) for name in self.arrays}
 
-    def _array(self, name: str, leaf: Any, step: int) -> Any:
+    def _array(self, name: str, leaf: Any, label: str) -> Any:
         if isinstance(leaf, Rows):
             return leaf
         array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
         narrow = array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False)
         if narrow.dtype != array.dtype and array.dtype.kind in "iu" and (lost := array[narrow != array]).size:
             raise BadInput(
-                f'{self._name}({step}) has the value {lost[0]} at "{name}", but batches hold integers of 32 bits. '
+                f'{label} has the value {lost[0]} at "{name}", but batches hold integers of 32 bits. '
                 'Split it in two, or call jax.config.update("jax_enable_x64", True) in the job\'s file.'
             )
         return narrow

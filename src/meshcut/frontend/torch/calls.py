@@ -12,8 +12,9 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, leaves_of, map_leaves
-from meshcut.frontend.torch.dtypes import tensor_of
+from meshcut.frontend.torch import wide
+from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
+from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
 from meshcut.frontend.torch.program import Program, evaluation_key
 from meshcut.frontend.torch.session import Code
 from meshcut.garbage import without_garbage_collection
@@ -69,14 +70,15 @@ def _kind(leaf: Any) -> Any:
 
 def _restore(kinds: Any, results: tuple[dict[str, np.ndarray], dict[str, np.ndarray]]) -> Any:
     """Returns the results as eager PyTorch would, or raises the error that it would."""
-    arrays, checks = results
+    arrays, checks = jax.tree.map(np.asarray, results)
     if failed := [message for message, holds in checks.items() if not holds]:
         raise BadInput(f"In eager PyTorch this call would fail: {failed[0]}.")
 
     def restored(name: str, kind: Any) -> Any:
+        if isinstance(kind, torch.dtype) and wide.EXACT + name in arrays:
+            return tensor_of(arrays[wide.EXACT + name].reshape(-1).view(to_numpy(kind)).reshape(arrays[name].shape))
         if isinstance(kind, torch.dtype):
             return tensor_of(arrays[name]).to(kind)
         return kind and (arrays[name] if kind is np.ndarray else arrays[name].item())
 
-    assert leaves_of(kinds).keys() >= arrays.keys()
     return map_leaves(restored, kinds)

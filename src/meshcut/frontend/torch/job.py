@@ -10,6 +10,7 @@ from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function
 from meshcut.frontend.torch.eager import eager_run
 from meshcut.frontend.torch.folder import describe_folder
@@ -81,6 +82,7 @@ def job(
         batch_rules=batch_rules or {},
         original=lambda: eager_run(it.code, it.program, batches, eval_batches),
         model_folder=it.model_folder,
+        dialect=TorchDialect(it.code, batches, it.scheduled),
         **options,
     )
 
@@ -106,8 +108,11 @@ class _Translation:
             return recorder.schedule
 
     def batch(self, step: int) -> dict[str, Any]:
+        return self.scheduled(step) | self._batches(step)
+
+    def scheduled(self, step: int) -> dict[str, Any]:
         settings = self._schedule(step) if self.code.schedule and self._schedule else {}
-        return self._batches(step) | {SCHEDULED + name: value for name, value in settings.items()}
+        return {SCHEDULED + name: value for name, value in settings.items()}
 
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""

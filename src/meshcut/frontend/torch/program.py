@@ -35,7 +35,14 @@ _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as 
 class Program:
     """A PyTorch job's functions, as pure functions of JAX arrays."""
 
-    def __init__(self, code: Code, batches: Batches, eval_batches: Batches | None) -> None:
+    def __init__(
+        self,
+        code: Code,
+        batches: Batches,
+        eval_batches: Batches | None,
+        called: Callable[[Any, Any], Any] | None = None,
+    ) -> None:
+        """`called` is a caller's function, which is recorded in place of the evaluation."""
         changing = Changing()
         while True:
             with recording(code, changing) as recorder:
@@ -45,7 +52,7 @@ class Program:
                     if self._merged.selects:  # The steps differ, and a third shows whether that is all.
                         _require_same(later, recorder.later_step(batches))
                     recorder.require_batches_apart(batches)
-                    self._evaluated = recorder.evaluate(eval_batches) if eval_batches else Recorded({})
+                    self._evaluated = recorder.evaluate(eval_batches, called) if eval_batches else Recorded({})
                     break
         self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
         self.adopted = recorder.adopted
@@ -127,6 +134,14 @@ class Program:
         metrics = _narrowed(dict(zip(self._evaluated.metrics, arrays[:count], strict=True)))
         is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
         return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in metrics.items()}
+
+    def apply(self, state: dict[str, Any], arguments: Mapping[str, Any], key: Any) -> tuple[dict[str, Any], ...]:
+        """Returns the results of a caller's function, and for each error that it could raise, whether it does not."""
+        recorded = self._evaluated
+        arrays = iter(self._emit(dict(enumerate(recorded.values)), state, arguments, key).values())
+        results = {name: next(arrays) for name in recorded.metrics}
+        checks = {text: jnp.all(jnp.stack([next(arrays) for _ in each])) for text, each in recorded.checks.items()}
+        return _as_leaves(results), checks
 
     def _emit(self, results: Mapping[Any, Value], state: Any, batch: Any, key: Any) -> dict[Any, Any]:
         joined = cache(lambda leaf, dtype: wide.join(leaf, dtype, state))

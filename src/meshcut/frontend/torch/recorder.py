@@ -7,7 +7,7 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache, reduce
 from numbers import Integral, Real
@@ -236,11 +236,11 @@ class Recorder:
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
         return recorded
 
-    def evaluate(self, batches: Batches) -> Recorded:
-        """Records the evaluation. Nothing else can be recorded after it."""
+    def evaluate(self, batches: Batches, instead: Callable[[Any, Any], Any] | None = None) -> Recorded:
+        """Records the evaluation, or a function in its place. Nothing else can be recorded after it."""
         batch = self._begin(batches)
         with tracing_python_math(self._snapshot):
-            metrics = self._metrics(self.session.evaluate(batch), "evaluate")
+            metrics = self._metrics(self.session.evaluate(batch, instead), instead.__name__ if instead else "evaluate")
         self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
         return self._finished(Recorded({}, metrics, self._checks()))
 

@@ -80,11 +80,12 @@ class Session:
         with user_code("running step", _IN_A_STEP):
             return self.code.step(self.model, self.optimizer, batch)
 
-    def evaluate(self, batch: Any) -> Any:
-        """Returns the metrics of an evaluation, which leaves the model in eval mode."""
-        assert self.code.evaluate
-        with user_code("running evaluate", EAGER), torch.no_grad():
-            return self.code.evaluate(self.model.eval(), batch)
+    def evaluate(self, batch: Any, instead: Callable[[Any, Any], Any] | None = None) -> Any:
+        """Returns the metrics of an evaluation, or another function's results. It leaves the model in eval mode."""
+        function, name = (instead, instead.__name__) if instead else (self.code.evaluate, "evaluate")
+        assert function
+        with user_code(f"running {name}", EAGER), torch.no_grad():
+            return function(self.model.eval(), batch)
 
     def names(self) -> dict[int, str]:
         """Returns the leaf names of the parameters, buffers, optimizer state and gradients, by `id`."""

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.executable import Bundle
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
 from meshcut.runtime.input.block_files import block_of, write_block
@@ -134,12 +134,12 @@ def _first_holders(sharding: Sharding, shape: tuple[int, ...], workers: int) -> 
 
 
 def _without_padding(block: np.ndarray, box: Box) -> np.ndarray:
-    return block[(*(slice(stop - start) for start, stop in box), ...)]
+    return np.asarray(block[tuple(slice(stop - start) for start, stop in box)])
 
 
 def _hash(array: np.ndarray) -> int:
     """Hashes an array's elements in order. One that is not contiguous is copied only a little at a time."""
     hasher, raw = xxhash.xxh3_64(), array.view(f"V{array.itemsize}")
-    for chunk in np.nditer(raw, ["external_loop", "buffered", "zerosize_ok"], [["readonly", "contig"]], order="C"):
-        hasher.update(np.asarray(chunk).view(np.uint8).data)
+    for chunk in np.nditer(raw, ["external_loop", "buffered", "zerosize_ok"], order="C"):
+        hasher.update(np.ascontiguousarray(chunk).view(np.uint8).data)
     return hasher.intdigest()

@@ -42,6 +42,7 @@ def coordinator_setup(
         infers_stalls=bundle.target.accelerator is not None,
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
+        has_caller=bool(training.caller_port),
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
         commit_of_other_data=prepared.commit_of_other_data,
@@ -62,6 +63,7 @@ def coordinator_setup(
         timeline_path=timeline_path,
         run_key=prepared.run.key,
         events_dir=events_dir,
+        caller=cluster.listen._replace(port=training.caller_port) if training.caller_port else None,
     )
 
 

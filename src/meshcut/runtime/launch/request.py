@@ -99,6 +99,8 @@ class Training:
     # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
+    caller_port: int | None = None
+    """The port at which this process gives orders, if it drives the run (see driven.py)."""
 
     @property
     def job_file(self) -> str | None:
@@ -233,7 +235,7 @@ def check_request(training: Training, cluster: Cluster) -> None:
         raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
     if is_distributed and not (cluster.secret_file and cluster.listen.port):
         raise BadInput("For other machines to join, give --listen HOST:PORT and --secret-file FILE.")
-    if is_distributed and training.job_file is None:
+    if is_distributed and training.job_file is None and not training.caller_port:
         raise BadInput("Other machines cannot build a job that exists only here. Put it in a file, and name that.")
     if training.from_step is not None and cluster.has_standbys:
         raise BadInput("A standby that restarted would go back again. Use --from-step with one coordinator.")

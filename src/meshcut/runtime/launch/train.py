@@ -16,6 +16,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -62,6 +63,22 @@ class Stopped(MeshcutError):
         self.exit_code = 128 + signal_number
 
 
+class Launched(NamedTuple):
+    """A run whose processes have started on this machine."""
+
+    training: Training
+    cluster: Cluster
+    prepared: PreparedRun
+    log: checkpoint.CommitLog
+    secret: rpc.Secret
+    coordinator: Supervised
+    agent: Supervised | None
+    reporter: Reporter
+    signals: Signals
+    idle: str | None
+    """What to tell the user at the end, if the run has no step to take."""
+
+
 def train(
     training: Training,
     cluster: Cluster | None = None,
@@ -73,17 +90,13 @@ def train(
     Observers are called with each line of events.jsonl as it appears, and first with a "compiled" event that is
     not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
     """
-    processes.open_standard_streams()
-    training = dataclasses.replace(training, run_dir=locate(training.run_dir))
-    if not bucket_url(training.run_dir):  # What the directory remembers is read next.
-        refuse_if_exposed(training.run_dir, may_be_missing=True)
-    cluster = cluster or Cluster()
-    cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
+    training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
     signals = Signals()
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
-            return _launch(training, cluster, reporter, signals, stack)
+            launched = launch(training, cluster, reporter, signals, stack)
+            return launched if isinstance(launched, TrainResult) else conclude(launched)
     except Interrupted:
         failure: MeshcutError = Stopped(signals.received or 0)
     except MeshcutError as error:
@@ -93,6 +106,16 @@ def train(
     if training.from_step is not None and reporter.has_seen_a_step:
         failure.args = (advise_after_going_back(str(failure)),)
     raise failure from None
+
+
+def located(training: Training, cluster: Cluster | None) -> tuple[Training, Cluster]:
+    """Returns a request with the place of its run settled, and with the etcd that its directory remembers."""
+    processes.open_standard_streams()
+    training = dataclasses.replace(training, run_dir=locate(training.run_dir))
+    if not bucket_url(training.run_dir):  # What the directory remembers is read next.
+        refuse_if_exposed(training.run_dir, may_be_missing=True)
+    cluster = cluster or Cluster()
+    return training, dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
 
 
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
@@ -109,10 +132,10 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     return bundle
 
 
-def _launch(
+def launch(
     training: Training, cluster: Cluster, reporter: Reporter, signals: Signals, stack: contextlib.ExitStack
-) -> TrainResult:
-    """Runs the whole sequence. Everything that it starts or opens is closed by `stack`."""
+) -> Launched | TrainResult:
+    """Starts the run, or returns its result if nothing is left to do. `stack` closes all that it starts or opens."""
     check_request(training, cluster)
     storage, history = cluster.storage(training.run_dir), history_of(training.run_dir)
     reporter.folder = events_dir = stack.enter_context(history.folder())
@@ -186,6 +209,13 @@ def _launch(
     config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     patience.close()  # From here on a signal no longer interrupts a wait.
+    return Launched(training, cluster, prepared, log, secret, coordinator, agent, reporter, signals, idle)
+
+
+def conclude(launched: Launched) -> TrainResult:
+    """Supervises a run to its end, and returns its result or raises its error."""
+    training, cluster, prepared, log, _, coordinator, agent, reporter, signals, idle = launched
+    storage, bundle = cluster.storage(training.run_dir), prepared.program.bundle
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
     if outcome.note:

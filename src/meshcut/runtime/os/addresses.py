@@ -30,12 +30,24 @@ def open_listener(address: Address) -> socket.socket:
     if inherited := os.environ.pop(LISTENER_VARIABLE, None):
         os.set_inheritable(int(inherited), False)
         return socket.socket(fileno=int(inherited))
-    host = address.host if _is_numeric(address.host) or _is_loopback(address.host) else EVERY_INTERFACE
+    host = _host_to_bind(address.host)
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         return socket.create_server((host, address.port), family=family, backlog=4096)
     except OSError as error:
         raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another with --listen.") from None
+
+
+def open_side_listener(beside: Address, ports: tuple[int, int] | None) -> socket.socket:
+    """Returns a socket that listens on the interfaces of another address, on the last of `ports` that is free."""
+    try:
+        return listen_on_first(_host_to_bind(beside.host), range(ports[1], ports[0] - 1, -1) if ports else None)
+    except OSError as error:
+        raise BadInput(f"Cannot listen on {beside.host}: {error.strerror}. Check the cluster's ports.") from None
+
+
+def _host_to_bind(host: str) -> str:
+    return host if _is_numeric(host) or _is_loopback(host) else EVERY_INTERFACE
 
 
 def network_towards(coordinators: Sequence[Address], host: str | None, ports: tuple[int, int] | None) -> Network:
@@ -44,7 +56,7 @@ def network_towards(coordinators: Sequence[Address], host: str | None, ports: tu
     Unless `host` is given, that is the address from which this machine reaches the coordinators.
     """
     if host is not None:
-        return Network(host if _is_numeric(host) or _is_loopback(host) else EVERY_INTERFACE, host, ports)
+        return Network(_host_to_bind(host), host, ports)
     if all(_is_loopback(coordinator.host) for coordinator in coordinators):
         return Network(LOOPBACK, LOOPBACK, ports)
     for coordinator in coordinators:

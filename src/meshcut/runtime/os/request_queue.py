@@ -21,11 +21,16 @@ class RequestQueue(Generic[R]):
 
     def __init__(self, channel: BlockingChannel, on_arrival: Callable[[R], None] = lambda _: None) -> None:
         self._requests: queue.SimpleQueue[R] = queue.SimpleQueue()
+        self._first: list[R] = []
         start_helper("listen", lambda: self._listen(channel, on_arrival))
 
     def next(self) -> R:
         """Waits for the next request."""
-        return self._requests.get()
+        return self._first.pop() if self._first else self._requests.get()
+
+    def wait(self) -> None:
+        """Waits until there is a request, and leaves it for `next`."""
+        self._first = [self.next()]
 
     def _listen(self, channel: BlockingChannel, on_arrival: Callable[[R], None]) -> None:
         with contextlib.suppress(ChannelClosed):

@@ -35,7 +35,9 @@ class CallerService:
     def __init__(self, listener: socket.socket, secret: rpc.Secret, program: Program) -> None:
         self.machine = Caller()
         self.parcels = Parcels(program.bundle)
-        self._program: tuple[str, bytes] | None = None
+        self._programs: dict[str, bytes] = {}
+        """The one that has been offered last, and the one that is wished for."""
+        self._leaders_program = ""
         self._leader: rpc.Channel | None = None
         self._waiting: deque[Replies] = deque()
         self._failure: BaseException | None = None
@@ -86,22 +88,23 @@ class CallerService:
             self._perform(self.machine.ask(request))
 
     def _offer(self, program: tuple[str, bytes], parcels: Parcels) -> None:
-        self._program, self.parcels = program, parcels
-        self._brief_leader()
+        wished = self.machine.wishes.program
+        self._programs, self.parcels = dict([(wished, self._programs.get(wished, b"")), program]), parcels
 
     def _fail(self, failure: BaseException) -> None:
         self._failure = self._failure or failure
         while self._waiting:
             self._waiting.popleft().put(self._failure)
 
-    def _brief_leader(self) -> None:
-        """Sends the coordinator the latest program, and then the wishes, which may name it."""
+    def _tell_leader(self, wishes: Wishes) -> None:
+        """Sends the coordinator the wishes, after the program that they name if it lacks that."""
         if not self._leader:
             return
-        name, data = self._program or ("", b"")
+        name = wishes.program
+        data, self._leaders_program = b"" if name == self._leaders_program else self._programs[name], name
         for start in range(0, len(data), PIECE_BYTES):
             self._leader.send(NewProgram(name, data[start : start + PIECE_BYTES], start + PIECE_BYTES >= len(data)))
-        self._leader.send(self.machine.wishes)
+        self._leader.send(wishes)
 
     async def _serve(self, channel: rpc.Channel) -> None:
         results = bytearray()
@@ -109,8 +112,8 @@ class CallerService:
             async for message in channel:
                 match message:
                     case Hello():
-                        self._leader = channel
-                        self._brief_leader()
+                        self._leader, self._leaders_program = channel, ""
+                        self._tell_leader(self.machine.wishes)
                     case Standing() if channel is self._leader:
                         self._perform(self.machine.hear_leader(message))
                     case Attending():
@@ -128,8 +131,8 @@ class CallerService:
     def _perform(self, actions: Iterable[Action]) -> None:
         for action in () if self._failure else actions:
             match action:
-                case Wishes() if self._leader:
-                    self._leader.send(action)
+                case Wishes():
+                    self._tell_leader(action)
                 case Reply():
                     self._waiting.popleft().put(MeshcutError(action.error) if action.error else action)
                 case SendOrder(channel, ranks, order, arguments):

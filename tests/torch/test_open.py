@@ -1,0 +1,57 @@
+"""`meshcut.open` on a PyTorch job: functions take the model, and a loop computes what eager PyTorch does."""
+
+import pytest
+import torch
+from jax.sharding import PartitionSpec as P
+from torch import nn
+
+import meshcut.torch
+
+pytestmark = pytest.mark.processes
+
+
+def make():
+    model = nn.Sequential(nn.Embedding(11, 8), nn.Linear(8, 11))
+    return model, torch.optim.SGD(model.parameters(), lr=0.5, momentum=0.9)
+
+
+def schedule(optimizer):
+    return torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+
+
+def step(model, optimizer, tokens):
+    loss = nn.functional.cross_entropy(model(tokens[:, :-1]).flatten(0, 1), tokens[:, 1:].flatten())
+    optimizer.zero_grad()
+    loss.backward()
+    optimizer.step()
+    return {"loss": loss}
+
+
+def greedy(model, tokens, *, offset):
+    for _ in range(3):
+        tokens = torch.cat([tokens, (model(tokens[:, -1:]).argmax(-1) + offset) % 11], 1)
+    return {"tokens": tokens, "more": (tokens.sum() << 40, model(tokens).mean().item(), None)}
+
+
+def draw(model):
+    return torch.multinomial(model[1].bias.softmax(0), 64, replacement=True)
+
+
+def test_a_loop_that_samples_and_trains_equals_eager_pytorchs(tmp_path):
+    first = torch.zeros(5, 4, dtype=torch.int64)
+    job = meshcut.torch.job({"data": 2}, make, step, lambda _: first, schedule, batch_rules={"": P("data")})
+    model, optimizer = make()
+    scheduler, prompts = schedule(optimizer), torch.arange(5)[:, None]
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        model.load_state_dict(run.call(lambda model: dict(model.named_parameters())))
+        for number in range(3):
+            got, wanted = run.call(greedy, prompts, offset=number), greedy(model, prompts, offset=number)
+            torch.testing.assert_close(got, wanted, rtol=1e-4, atol=1e-6)
+            assert got["more"][0] == wanted["more"][0]
+            loss = step(model, optimizer, wanted["tokens"])["loss"].item()
+            scheduler.step()
+            assert run.step(got["tokens"])["loss"] == pytest.approx(loss, 1e-4)
+        assert not torch.equal(run.call(draw), run.call(draw))
+        with pytest.raises(meshcut.BadInput, match="would fail"):
+            run.call(greedy, prompts + 20, offset=0)
+        assert run.step()["loss"] == pytest.approx(step(model, optimizer, first)["loss"].item(), 1e-4)
