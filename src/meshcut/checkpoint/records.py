@@ -15,6 +15,7 @@ import msgspec
 
 from meshcut.checkpoint.schema import Schema
 from meshcut.job.hashes import DataRecord
+from meshcut.places import Places
 from meshcut.rpc import Address
 from meshcut.target import Target
 from meshcut.weights import Weights
@@ -335,6 +336,16 @@ class Invocation(msgspec.Struct, frozen=True):
     weights: InitialWeights | None = None
 
 
+class Parent(NamedTuple):
+    """The commit of another run at which a fork began."""
+
+    run_dir: str
+    run: str
+    save: Save
+    places: Places
+    """How far the parent's sources of data had come."""
+
+
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The record of everything that decides a run's results, against which a resume is checked."""
 
@@ -351,6 +362,7 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The flags that forced or forbade rewrites when the plan was made."""
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
+    parent: Parent | None = None
 
     @property
     def key(self) -> bytes:
@@ -362,6 +374,7 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
             called.settings,
             called.code_hash,
             called.data_hash,
+            self.parent,
         )
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
         return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()

@@ -25,7 +25,7 @@ from meshcut.report.planning_progress import planning_progress
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
-from meshcut.runtime.launch.request import CHANGES
+from meshcut.runtime.launch.request import CHANGES, Origin
 from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
@@ -82,6 +82,9 @@ def train(
     ] = None,
     keep_every: Annotated[str | None, _remembered("Keep every Kth step for good.", "K|never", "never")] = None,
     from_step: Annotated[int | None, _saving("Go back to this commit, and give up the later ones.")] = None,
+    fork_from: Annotated[
+        str | None, _saving("Begin at another run's commit, by default its latest.", metavar="DIR[@STEP]")
+    ] = None,
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
     ] = "",
@@ -128,6 +131,7 @@ def train(
         on_nan=_if_given(on_nan),
         init_from=given.weights() or (None if given.init_from else UNSET),
         from_step=from_step,
+        origin=None if fork_from is None else Origin.parse(fork_from),
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),

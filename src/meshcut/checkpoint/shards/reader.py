@@ -45,6 +45,7 @@ class Reader:
     def __init__(
         self, checkpoint: Checkpoint, sources: Callable[[Save, int], Iterable[Source]], threads: int = 0
     ) -> None:
+        self.checkpoint = checkpoint
         self.commit = checkpoint.commit
         self.schema = checkpoint.schema
         self._checksums = {part.save: part.shards for part in checkpoint.commit.parts}

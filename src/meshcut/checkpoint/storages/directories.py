@@ -148,7 +148,7 @@ class LocalDisks(_Directory):
         if original := copied_from(self._path):
             raise BadInput(
                 f"{self._path} is a copy of {original}, and shares its commit log in etcd, so training in either would "
-                "retire the other's commits. To fork the run, export it and give that to --init-from. If this is now "
+                "retire the other's commits. To fork the run, use a new directory and --fork-from. If this is now "
                 f"its only directory, delete its etcd.json, and give --etcd and --etcd-name {self.etcd.name}."
             )
         try:

@@ -30,6 +30,7 @@ def coordinator_setup(
 ) -> CoordinatorSetup:
     """Returns everything that the coordinator process needs, including the program that it ships to agents."""
     bundle, policy = prepared.program.bundle, prepared.policy
+    parent = prepared.program.parent
     storage = cluster.storage(training.run_dir)
     config = CoordinatorConfig(
         program=prepared.program.id,
@@ -47,6 +48,8 @@ def coordinator_setup(
         commit_of_other_data=prepared.commit_of_other_data,
         places=prepared.places,
         audit=prepared.audit,
+        parent=parent.checkpoint.commit if parent else None,
+        copies_parent=bool(parent and parent.is_copied),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(

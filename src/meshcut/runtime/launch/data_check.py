@@ -27,7 +27,7 @@ from meshcut.job.user_code import user_code
 from meshcut.places import Places, handed_over
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input import rehash
-from meshcut.runtime.launch.policy import starts_afresh
+from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
@@ -43,7 +43,9 @@ class DataCheck:
     `sources` are those that were made while the job was built.
     """
 
-    def __init__(self, job: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog) -> None:
+    def __init__(
+        self, job: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog, beginning: Beginning
+    ) -> None:
         self.sample: DataSample = {}
         with recording_sources() as called:
             self.data_hash = _hash_first_batch(job, self.sample)
@@ -55,14 +57,15 @@ class DataCheck:
             )
         self._job, self._sources, self._called = job, [*sources, *called], called
         self._recorded_hash = log.run.invocation.data_hash if log.run else ""
-        self._start = None if starts_afresh(training, log) else log.checkpoint(training.from_step)
+        self._start = beginning.checkpoint
         record = self._start.commit.data if self._start else None
-        self.places: Places = record.places if record else ()
+        self._is_new_fork = beginning.borrowed is not None and beginning.borrowed.is_copied
+        self.places: Places = record.places if record else beginning.parent.places if beginning.parent else ()
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         self.audit = AuditRequest(
             log.generation,
-            step=record.chain.last if record else None,
+            step=record.chain.last if record and not beginning.borrowed else None,
             is_waived="data" in training.allow_changes,
             waits_for_training=not training.job_file and any(source.is_sequential for source in self._sources),
             allocation=_slurm_allocation(),
@@ -74,10 +77,11 @@ class DataCheck:
         A batch may depend on the mesh, so it is enough if `compared`, the job for the run's own mesh, has the run's
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
-        if self.audit.is_waived:
+        if self.audit.is_waived or self._is_new_fork:
             self._begin_new_chain()
             return None
         if not self._start or not (record := self._start.commit.data):
+            self._begin_new_chain()
             is_same = self._recorded_hash in ("", self.data_hash) or self._recorded_hash == _hash_first_batch(compared)
             return None if is_same else "batch(0) has other values than it had before"
 

@@ -20,7 +20,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
-from meshcut.runtime.launch.policy import starts_afresh
+from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.sharding import boxes
 from meshcut.target import Target
@@ -77,16 +77,19 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
 
 
 def initial_weights(
-    training: Training, job: Job, options: compiler.Options, log: checkpoint.CommitLog
+    training: Training, job: Job, options: compiler.Options, beginning: Beginning
 ) -> tuple[checkpoint.InitialWeights | None, list[str]]:
     """Returns the weights that step 0 of a run starts from, and notes for the user.
 
-    Until there is a commit, the run remembers its flags. After that the weights are not read, and may be gone.
+    Until there is a commit, the run remembers its flags. After that the weights are not read, and may be gone, unless
+    the state may gain leaves: those come from `init` and its weights.
     """
-    recorded, given = log.run.invocation.weights if log.run else None, training.weights
-    if not starts_afresh(training, log):
+    run, saved, given = beginning.run, beginning.checkpoint, training.weights
+    recorded = run.invocation.weights if run else None
+    awaits_init = not (saved and run and run.schema.by_name.keys() <= saved.schema.by_name.keys())
+    if not awaits_init and "state" not in training.allow_changes:
         return recorded, []
-    remembered = recorded.sources if recorded and given is UNSET else ()
+    remembered = recorded.sources if recorded and given is UNSET and awaits_init else ()
     if not (start := choose_start(job, remembered if given is UNSET else given, options)):
         return None, []
     found, flags = start.describe(), " ".join(f"--init-from {source}" for source in remembered)
@@ -99,7 +102,10 @@ def initial_weights(
     # Standbys with their own copies see other stamps, and must not replace the record for that.
     if recorded and (found.sources, found.arrays) == (recorded.sources, recorded.arrays):
         found = msgspec.structs.replace(found, stamps=recorded.stamps)
-    return found, [*([f"The run goes on with {flags}, as before."] if remembered else []), start.note]
+    return found, [
+        *([f"The run goes on with {flags}, as before."] if remembered else []),
+        *([] if saved else [start.note]),
+    ]
 
 
 def compile_from(job: Job, start: Start | None, options: compiler.Options) -> compiler.Compiled:

@@ -15,8 +15,3 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
     remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
     return msgspec.structs.replace(remembered, **given), [remembered.describe(field) for field in inherited]
-
-
-def starts_afresh(training: Training, log: checkpoint.CommitLog) -> bool:
-    """Returns whether training begins with the job's `init`, and not from a commit."""
-    return log.latest is None or training.from_step == 0

@@ -1,5 +1,6 @@
 """Passes a run's events to the observers of `train`, and builds the result from them."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 
@@ -17,6 +18,8 @@ class Reporter:
         """Whether the latest failure was caused by damaged shards."""
         self.folder = ""
         """The directory that holds this machine's events.jsonl."""
+        self.until_commit = contextlib.ExitStack()
+        """It is closed once the run has made a commit."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
@@ -85,6 +88,8 @@ class Reporter:
         if event["event"] == "step":
             self._step_times.add(event["time"])
             self._metrics = event["metrics"]
+        elif event["event"] == "commit":
+            self.until_commit.close()
         elif event["event"] == "failure":
             self._failures += 1
             self.saw_damage = event["cause"] == "damage"

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from msgspec import UNSET, UnsetType
 
@@ -29,7 +29,7 @@ from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 if TYPE_CHECKING:
     from meshcut.job import Job
 
-CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data")
+CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data", "state")
 """The changes that `--allow-change` can let a resume make."""
 ON_NAN = ("stop", "continue")
 SPARE_PORTS = 4
@@ -39,6 +39,22 @@ machines, and for paused workers that still hold theirs."""
 
 def _as_it_is(code: JobCode) -> JobCode:
     return code
+
+
+class Origin(NamedTuple):
+    """A commit of another run, at which a new one is to begin. That run is only read."""
+
+    run_dir: str
+    step: int | None = None
+    """By default, its latest commit."""
+    is_fork: bool = True
+    """A fork may differ from its parent, and first commits the state. Otherwise the job must match, as in a resume."""
+
+    @staticmethod
+    def parse(given: str | Path) -> "Origin":
+        """Parses "DIR" or "DIR@STEP". The name of a directory that exists is never split."""
+        run_dir, _, step = (text := os.fspath(given)).rpartition("@")
+        return Origin(run_dir, int(step)) if run_dir and step.isdecimal() and not os.path.exists(text) else Origin(text)
 
 
 @dataclass(frozen=True)
@@ -99,6 +115,8 @@ class Training:
     # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
+    origin: Origin | None = None
+    """Where the run begins, if not at the job's `init`. The run remembers it."""
 
     @property
     def job_file(self) -> str | None:
@@ -125,7 +143,7 @@ class Training:
         with contextlib.suppress(OSError):  # Building the job reports it.
             if self.job_file and os.path.isfile(self.job_file):
                 text = Path(self.job_file).read_bytes()
-        job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every
+        job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every, self.origin
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 

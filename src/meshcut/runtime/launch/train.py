@@ -118,6 +118,7 @@ def _launch(
     reporter.folder = events_dir = stack.enter_context(history.folder())
     secret = stack.enter_context(_secret_of(training, cluster))
     source = _job_source(training, secret, stack)
+    stack.enter_context(reporter.until_commit)
     patience = stack.enter_context(contextlib.ExitStack())
     patience.enter_context(storage.awaited(reporter.note))
     _check_etcd_name(training, cluster, claims=False)
@@ -297,9 +298,9 @@ def _check(
     welcomes = in_background(lambda: asyncio.run(admission.ask_identities(others, secret, ASK_OTHERS_S)), "mc-ask")
     from meshcut.runtime.launch.prepare import prepare_run  # This imports JAX and the compiler, which takes seconds.
 
-    prepared = prepare_run(training, cluster, source, reporter.note)
+    prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
-        prepared = prepare_run(training, cluster, source, reporter.note)
+        prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
     for welcome in welcomes.result():
@@ -334,7 +335,7 @@ def _record(
     from meshcut.runtime.launch.prepare import prepare_run
 
     while (log := record_run(training, cluster, prepared)) is None:
-        prepared = prepare_run(training, cluster, source, reporter.note)
+        prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     (storage := cluster.storage(training.run_dir)).claim(log.identity)
     keep_export_description(storage, prepared, reporter.note)
     if changes := "; ".join(prepared.job_changes):

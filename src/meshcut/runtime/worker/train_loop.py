@@ -107,6 +107,10 @@ class Worker:
         with span("restore", start.step + 1):
             if start.checkpoint:
                 self._restore(generation, rank, start.checkpoint)
+            elif parent := self._program.parent:
+                self._adopt(
+                    generation, rank, parent.checkpoint, checkpoint.storage_of(parent.run_dir).shards(self._disk)
+                )
             else:
                 self._initialise(generation, rank)
         nans = NanCounter(self._schema, rank, self._device)
@@ -219,10 +223,27 @@ class Worker:
             self._state = device.call("derive", [*self._state, device.put(key_data), *reads])
 
     def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
+        if not self._schema.by_name.keys() <= latest.schema.by_name.keys():
+            return self._adopt(generation, rank, latest, self._shards)
         if not self._snapshot.holds(rank, latest.commit.save):
             with self._reading(generation):
                 self._snapshot.read(rank, latest, self._setup.secret)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]
+
+    def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
+        """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""
+        schema, blocks = self._schema, self._snapshot.blocks
+        kept = {index: leaf for index, leaf in enumerate(schema.leaves) if leaf.name in saved.schema.by_name}
+        self._state = [None] * len(blocks)
+        if len(kept) < len(blocks):
+            self._initialise(generation, rank)
+        with self._reading(generation):
+            self._snapshot.forget()
+            wanted = checkpoint.Schema.of(schema.mesh, kept.values())
+            shards.restore(saved, wanted, rank, [blocks[index] for index in kept], self._setup.secret)
+        for index in kept:
+            self._state[index] = None  # The old block is freed first, so that the memory bound holds.
+            self._state[index] = self._device.put(blocks[index])
 
     @contextlib.contextmanager
     def _reading(self, generation: int) -> Iterator[None]:

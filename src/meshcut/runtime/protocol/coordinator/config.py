@@ -2,7 +2,7 @@
 
 import msgspec
 
-from meshcut.checkpoint import Save
+from meshcut.checkpoint import Commit, Save
 from meshcut.places import Places
 from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
@@ -58,6 +58,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     places: Places = ()
     """Where the job's sources go on from, after that commit."""
     audit: AuditRequest | None = None
+    parent: Commit | None = None
+    copies_parent: bool = False
+    """The other run's commit at which this one begins until it has its own, and whether it first commits that state."""
     verifies_last_commit: bool = False
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None

@@ -150,6 +150,12 @@ class StepWindow:
         """The window as it is sent to the agents."""
         return Grant(self.run_until, tuple(self.saves), self.finished, self.settled, self._granted_retries)
 
+    def begin_uncommitted(self, step: int, saves_it: bool) -> None:
+        """Moves a new window to a step that the run has not committed itself."""
+        self.finished = self.run_until = self._last_save = step
+        self.saves = [step] if saves_it or step == self.last_step else []
+        self.save_at(step)
+
     def save_at(self, step: int) -> None:
         """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
         self._wanted.add(step)

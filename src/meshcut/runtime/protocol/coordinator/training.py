@@ -56,13 +56,16 @@ class Training:
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
+        commit = checkpoint.commit if checkpoint else config.parent
+        if commit and not checkpoint:
+            window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
-        start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
+        start = m.Start(window.finished, checkpoint, placement, endpoints, identity)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
-        nans = checkpoint.commit.nans if checkpoint and not config.stops_on_nan else ()
+        nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)

@@ -1,0 +1,72 @@
+"""Finds the commit that a command goes on from: one of its own run's, or its parent's if it is a fork that has none.
+
+A fork's workers read the parent's commit as they would their own, and save it before their first step. From then on the
+parent is not needed. Until then the command keeps that commit from being collected, as an export does.
+"""
+
+import contextlib
+from typing import NamedTuple
+
+from meshcut import checkpoint, rpc
+from meshcut.checkpoint.records import Checkpoint, Parent, Run
+from meshcut.errors import BadInput
+from meshcut.runtime.config import ParentCommit
+from meshcut.runtime.launch.request import Cluster, Origin, Training
+from meshcut.storage import locate
+
+
+class Beginning(NamedTuple):
+    """Where a command's state comes from."""
+
+    checkpoint: Checkpoint | None
+    """The commit, or None if it all comes from the job's `init`."""
+    run: Run | None
+    """The record that the command is compared with."""
+    parent: Parent | None = None
+    borrowed: ParentCommit | None = None
+    """What workers need in order to read `checkpoint`, if that is the parent's."""
+
+    @property
+    def step(self) -> int:
+        return self.checkpoint.commit.step if self.checkpoint else 0
+
+
+def find_beginning(
+    training: Training, cluster: Cluster, log: checkpoint.CommitLog, pins: contextlib.ExitStack
+) -> Beginning:
+    """Returns where the command begins, or refuses its origin. A parent's commit is kept until `pins` is closed."""
+    asked, recorded = training.origin, log.run.parent if log.run else None
+    if training.from_step == 0:
+        if asked:
+            raise BadInput("--from-step 0 starts from `init`, and --fork-from from a commit. Leave one out.")
+        return Beginning(None, log.run)
+    if log.latest or training.from_step:
+        if asked and not _names(asked, recorded):
+            was = f"a fork of {recorded.run_dir}@{recorded.save.step}" if recorded else "no fork"
+            raise BadInput(
+                f"The run in {training.run_dir} has commits of its own, and is {was}. "
+                "Give the fork a new --run-dir, or leave out --fork-from to resume this one."
+            )
+        return Beginning(log.checkpoint(training.from_step), log.run, recorded)
+    if recorded and (not asked or _names(asked, recorded)):  # The parent may have gone on since.
+        origin = (asked or Origin(recorded.run_dir))._replace(step=recorded.save.step)
+        return _borrow(origin, training, cluster, pins)._replace(run=log.run)
+    return _borrow(asked, training, cluster, pins) if asked else Beginning(None, log.run)
+
+
+def _names(origin: Origin, parent: Parent | None) -> bool:
+    return parent is not None and locate(origin.run_dir) == parent.run_dir and origin.step in (None, parent.save.step)
+
+
+def _borrow(origin: Origin, training: Training, cluster: Cluster, pins: contextlib.ExitStack) -> Beginning:
+    run_dir, secret = locate(origin.run_dir), rpc.Secret.read(cluster.secret_file) if cluster.secret_file else None
+    saved = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret)).checkpoint
+    if training.steps < (commit := saved.commit).step:
+        raise BadInput(
+            f"--steps is {training.steps}, and the fork begins at step {commit.step} of {run_dir}. "
+            "Give the total, counted from the parent's step 0."
+        )
+    parent = Parent(run_dir, saved.run, commit.save, commit.data.places if commit.data else ())
+    if (run := checkpoint.open_log(run_dir, skip_damaged=True).run) and run.parent and not commit.data:
+        parent = parent._replace(places=run.parent.places)  # It is itself a fork, at its first commit.
+    return Beginning(saved, run, parent, ParentCommit(run_dir, saved, origin.is_fork))
