@@ -59,3 +59,6 @@ the network? Light agents have no workers, and real ones would need about a tera
 
 `benchmarks/large_run` asks it. It was rehearsed with 14 workers on 16 network namespaces, through all five faults: the last abort
 came within 5.2 s, and the next step ended within 1.1 s of that.
+
+A smaller question comes first, so that 512 machines are not spent on a broken script: do 40 machines of one core, with eight workers each,
+train and recover through the relays? Those 320 workers would need 77 GB on one host, and would not share a core with their network there.

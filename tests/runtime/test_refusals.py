@@ -149,13 +149,14 @@ def test_the_source_that_is_frozen_is_the_one_that_was_run(tmp_path, monkeypatch
     assert checkpoint.open_log(tmp_path / "run").run is None
 
 
-def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_after_a_commit(training, monkeypatch):
+def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_after_a_commit(training):
     weights = Path(training.run_dir).with_name("weights.safetensors")
     save_file({"w": np.zeros((16, 64, 64), np.float32)}, weights)
     plain, warm = prepare(training), prepare(replace(training, init_from=str(weights)))
     assert plain.run.key != warm.run.key
     record_run(training, Cluster(), warm)
-    monkeypatch.setattr("meshcut.runtime.launch.initial_weights.starts_afresh", lambda *_: False)
+    (log := checkpoint.open_log(training.run_dir)).begin_generation("a leader")
+    log.commit(1, [0] * warm.run.schema.mesh.size)
     later = prepare(training).program
     assert (later.id, later.weights.sources) == (warm.program.id, (Weights(weights),))
 
