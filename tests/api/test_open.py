@@ -107,7 +107,7 @@ def test_a_mistake_or_a_function_that_does_not_fit_is_refused_and_the_run_goes_o
             run.call(lambda state: state["missing"])
         with pytest.raises(meshcut.BadInput, match=r"'x' is int32\[4, 7\], not int32\[5, 7\]"):
             run.step(batch(0) | {"x": batch(0)["x"][:4]})
-        with pytest.raises(meshcut.BadInput, match="in use|running"):
+        with pytest.raises(meshcut.BadInput, match=r"in use|running"):
             meshcut.open(job(), run_dir=tmp_path)
         for _ in range(2):  # Each is another function, and the same program.
             ramp = run.call(lambda state: jnp.arange(3 << 20) + state["rate"])

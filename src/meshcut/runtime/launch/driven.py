@@ -66,7 +66,7 @@ class DrivenRun:
     def load(self, bundle: Bundle, name: str) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
         own = self.prepared.program
-        bundle = with_bucket_client(bundle, self._launched.training.run_dir, own.weights)
+        bundle = with_bucket_client(bundle, self._launched.training.run_dir, own.weights, own.parent)
         self._service.offer(program := replace(own, id=f"{own.id}-{name}", bundle=bundle))
         return program.id
 

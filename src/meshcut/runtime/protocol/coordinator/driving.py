@@ -49,11 +49,12 @@ class Driving:
         """Tells the caller where the run stands, if that has changed."""
         if not self.wishes or not (log := self._commits.log):
             return
+        first_step = config.parent.step if config.parent else 0
         standing = Standing(
             generation=state.generation if state else 0,
             program=config.program,
             workers=len(config.rank_order),
-            finished=state.reported if state else self._commits.step or 0,
+            finished=state.reported if state else first_step if log.step is None else log.step,
             committed=log.step if self._commits.is_reported else None,
             digest=log.digest,
             awaited_step=next(iter(state.window.saves), None) if state else None,
