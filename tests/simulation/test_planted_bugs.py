@@ -65,7 +65,7 @@ BUGS = {
         "abort",
     ),
     "a worker that has finished the step hides a deadlock": (
-        (Child, "stall", "if self.finished >= step:", "if False:"),
+        (Child, "stall", "if self.is_past(step, call):", "if False:"),
         "abort",
     ),
     "a worker is given up too soon": (
