@@ -13,6 +13,8 @@ from meshcut.target import Target
 
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
+EFFECTS = "(effects)"
+"""The start of the names of the outputs that hold the arguments of prints and checks."""
 SET_PREFIX, LAST_BATCH = "evaluate/", "/last"
 """The data set "valid" has the function "evaluate/valid", and "evaluate/valid/last" if its last batch is short."""
 

@@ -10,8 +10,8 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.effects import TEXT_BYTES
-from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes, is_evaluation
-from meshcut.backends.interface import BuildingBackend, HeldBytes
+from meshcut.backends.executable import EFFECTS, MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes, is_evaluation
+from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
 from meshcut.compiler.auxiliary import plan_auxiliary
@@ -19,6 +19,7 @@ from meshcut.compiler.planned_function import Candidate, PlannedFunction, define
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
+from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.target import Target
 from meshcut.units import describe_bytes
@@ -132,8 +133,7 @@ class Builder:
         rewrites = tuple(main.describe_rewrites())
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
-        effects = {name: each.function.effects for name, each in functions.items() if each.function.effects}
-        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables, bool(effects)))
+        bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
@@ -143,7 +143,7 @@ class Builder:
             target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
-            peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, self.cap_bytes),
+            peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
@@ -154,7 +154,7 @@ class Builder:
             rewrites=rewrites,
             has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),
             cap_bytes=self.cap_bytes,
-            effects=effects,
+            effects={name: each.function.effects for name, each in functions.items() if each.function.effects},
         )
         return Built(functions, bundle)
 
@@ -167,6 +167,14 @@ class Builder:
         build = self.backend.build(planned_function.device_function, self.numerics)
         builds.append((planned_function, build))
         return build
+
+
+def memory_figures(
+    backend: BuildingBackend, executables: Mapping[str, Executable], mesh: Mesh, target: Target, cap_bytes: int | None
+) -> MemoryBounds:
+    """Returns the bounds of a bundle with these functions."""
+    bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
+    return bounds._replace(peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes))
 
 
 def build_effort(planned: PlannedFunction) -> int:
@@ -200,7 +208,7 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
     return numerics
 
 
-def _held_by_training(executables: Mapping[str, Executable], has_effects: bool = False) -> HeldBytes:
+def _held_by_training(executables: Mapping[str, Executable]) -> HeldBytes:
     """Returns what a worker holds besides a running function: a snapshot, batches made ahead, and metrics."""
     if "step" not in executables:
         return HeldBytes()
@@ -208,6 +216,7 @@ def _held_by_training(executables: Mapping[str, Executable], has_effects: bool =
     batches = {name: sum(leaf.block_bytes for leaf in each.inputs[len(state) :]) for name, each in executables.items()}
     batch_bytes = batches["step"] + max((batches[name] for name in filter(is_evaluation, batches)), default=0)
     state_bytes = sum(leaf.block_bytes for leaf in state)
+    has_effects = any(leaf.name.startswith(EFFECTS) for each in executables.values() for leaf in each.outputs)
     report_bytes = _metrics_bytes(executables) + TEXT_BYTES * has_effects
     return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, report_bytes)
 

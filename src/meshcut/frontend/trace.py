@@ -10,7 +10,7 @@ from typing import Any, Literal
 import jax
 import numpy as np
 
-from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
+from meshcut.backends.executable import EFFECTS, LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.frontend.effects import drop_effects, lift_effects
@@ -136,6 +136,22 @@ def trace_function(
     return simplified(_to_graph(constraints, platform, trace, inputs, outputs, shapes[-1:], effects="refused"))
 
 
+def trace_on_state(
+    function: Callable[..., Any],
+    name: str,
+    arguments: Sequence[Any],
+    mesh: Mapping[str, int],
+    ignore_constraints: bool,
+    platform: str,
+) -> TracedFunction:
+    """Traces a caller's function, whose first argument is a job's state. Every sharding is left open."""
+    state, *rest = jax.tree.map(shape_of, list(arguments))
+    trace = make_jaxpr(function, [state, *rest], mesh, name)
+    inputs = by_prefix(state, None, "") + by_prefix({"arguments": rest}, None, "")
+    constraints = ConstraintPolicy(abstract_mesh(mesh), ignore_constraints)
+    return simplified(_to_graph(constraints, platform, trace, inputs, by_prefix(trace.result, None, ""), rest))
+
+
 def _to_graph(
     constraints: ConstraintPolicy,
     platform: str,
@@ -166,7 +182,7 @@ def _to_graph(
             ignored.append(f"{source} prints or checks a value, which is left out of {trace.name}.")
         lifted = lift_effects(graph)
         arrays = [jax.ShapeDtypeStruct(*each.type) for each in graph.results[len(outputs) :]]
-        outputs = outputs + replicated({"(effects)": arrays})
+        outputs = outputs + replicated({EFFECTS: arrays})
         hashed = _fingerprint(graph, settings)
     messages = tuple(dict.fromkeys(ignored))
     for message in messages:

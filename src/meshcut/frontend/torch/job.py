@@ -11,6 +11,7 @@ from jax.sharding import PartitionSpec
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import eager_run
 from meshcut.frontend.torch.folder import describe_folder
@@ -90,6 +91,7 @@ def job(
         batch_rules=batch_rules or {},
         original=lambda: eager_run(it.code, it.program, batches, it.evaluations),
         model_folder=it.model_folder,
+        dialect=TorchDialect(it.code, batches, it.scheduled),
         **options,
     )
 
@@ -134,8 +136,11 @@ class _Translation:
             return recorder.schedule
 
     def batch(self, step: int) -> dict[str, Any]:
+        return self.scheduled(step) | self._batches(step)
+
+    def scheduled(self, step: int) -> dict[str, Any]:
         settings = self._schedule(step) if self.code.schedule and self._schedule else {}
-        return self._batches(step) | {SCHEDULED + name: value for name, value in settings.items()}
+        return {SCHEDULED + name: value for name, value in settings.items()}
 
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""

@@ -135,6 +135,15 @@ class Program:
         is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
         return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in metrics.items()}
 
+    def apply(self, state: dict[str, Any], arguments: Mapping[str, Any], key: Any) -> tuple[dict[str, Any], ...]:
+        """Returns the results of a caller's function, and for each error that it could raise, whether it does not."""
+        recorded = self._evaluated["call"]
+        arrays = iter(self._emit(dict(enumerate(recorded.values)), state, arguments, key).values())
+        results = {name: next(arrays) for name in recorded.metrics}
+        checks = {text: jnp.all(jnp.stack([next(arrays) for _ in each])) for text, each in recorded.checks.items()}
+        emit_prints(recorded.prints, results)
+        return _as_leaves(results), checks
+
     def _emit(self, results: Mapping[Any, Value], state: Any, batch: Any, key: Any) -> dict[Any, Any]:
         joined = cache(lambda leaf, dtype: wide.join(leaf, dtype, state))
 

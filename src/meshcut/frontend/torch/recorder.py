@@ -243,7 +243,8 @@ class Recorder:
         """Records an evaluation. No step can be recorded after it."""
         batch = self._begin(batches)
         with tracing_python_math(self._snapshot), recording_prints(self._replay.value) as (prints, printed):
-            metrics = self._metrics(self.session.evaluate(function, batch), "evaluate") | printed
+            returned = self.session.evaluate(function, batch)
+            metrics = self._metrics(returned, getattr(function, "__name__", "evaluate")) | printed
         self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
         return self._finished(Recorded({}, metrics, self._checks(), prints))
 

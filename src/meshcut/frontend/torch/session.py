@@ -82,7 +82,7 @@ class Session:
 
     def evaluate(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:
         """Returns the metrics of an evaluation, which leaves the model in eval mode."""
-        with user_code("running evaluate", EAGER), torch.no_grad():
+        with user_code(f"running {getattr(function, '__name__', 'evaluate')}", EAGER), torch.no_grad():
             return function(self.model.eval(), batch)
 
     def names(self) -> dict[int, str]:
