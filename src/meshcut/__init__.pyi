@@ -5,6 +5,8 @@ from . import data as data
 from .api.checking.check import check as check
 from .api.checking.result import CheckResult as CheckResult
 from .api.exporting import export as export
+from .api.inspecting import evaluate as evaluate
+from .api.inspecting import replay as replay
 from .api.jitting.jit import jit as jit
 from .api.jitting.nnx import nnx_jit as nnx_jit
 from .api.opening.run import Run as Run

@@ -13,6 +13,10 @@ from meshcut.target import Target
 
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
+PROBE, COUNT_NANS = "probe", "count_nans"
+"""The functions that search a step for its first NaN (see compiler/probe.py)."""
+SAVED_PREFIX = "(saved)/"
+"""The start of the names of the leaves that hold a step's intermediate values (see frontend/saving.py)."""
 EFFECTS = "(effects)"
 """The start of the names of the outputs that hold the arguments of prints and checks."""
 SET_PREFIX, LAST_BATCH = "evaluate/", "/last"

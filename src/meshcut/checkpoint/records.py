@@ -334,6 +334,8 @@ class Invocation(msgspec.Struct, frozen=True):
     data_hash: str = ""
     """A hash of the first batch, as of when the data was last allowed to change. It tells two commands' data apart."""
     weights: InitialWeights | None = None
+    cap_bytes: int | None = None
+    """The memory cap, which `replay` and `eval` keep to."""
 
 
 class Parent(NamedTuple):

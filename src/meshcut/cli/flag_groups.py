@@ -7,7 +7,7 @@ from typing import Any
 
 
 def with_flag_group(group: Callable[..., Any]) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
-    """Returns a decorator that replaces a command's first parameter with all the parameters of `group`.
+    """Returns a decorator that replaces a command's parameter of the type `group`, or its first, by the group's.
 
     Typer sees one flat list of flags. The command receives the result of calling `group` with its share of them:
 
@@ -17,12 +17,14 @@ def with_flag_group(group: Callable[..., Any]) -> Callable[[Callable[..., Any]],
     shared = inspect.signature(group).parameters
 
     def decorate(command: Callable[..., Any]) -> Callable[..., Any]:
+        own = list(inspect.signature(command).parameters.values())
+        own.remove(replaced := next((each for each in own if each.annotation is group), own[0]))
+
         @functools.wraps(command)
         def flattened(**given: Any) -> Any:
             values = {name: given.pop(name) for name in shared}
-            return command(group(**values), **given)
+            return command(**{replaced.name: group(**values)}, **given)
 
-        _, *own = inspect.signature(command).parameters.values()
         return set_parameters(flattened, [*shared.values(), *own])
 
     return decorate

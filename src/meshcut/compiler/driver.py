@@ -58,7 +58,9 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
     options, mesh = _settled(options), Mesh.of(job.mesh)
     cap_bytes = options.cap_bytes(job.memory_per_device)
     with as_target(options.target.accelerator):
-        imported = import_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
+        imported = import_job(
+            job, options.ignore_constraints, options.target.platform, frozenset(options.loaded), options.saved
+        )
     shortcuts = cache.Shortcuts(imported) if options.cache else None
 
     def the_long_way() -> Compiled:

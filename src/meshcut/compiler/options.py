@@ -54,6 +54,8 @@ class Options:
     """The user's own options for an accelerator's compiler, by name."""
     loaded: tuple[str, ...] = ()
     """The leaves that start from files of weights. What `init` derives from those is then compiled as `derive`."""
+    saved: tuple[str, ...] = ()
+    """Intermediate values of the step that become further leaves of the state (see frontend/saving.py)."""
 
     def cap_bytes(self, jobs_own: int | None = None) -> int | None:
         """Returns the memory cap that applies, given the job's own. It never exceeds what an accelerator has."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields
 from functools import cached_property, partial
 
 from meshcut.backends.emit import emit
-from meshcut.backends.executable import Leaf, is_evaluation
+from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.ir import Region
@@ -100,7 +100,7 @@ class PlannedFunction(Candidate):
 
 def defines_run(name: str) -> bool:
     """Returns whether a function is part of a run's identity. A resume may have another `evaluate` or `derive`."""
-    return name != "derive" and not is_evaluation(name)
+    return name in ("init", "step", "call")
 
 
 def main_name(functions: Mapping[str, object]) -> str:

@@ -8,7 +8,8 @@ for the effects of the others, and marks them as not having happened. A `while` 
 carries a buffer. backends/effects.py turns the results into text.
 """
 
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NamedTuple
@@ -60,6 +61,17 @@ def lift_effects(graph: Region) -> tuple[Effect, ...]:
     effects = _append(graph, _Lifter(places, lambda op: not op.results).lift(graph))
     remove_dead_code(graph)  # A check that returns its operands counts only if those are used.
     return effects + _append(graph, _Lifter(places, lambda op: True).lift(graph))
+
+
+def lift_values(graph: Region, values: Collection[Value]) -> list[Value]:
+    """Returns these values as the graph's own region can read them, with a leading dimension for each loop."""
+    marks = set()
+    for region in graph.walk_regions():
+        defined = [*region.params, *(result for op in region.ops for result in op.results)]
+        own = [EffectOp([value], [], effect=Effect(False, {}, False)) for value in defined if value in values]
+        region.ops += own
+        marks.update(own)
+    return [each.values[-1] for each in _Lifter(defaultdict(int), marks.__contains__).lift(graph)]
 
 
 def drop_effects(graph: Region) -> list[Source]:
@@ -133,7 +145,7 @@ class _Lifter:
         effect, rows, source = _conditional(inner, loop.body)
         length = 1 if effect.is_check else (loop.counted_trips or UNCOUNTED_TRIPS) + 1
         types = [ArrayType((), np.dtype(np.int32)), *(row.type.stacked(length) for row in rows)]
-        loop.operands += [_filled(types[0], 0, source, before), *_not_happened(types[1:], source, before)]
+        loop.operands += [filled(types[0], 0, source, before), *_not_happened(types[1:], source, before)]
         for region in loop.regions:
             region.params += map(Value, types)
         operands = [*loop.body.params[-len(types) :], *rows]
@@ -172,13 +184,14 @@ def _conditional(lifted: Lifted, region: Region) -> Lifted:
     if effect.is_conditional:
         return lifted
     trips = values[0].shape[: len(effect.loops)] if values else ()
-    choice = _filled(ArrayType(trips, np.dtype(np.int32)), 0, source, region.ops)
+    choice = filled(ArrayType(trips, np.dtype(np.int32)), 0, source, region.ops)
     return Lifted(replace(effect, is_conditional=True), [choice, *values], source)
 
 
 def _not_happened(types: Sequence[ArrayType], source: Source, ops: list[Op]) -> list[Value]:
-    return [_filled(each, 0 if position else NOT_HAPPENED, source, ops) for position, each in enumerate(types)]
+    return [filled(each, 0 if position else NOT_HAPPENED, source, ops) for position, each in enumerate(types)]
 
 
-def _filled(type: ArrayType, element: Any, source: Source, ops: list[Op]) -> Value:
+def filled(type: ArrayType, element: Any, source: Source, ops: list[Op]) -> Value:
+    """Appends to `ops` the code for an array whose elements are all the same."""
     return call(lambda: jnp.full(type.shape, element, type.dtype), [], source, ops)

@@ -21,7 +21,8 @@ from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.jax.placement import ConstraintPolicy
 from meshcut.frontend.jax.retracing import require_one_program
 from meshcut.frontend.jax.signatures import leaf_types
-from meshcut.ir import Region
+from meshcut.frontend.saving import keep_in_state, with_leaves_of
+from meshcut.ir import Region, Value
 from meshcut.ir.annotate import Spec
 from meshcut.ir.fingerprint import Fingerprint, fingerprint
 from meshcut.ir.phases import infer_phases
@@ -42,7 +43,9 @@ def trace_job(
     return {name: simplified(each) for name, each in import_job(job, ignore_constraints, platform, loaded).items()}
 
 
-def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collection[str]) -> dict[str, TracedFunction]:
+def import_job(
+    job: Job, ignore_constraints: bool, platform: str, loaded: Collection[str], saved: Sequence[str] = ()
+) -> dict[str, TracedFunction]:
     """Returns a job's functions by name, before any pass. Each takes and returns the leaves of these pytrees:
 
         init        (key data)      -> state
@@ -52,7 +55,7 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
                                                              only if other leaves follow from those that are `loaded`
 
     Metrics are replicated. `ignore_constraints` leaves the job's partition rules as the only annotations.
-    `platform` chooses the branches of `lax.platform_dependent`.
+    `platform` chooses the branches of `lax.platform_dependent`. `saved` names values of the step that join the state.
     Raises BadInput if the job cannot be traced, or could not be run faithfully.
     """
     to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints), platform)
@@ -67,10 +70,12 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
+    functions["step"] = to_graph(
+        step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves), saved=saved
+    )
 
     evaluations = []
-    for name, (function, batch) in _evaluations(job).items():
+    for name, (function, batch) in ({} if saved else _evaluations(job)).items():
         evaluate = make_jaxpr(function, [state, batch], job.mesh, name)
         evaluations.append(evaluate)
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
@@ -80,6 +85,8 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
     require_one_program(job, step, evaluations)
     if loaded and (derive := _derive(trace_init(job, platform), loaded, functions["init"])):
         functions["derive"] = derive
+    for name in functions.keys() - {"step"} if saved else ():
+        functions[name] = with_leaves_of(functions["step"], functions[name])
     return functions
 
 
@@ -161,18 +168,22 @@ def _to_graph(
     batch: Any = (),
     carried: int = 0,
     effects: Literal["reported", "ignored", "refused"] = "reported",
+    saved: Sequence[str] = (),
 ) -> TracedFunction:
     """Converts a jaxpr, and warns of each request in it that will be ignored.
 
     `batch` is the pytree of the trailing inputs that microbatches divide. `carried` counts the leading outputs that are
     fed back as inputs. `effects` says what becomes of prints and checks.
     """
-    ignored: list[str] = []
+    ignored, named = list[str](), dict[str, list[Value]]()
     settings = function_settings(trace.jaxpr.jaxpr)
     with own_settings(settings):
-        graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, warn=ignored.append, constraints=constraints)
+        graph = import_jaxpr(trace.jaxpr, decomposition_for, platform, ignored.append, constraints, named)
         for param, leaf in zip(graph.params, inputs, strict=True):
             param.name = leaf.name
+        kept = keep_in_state(graph, carried, saved, named)
+        inputs, outputs = ([*each[:carried], *kept, *each[carried:]] for each in (inputs, outputs))
+        carried += len(kept)
         for source in drop_effects(graph) if effects != "reported" else ():
             if effects == "refused":
                 raise BadInput(

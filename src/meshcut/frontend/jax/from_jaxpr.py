@@ -88,14 +88,16 @@ def import_jaxpr(
     platform: str = "cpu",
     warn: Callable[[str], None] = lambda message: None,
     constraints: ConstraintPolicy = ConstraintPolicy(),
+    named: dict[str, list[Value]] | None = None,
 ) -> Region:
     """Returns the jaxpr as a graph.
 
     `platform` chooses the branches of `lax.platform_dependent`. `warn` is called with a sentence for each request that
-    is ignored. Raises BadInput for what workers cannot run, such as a host callback.
+    is ignored. `named` is filled with the values of the forward pass that `checkpoint_name` names.
+    Raises BadInput for what workers cannot run, such as a host callback.
     """
     warn_if_untested()
-    importer = _Importer(decomposer, ConstantFolder(), platform, warn, constraints)
+    importer = _Importer(decomposer, ConstantFolder(), platform, warn, constraints, {} if named is None else named)
     return importer.region(to_plain_jaxpr(jaxpr), Source())
 
 
@@ -111,6 +113,7 @@ class _Importer:
     platform: str
     warn: Callable[[str], None]
     constraints: ConstraintPolicy
+    named: dict[str, list[Value]]
     ops: list[Op] = field(default_factory=list)
 
     def region(self, jaxpr: ClosedJaxpr, caller: Source, invariant: Sequence[Value] = ()) -> Region:
@@ -144,6 +147,8 @@ class _Importer:
             op.operands = [self.folder.as_constant(operand) for operand in op.operands]
         if op.name in CALLS:
             return self.add_call(op)
+        if op.name == "name" and not op.source.is_backward:
+            self.named.setdefault(str(op.params["name"]), []).extend(op.operands)
         if op.name in IDENTITIES:
             return op.operands
         if op.name in CONSTRAINTS:

@@ -51,7 +51,7 @@ def find_beginning(
     if recorded and (not asked or _names(asked, recorded)):  # The parent may have gone on since.
         origin = (asked or Origin(recorded.run_dir))._replace(step=recorded.save.step)
         return _borrow(origin, training, cluster, pins)._replace(run=log.run)
-    return _borrow(asked, training, cluster, pins) if asked else Beginning(None, log.run)
+    return _borrow(asked, training, cluster, pins) if asked else Beginning(None, log.run or training.like)
 
 
 def _names(origin: Origin, parent: Parent | None) -> bool:

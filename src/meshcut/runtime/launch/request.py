@@ -14,12 +14,13 @@ from msgspec import UNSET, UnsetType
 
 from meshcut import storage
 from meshcut.backends.registry import check_engine
-from meshcut.checkpoint import Etcd, Storage, storage_of
+from meshcut.checkpoint import Etcd, Run, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import callers_settings
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
+from meshcut.runtime.protocol.findings import Inspection
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
@@ -27,6 +28,7 @@ from meshcut.target import Target
 from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 if TYPE_CHECKING:
+    from meshcut.compiler import Compiled
     from meshcut.job import Job
 
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data", "state")
@@ -119,6 +121,10 @@ class Training:
     """Where the run begins, if not at the job's `init`. The run remembers it."""
     caller_port: int | None = None
     """The port at which this process gives orders, if it drives the run (see driven.py)."""
+    like: Run | None = None
+    """A run whose plan and numerics a new one takes, although it begins at none of that run's commits."""
+    inspect: Callable[["Compiled"], tuple["Compiled", Inspection]] | None = None
+    """Makes the last step an inspection, and adds the functions that it needs (see inspecting/)."""
 
     @property
     def job_file(self) -> str | None:

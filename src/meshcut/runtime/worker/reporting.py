@@ -9,6 +9,7 @@ from meshcut.backends.executable import SET_PREFIX, Bundle
 from meshcut.backends.interface import Block, Device
 from meshcut.combining import Totals, unmarked
 from meshcut.runtime.input.evaluation_feed import SetBatch, batch_at
+from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message
 
@@ -39,10 +40,18 @@ class StepReport:
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)
 
-    def message(self, step: int) -> StepMetrics | None:
+    def message(self, step: int, first_nan: FirstNan | None, is_inspection: bool = False) -> StepMetrics | None:
         """Returns what this rank is to send."""
         said = self._transcript
-        message = StepMetrics(step, self._metrics, self._evaluation, prints=said.prints, failed_check=said.failed_check)
+        message = StepMetrics(
+            step,
+            self._metrics,
+            self._evaluation,
+            prints=said.prints,
+            failed_check=said.failed_check,
+            first_nan=first_nan,
+            is_inspection=is_inspection,
+        )
         return message if self._is_sent else None
 
     def _read(self, function: str, results: Sequence[Block]) -> dict[str, np.ndarray]:

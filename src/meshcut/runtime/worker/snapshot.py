@@ -103,13 +103,17 @@ class Snapshot:
     ) -> None:
         """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
         rank, began_at = writer.rank, time.monotonic()
-        self.forget()
-        for block, source in zip(self.blocks, state, strict=True):
-            self._copy(block, source)
+        self.fill(state)
         self._holds, self.in_use = (rank, save), True
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
         self._jobs.put(lambda: self._write(writer, save, report))
+
+    def fill(self, state: Iterable[np.ndarray]) -> None:
+        """Copies a state into the blocks, which then hold no save."""
+        self.forget()
+        for block, source in zip(self.blocks, state, strict=True):
+            self._copy(block, source)
 
     def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
         parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)

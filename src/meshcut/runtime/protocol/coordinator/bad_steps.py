@@ -22,13 +22,13 @@ class BadStep(NamedTuple):
 
     step: int
     error: str | None
-    """The message with which the run ends, or None if the step is to be run again."""
+    """The message with which the run ends, or None if the step is to be run again. An inspection's is ""."""
     seen_at: float
 
     def decide(self, now: float, window: StepWindow, step_s: float) -> Decision | None:
         """Returns what to do, once the earlier saves have settled. Idle workers end a generation with no abort."""
-        if self.error:
-            return End(self.error)
+        if self.error is not None:
+            return End(self.error or None)
         patience_s = LEAST_PATIENCE_S + 2 * step_s * (window.run_until - self.step)
         if window.finished < window.run_until and now - self.seen_at < patience_s:
             return None

@@ -94,6 +94,8 @@ class Training:
     def _take_step(self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics) -> None:
         """Records a step that every worker has finished, unless it is bad and has to be run again first."""
         step, nan = done.step, state.find_nan(done.step)
+        if done.first_nan:
+            self._record("first_nan", step=step, found=msgspec.to_builtins(done.first_nan))
         if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
             state.bad_step = BadStep(step, None, now)
             symptom = "failed a check" if done.failed_check else "made a NaN"
@@ -107,9 +109,13 @@ class Training:
             self._record("check_failed", step=step, text=done.failed_check)
             state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
             return
-        self._record("step", step=step, metrics=to_json(done.metrics))
+        if done.is_inspection:
+            self._record("inspected", step=step)
+            state.bad_step = BadStep(step, "", now)
+        else:
+            self._record("step", step=step, metrics=to_json(done.metrics))
         if done.evaluation is not None:
-            self._record("eval", step=step, metrics=to_json(done.evaluation))
+            self._record("eval", step=step - done.is_inspection, metrics=to_json(done.evaluation))
         if nan:
             state.unlogged_nans.append(nan)
             self._record("nan", step=step, leaf=nan.leaf)

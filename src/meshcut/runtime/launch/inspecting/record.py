@@ -1,0 +1,70 @@
+"""Reads what a run has recorded of its steps, and compares a replay with that."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from meshcut.checkpoint import Commit, Reader
+from meshcut.checkpoint.formats.selection import Selection
+from meshcut.errors import BadInput
+from meshcut.runtime.telemetry.events import Event
+
+
+class Record:
+    """The events of the steps that count. A step that is run again replaces itself and all later ones."""
+
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.metrics: dict[int, dict[str, Any]] = {}
+        self.digests: dict[int, str] = {}
+        self.nans: dict[int, str] = {}
+        """The leaf that gained a NaN in each step in which one did."""
+        for event in events:
+            match event["event"]:
+                case "step":
+                    self._take_step(event["step"], event["metrics"])
+                case "commit":
+                    self.digests[event["step"]] = event.get("digest", "")
+                case "nan":
+                    self.nans[event["step"]] = event["leaf"]
+
+    def _take_step(self, step: int, metrics: dict[str, Any]) -> None:
+        for table in (self.metrics, self.digests, self.nans):
+            while table and next(reversed(table)) >= step:
+                table.popitem()
+        self.metrics[step] = metrics
+
+    def step_to_replay(self, commits: Iterable[Commit]) -> int:
+        """Returns the step of the first NaN that the run has not got over, or else that of its latest commit."""
+        steps = {commit.step: bool(commit.nans) for commit in commits}
+        clean = max((step for step, has_nans in steps.items() if not has_nans), default=0)
+        if not (step := min((step for step in self.nans if step > clean), default=max(steps, default=0))):
+            raise BadInput("The run has met no NaN, and committed no step. Name one with --step.")
+        return step
+
+    def metrics_that_turned_nan(self, step: int) -> tuple[str, ...]:
+        """Returns the metrics that are NaN in a step. One that is so in every step is taken to be meant."""
+        others = [metrics for at, metrics in self.metrics.items() if at != step]
+        spoilt = [name for name, value in self.metrics.get(step, {}).items() if _has_nan(value)]
+        return tuple(name for name in spoilt if not all(_has_nan(each.get(name)) for each in others))
+
+    def other_metric_in(self, replayed: "Record") -> tuple[int, str] | None:
+        """Returns the first step in which a metric differs, and its name."""
+        for step, metrics in replayed.metrics.items():
+            recorded = self.metrics.get(step, {})
+            if name := next((name for name in metrics if recorded.get(name, metrics[name]) != metrics[name]), None):
+                return step, name
+        return None
+
+
+def _has_nan(value: Any) -> bool:
+    return any(map(_has_nan, value)) if isinstance(value, list) else value == "nan"
+
+
+def differing_leaves(one: Reader, other: Reader) -> list[str]:
+    """Returns the leaves of two commits whose bits differ. It holds only a window of each at a time."""
+    sides = Selection(one), Selection(other)
+
+    def differs(leaf: Any) -> bool:
+        windows = zip(*(side.windows(leaf) for side in sides), strict=True)
+        return any(ours.tobytes() != theirs.tobytes() for (_, ours), (_, theirs) in windows)
+
+    return [leaf.name for leaf in sides[0].leaves if leaf.name not in other.schema.by_name or differs(leaf)]

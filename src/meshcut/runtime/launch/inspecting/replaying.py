@@ -1,0 +1,183 @@
+"""Runs steps of a run again, compares them with its record, and has workers trace a NaN to its line."""
+
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from meshcut import checkpoint
+from meshcut.errors import BadInput, DoesNotFit
+from meshcut.runtime.launch.inspecting.record import Record, differing_leaves
+from meshcut.runtime.launch.inspecting.scratch import ScratchRun, Subject
+from meshcut.runtime.launch.request import Origin
+from meshcut.runtime.protocol.findings import FirstNan, Inspection
+from meshcut.runtime.telemetry.events import Observer
+from meshcut.runtime.telemetry.history import read_events
+from meshcut.storage import locate
+from meshcut.units import describe_bytes
+
+if TYPE_CHECKING:
+    from meshcut.compiler import Compiled
+    from meshcut.runtime.launch.inspecting.diagnosis import Diagnosis
+
+MOST_EXPERIMENTS = 200
+"""A search takes no longer than this many steps."""
+LEAVES_LISTED = 5
+
+
+@dataclass(frozen=True)
+class ReplayResult:
+    """What `meshcut replay --json` prints."""
+
+    passed: bool
+    """Whether the bits agree with the record, and no NaN has appeared."""
+    from_step: int
+    step: int
+    message: str
+    nan: "Diagnosis | None"
+    differing_leaves: tuple[str, ...]
+    state_digest: str | None
+    mesh: dict[str, int]
+    plan_hash: str
+    peak_bytes: int
+
+
+class Replay:
+    """One `meshcut replay`. If values are `saved`, `keep` gets the scratch run whose last commit holds them."""
+
+    def __init__(
+        self, subject: Subject, observe: Observer, saved: Sequence[str] = (), keep: Callable[[str], object] = bool
+    ) -> None:
+        self._subject, self._observe, self._saved, self._keep = subject, observe, tuple(saved), keep
+        self._commits = {commit.step: commit for commit in subject.log.commits}
+        assert subject.run_dir and subject.log.run
+        self._run, self._record = subject.log.run, Record(read_events(locate(subject.run_dir)))
+        self._record.digests |= {step: commit.digest for step, commit in self._commits.items()}
+        self._diagnose: Callable[[FirstNan], Diagnosis] | None = None
+
+    def run(self, step: int | None = None, searches: bool = False) -> ReplayResult:
+        """Replays up to a step. Compiling the search takes time, so it is left out unless a NaN is expected."""
+        subject, record = self._subject, self._record
+        step = record.step_to_replay(self._commits.values()) if step is None else step
+        if step < 1:
+            raise BadInput(f"--step is {step}. The first step is step 1.")
+        origin = self._origin_before(step)
+        start = origin.step or 0 if origin else 0
+        if not self._saved:
+            step = min([step, *(at for at in record.nans if at > start)])
+        fields, metrics = self._fields(origin), record.metrics_that_turned_nan(step)
+        if searches or step in record.nans or metrics or subject.scratch_dir:
+            fields["inspect"] = lambda compiled: self._with_probe(compiled, metrics)
+            fields["step_deadline_s"] *= MOST_EXPERIMENTS
+        self._note(f"Replaying {_steps(start, step)}, from {f'the commit of step {start}' if origin else '`init`'}.")
+        with subject.scratch_run(self._observe, **fields, steps=step) as scratch:
+            if self._saved:
+                self._keep(scratch.run_dir)
+            nan = scratch.first("nan")
+            # Other machines' agents have left with the scratch run, and a given directory serves only once.
+            if not nan or searches or subject.scratch_dir or (nan["step"] == step and "inspect" in fields):
+                return self._judge(scratch, start, step)
+        return Replay(subject, self._observe).run(nan["step"], searches=True)
+
+    def _origin_before(self, step: int) -> Origin | None:
+        """Returns the latest commit before a step, which for a fork may be its parent's."""
+        start, parent = max((at for at in self._commits if at < step), default=None), self._run.parent
+        for commit in self._commits.values():
+            chain = commit.data.chain if commit.data else None
+            if chain and chain.follows_given and (start or 0) < chain.first - 1 and self._follows(commit.step, step):
+                raise BadInput(
+                    f"The batch of step {chain.first - 1} was given to `meshcut.open`'s run by its caller, and is not "
+                    "kept. Only steps on the job's own batches can be replayed."
+                )
+        if start is not None:
+            return Origin(str(self._subject.run_dir), start, is_fork=False)
+        if parent and step <= parent.save.step:
+            raise BadInput(f"This run is a fork of {parent.run_dir}@{parent.save.step}. Replay step {step} there.")
+        return parent and Origin(parent.run_dir, parent.save.step, is_fork=False)
+
+    def _follows(self, commit: int, step: int) -> bool:
+        """Returns whether a commit is the first that holds a step."""
+        return commit == min((at for at in self._commits if at >= step), default=None)
+
+    def _fields(self, origin: Origin | None) -> dict[str, Any]:
+        fields = self._subject.as_it_ran(origin)
+        if self._saved:
+            fields["compiler_options"] |= {"saved": self._saved}
+            fields["allow_changes"] |= {"state", "plan"}
+        return fields
+
+    def _with_probe(self, compiled: "Compiled", metrics: tuple[str, ...]) -> tuple["Compiled", Inspection]:
+        from meshcut.compiler.probe import with_probe
+        from meshcut.runtime.launch.inspecting.diagnosis import diagnose
+
+        probed, timetable = with_probe(compiled)
+        if probed.cap_bytes is not None and probed.peak_bytes > probed.cap_bytes:
+            raise DoesNotFit(
+                f"Tracing the NaN needs {describe_bytes(probed.peak_bytes)} a device, and the cap is "
+                f"{describe_bytes(probed.cap_bytes)}. Allow that much with --memory."
+            )
+        self._diagnose = lambda found: diagnose(found, timetable, probed.bundle.mesh)
+        return probed, Inspection(timetable.whole.length, metrics, commits=bool(self._saved))
+
+    def _judge(self, scratch: ScratchRun, start: int, step: int) -> ReplayResult:
+        result, replayed = scratch.result, Record(scratch.events)
+        diagnosis, faults = self._find_nan(scratch, replayed, step)
+        leaves, differences = ([], []) if self._saved else self._compare(scratch, replayed, step)
+        if differences and result.plan_hash != self._run.plan_hash:
+            differences.append("This job is not the one that the run last had: its code or its settings differ.")
+        message = "\n".join(faults + differences) or f"No NaN appears in {_steps(start, step)}. {self._agreement(step)}"
+        figures = result.state_digest, result.mesh, result.plan_hash, result.peak_bytes
+        return ReplayResult(not (faults or differences), start, step, message, diagnosis, tuple(leaves), *figures)
+
+    def _find_nan(self, scratch: ScratchRun, replayed: Record, step: int) -> tuple["Diagnosis | None", list[str]]:
+        """Returns what the search has found, and the sentences about NaNs."""
+        if (event := scratch.first("first_nan")) and self._diagnose:
+            diagnosis = self._diagnose(found := msgspec.convert(event["found"], FirstNan))
+            leaf = (self._record.nans | replayed.nans).get(step)
+            what = f'the metric "{found.metric}"' if found.metric else f'the leaf "{leaf}"' if leaf else "the state"
+            return diagnosis, [f"At step {step}, {what} gains a NaN.", diagnosis.text]
+        for at, leaf in replayed.nans.items():
+            advice = f"To find its line, add --step {at}." if at < step else "It did not come back in the search."
+            return None, [f'At step {at}, the leaf "{leaf}" gains a NaN. {advice}']
+        if leaf := self._record.nans.get(step):
+            return None, [f'In the run, the leaf "{leaf}" gained a NaN at step {step}. In the replay it does not.']
+        return None, []
+
+    def _compare(self, scratch: ScratchRun, replayed: Record, step: int) -> tuple[list[str], list[str]]:
+        """Returns the leaves that differ from the record, and a sentence for each kind of difference."""
+        leaves, sentences = [], []
+        digest, recorded = scratch.result.state_digest, self._record.digests.get(step)
+        if digest and recorded and digest != recorded:
+            where = "That commit is no longer kept, so its leaves cannot be compared."
+            if step in self._commits:
+                with self._subject.reading(step) as theirs, checkpoint.read_saved(scratch.run_dir) as ours:
+                    leaves = differing_leaves(theirs, ours)
+                more = f" and {len(leaves) - LEAVES_LISTED} more" * (len(leaves) > LEAVES_LISTED)
+                where = "These leaves differ: " + ", ".join(f'"{leaf}"' for leaf in leaves[:LEAVES_LISTED]) + f"{more}."
+            sentences.append(f"The state of step {step} has the digest {digest}, and the run's has {recorded}. {where}")
+        if other := self._record.other_metric_in(replayed):
+            now, was = (each.metrics[other[0]][other[1]] for each in (replayed, self._record))
+            sentences.append(
+                f'The first metric to differ is "{other[1]}" at step {other[0]}: {now!s:.60}, not {was!s:.60}.'
+            )
+        return leaves, sentences
+
+    def _agreement(self, step: int) -> str:
+        if self._saved:
+            return "Saving a value changes the plan, so the bits were not compared with the record."
+        if self._record.digests.get(step):
+            return "The state and the metrics agree with the record, bit for bit."
+        if step in self._record.metrics:
+            return (
+                f"The metrics agree with the record, bit for bit. Step {step} has no commit to compare the state with."
+            )
+        return f"The run has no record of step {step} to compare with."
+
+    def _note(self, text: str) -> None:
+        self._observe({"time": time.time(), "event": "note", "text": text})
+
+
+def _steps(start: int, last: int) -> str:
+    return f"step {last}" if start + 1 == last else f"steps {start + 1} to {last}"

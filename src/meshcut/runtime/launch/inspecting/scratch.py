@@ -1,0 +1,112 @@
+"""Runs a job in a scratch directory, from a commit of another run and as that run was started."""
+
+import contextlib
+import dataclasses
+import tempfile
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from meshcut import checkpoint, rpc
+from meshcut.backends.registry import numerics_differences
+from meshcut.errors import BadInput
+from meshcut.runtime.launch.request import Cluster, Origin, Training
+from meshcut.runtime.launch.result import TrainResult
+from meshcut.runtime.launch.train import Stopped, train
+from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.telemetry.events import Event, Observer
+from meshcut.storage import locate
+
+NEVER = 1 << 62
+"""A commit interval with which only the last step is saved."""
+
+
+@dataclass(frozen=True)
+class Subject:
+    """A job, the run to look into, and where the work is done."""
+
+    job: Any
+    run_dir: str | Path | None
+    settings: Mapping[str, str] = field(default_factory=dict)
+    """These are added to the run's own."""
+    cluster: Cluster = field(default_factory=Cluster)
+    scratch_dir: str | Path | None = None
+    """The scratch run's directory, which the agents of other machines name too. By default it is a temporary one."""
+    choices: Mapping[str, Any] = field(default_factory=dict)
+    """Fields of `Training` that replace the run's."""
+
+    @cached_property
+    def log(self) -> checkpoint.CommitLog:
+        """The commit log of the run, which is known to have a record of it."""
+        assert self.run_dir
+        if (log := checkpoint.open_log(locate(self.run_dir), skip_damaged=True)).run is None:
+            raise BadInput(f"There is no run in {self.run_dir}. Name the --run-dir of `meshcut train`.")
+        return log
+
+    def reading(self, step: int | None) -> contextlib.AbstractContextManager[checkpoint.Reader]:
+        """Opens one of the run's commits, by default the latest."""
+        assert self.run_dir
+        secret = rpc.Secret.read(self.cluster.secret_file) if self.cluster.secret_file else None
+        return checkpoint.read_saved(locate(self.run_dir), step, secret=secret)
+
+    def as_it_ran(self, origin: Origin | None) -> dict[str, Any]:
+        """Returns the fields of a `Training` that repeats the run from a commit, or else from its first state."""
+        run = self.log.run
+        assert run
+        policy, weights = Policy.of(run), run.invocation.weights
+        changes = {"program", "data", "mesh", "engine", *["numerics"] * bool(numerics_differences(run.numerics))}
+        return {
+            "origin": origin,
+            "like": run,
+            "mesh": run.schema.mesh.sizes,
+            "settings": {**run.invocation.settings, **self.settings},
+            "seed": run.seed,
+            "engine": run.engine,
+            "stand_in": bool(run.target.accelerator) and run.numerics.get("device") == "cpu",
+            "compiler_options": {"memory": run.invocation.cap_bytes, "target": run.target, **run.plan_flags},
+            "init_from": weights.sources if weights and not origin else (),
+            "allow_changes": frozenset(changes),
+            "step_deadline_s": policy.step_deadline_s,
+            "stall_limit_s": policy.stall_limit_s,
+            "longest_operation_s": policy.longest_operation_s,
+        }
+
+    @contextlib.contextmanager
+    def scratch_run(self, observe: Observer, **fields: Any) -> Iterator["ScratchRun"]:
+        """Trains with these fields of `Training`, and yields the finished run. A temporary one is then deleted."""
+        options = {**fields.get("compiler_options", {}), **self.choices.get("compiler_options", {})}
+        fields |= {**self.choices, "compiler_options": options, "on_nan": "continue", "commit_every": NEVER}
+        events: list[Event] = []
+        with contextlib.ExitStack() as stack:
+            run_dir = self.scratch_dir or stack.enter_context(tempfile.TemporaryDirectory(prefix="meshcut-"))
+            training = Training(self.job, run_dir=run_dir, **fields)
+            self._check_scratch_dir(training)
+            result = train(training, dataclasses.replace(self.cluster, rehearsal=True), [events.append, observe])
+            if result.stopped_by and not any(event["event"] == "inspected" for event in events):
+                (stopped := Stopped(result.stopped_by)).args = ("Stopped. The run is as it was.",)
+                raise stopped
+            yield ScratchRun(locate(run_dir), result, events)
+
+    def _check_scratch_dir(self, training: Training) -> None:
+        if self.scratch_dir is None and self.cluster.needs_other_machines(training):
+            raise BadInput(
+                "For other machines to join, give --scratch-dir: a new directory or URL that they all can reach. "
+                "Their agents take it as their --run-dir."
+            )
+        if self.scratch_dir and checkpoint.open_log(locate(self.scratch_dir)).run:
+            raise BadInput(f"--scratch-dir {self.scratch_dir} holds a run already. Name a new directory.")
+
+
+@dataclass(frozen=True)
+class ScratchRun:
+    """A scratch run that has ended."""
+
+    run_dir: str
+    result: TrainResult
+    events: list[Event]
+
+    def first(self, kind: str) -> Event | None:
+        """Returns its first event of a kind."""
+        return next((event for event in self.events if event["event"] == kind), None)
