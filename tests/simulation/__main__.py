@@ -26,11 +26,13 @@ from tests.simulation.schedules import (
     draw_compacted,
     draw_crowded,
     draw_drains,
+    draw_driven,
     draw_frozen,
     draw_lasting,
     play_compacted_seed,
     play_crowded_seed,
     play_drain_seed,
+    play_driven_seed,
     play_frozen_seed,
     play_lasting_seed,
     play_seed,
@@ -45,6 +47,7 @@ KINDS = {
     "crowded": (draw_crowded, play_crowded_seed),
     "compacted": (draw_compacted, play_compacted_seed),
     "frozen": (draw_frozen, play_frozen_seed),
+    "driven": (draw_driven, play_driven_seed),
     "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
@@ -129,6 +132,7 @@ if __name__ == "__main__":
     additions |= {"drains": "drains, rolling replacements and lost racks", "crowded": "machines, up to 32"}
     additions |= {"frozen": "leaves that seldom change, so that commits use earlier saves"}
     additions |= {"compacted": "a log in etcd that is compacted at every commit"}
+    additions |= {"driven": "a caller that gives batches and makes calls"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

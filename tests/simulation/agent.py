@@ -9,6 +9,8 @@ from meshcut.rpc import Address
 from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.calls import NO_LAST_STEP, Attend, SendResults
+from tests.simulation.caller import Desk, Line
 from tests.simulation.children import ChildProcess, LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.copies import Copies
@@ -51,6 +53,7 @@ class AgentProcess(Process):
         self.is_being_replaced = False
         """Whether its disk is deleted once it has left, unless it says that the disk must be kept."""
         self._connections: dict[int, Connection] = {}
+        self.desk = Desk(self) if self.world.setup.has_caller else None
         self.later(0, self.tick)
 
     @property
@@ -69,6 +72,8 @@ class AgentProcess(Process):
                 connection.silent_s += self.world.setup.tick_s
         self.feed(s.MachineProbed(self.disk_call_s, self.machine.stolen * self.world.setup.tick_s))
         self.feed(s.Tick())
+        if self.desk:
+            self.desk.keep_connected()
         self.later(self.world.setup.tick_s, self.tick)
 
     def hear(self, connection: Connection, message: m.FromCoordinator | None) -> None:
@@ -81,6 +86,9 @@ class AgentProcess(Process):
         else:
             connection.silent_s = 0.0
             self.feed(s.CoordinatorSaid(connection.index, message))
+
+    def hear_on_line(self, line: Line, message: tuple) -> None:
+        self.desk.hear(line, *message)
 
     def feed(self, event: s.Event) -> None:
         for effect in self.core.handle(self.clock.read(), event) if self.alive else ():
@@ -116,7 +124,14 @@ class AgentProcess(Process):
                 fetched = s.ProgramFetched(
                     self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s, directory
                 )
+                if self.desk:
+                    program = self.core._assignment.program
+                    fetched = replace(fetched, program=program, last_step=NO_LAST_STEP, has_caller=True)
                 self.later(FETCH_S, self.feed, fetched)
+            case Attend(attending):
+                self.desk.attend(attending)
+            case SendResults(order):
+                self.desk.send_results(order)
             case s.Quit(finish):
                 for child in list(self.children.values()) if finish else ():
                     child.kill()

@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 
 LARGE_METRICS = to_message({"histogram": np.zeros(MOST_REPEATED_BYTES // 8 + 1)})
 """An agent does not repeat these in every Status, so they can be lost."""
+CALLS = 1 << 40
+"""The collectives of calls are numbered from here, apart from those of steps."""
 
 
 class GenerationOver(Exception):
@@ -211,7 +213,7 @@ class WorkerProcess(ChildProcess):
             park()
 
     def _serve(self) -> None:
-        self._wait(lambda: self._requests and self._requests.pop(0))
+        self._program = self._wait(lambda: self._requests and self._requests.pop(0)).program
         self._compute(self.world.setup.load_s)
         self._wait(lambda: self.machine.blocked_stage != "load")
         if self.machine.cannot_load:
@@ -243,7 +245,10 @@ class WorkerProcess(ChildProcess):
         )
         step = start.step
         while True:
-            if self._await_turn(generation, step) == "save":
+            if (turn := self._await_turn(generation, step)) == "call":
+                self._call(generation, rank, state)
+                continue
+            if turn == "save":
                 self._snapshot[0], self._snapshot_of = state, (rank, Save(generation, step))
                 self._saving = True
                 self.start_thread(self._write, writer, Save(generation, step))
@@ -255,17 +260,30 @@ class WorkerProcess(ChildProcess):
                 self.apply(m.Failed(generation, m.Fault(m.Cause.MEMORY, "refused", rank)))
             self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
             computed_at = self.kernel.now
-            state = arithmetic.advance(state, self._all_reduce(generation, step, state))
+            desk, total = self.agent.desk, self._all_reduce(generation, step, state)
+            if desk:
+                desk.results[rank] = total = total + (desk.arguments != (step if (step - 1) % 3 else None))
+            state = arithmetic.advance(state, total)
             self.world.oracle.stepped(rank, step, state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
             metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
             self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s, self.kernel.now - computed_at))
+
+    def _call(self, generation: int, rank: int, state: int) -> None:
+        desk, call = self.agent.desk, self.lease.current.call
+        order, argument, results = desk.order, desk.arguments, desk.results
+        assert order.generation > generation or (order.call, order.function) == (call, self._program)
+        self._compute(self.world.setup.step_s / 2)
+        results[rank] = self._all_reduce(generation, CALLS + call, state) + argument
+        self.apply(m.Returned(generation, call))
 
     def _await_turn(self, generation: int, step: int) -> str:
         def turn() -> str | None:
             now = self.clock.read()
             if self.lease.owes_save(step):
                 return "save" if not self._saving and self.lease.begin_save(now, generation, step) else None
+            if self.lease.due_call(now, generation):
+                return "call"
             return "step" if self.lease.allows(now, generation, step + 1) else None
 
         return self._wait(turn, generation)

@@ -2,13 +2,17 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from meshcut import checkpoint
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.calls import ToCaller, Wishes
 from meshcut.runtime.protocol.coordinator.machine import Phase
 from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S
 from meshcut.runtime.services.log_requests import answer, check_copies
+from tests.simulation.caller import Line
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, sleep
 from tests.simulation.work import Meter
@@ -33,6 +37,10 @@ class CoordinatorProcess(Process):
         self._log: checkpoint.CommitLog | None = None
         self._proposal_at = self.world.proposal_at
         self.later(0, self.tick)
+        self._wished_program = self._line = None
+        if self.world.caller:
+            self._line = Line(self, self.world.caller, may_break=False)
+            self._line.send(self.world.caller, None)
         if self.world.setup.num_coordinators > 1:
             self.start_thread(self._poll_log_for_the_end)
 
@@ -58,6 +66,8 @@ class CoordinatorProcess(Process):
                     self.world.record(name, fields)
                 case _ if isinstance(effect, s.LogRequest):
                     self.start_thread(self._ask_log, effect)
+                case ToCaller(standing):
+                    self._line.send(self._line.caller, standing)
                 case s.Discard(save):
                     self.start_thread(self._shards.discard, save)
                 case s.Conclude(outcome):
@@ -78,6 +88,10 @@ class CoordinatorProcess(Process):
         if self._routes.get(name) is connection:
             del self._routes[name]
             self.feed(s.AgentLost(name))
+
+    def hear_on_line(self, _: Line, wishes: Wishes) -> None:
+        self._wished_program = wishes.program
+        self.feed(wishes)
 
     def kill(self) -> None:
         super().kill()
@@ -100,6 +114,8 @@ class CoordinatorProcess(Process):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RoomMade):
             self.start_thread(self._shards.collect, result.log.retained)
+        if isinstance(result, s.GenerationBegun) and self._wished_program:
+            result = replace(result, program=self._wished_program)
         self.later(0, self.feed, result)
 
     def _poll_log_for_the_end(self) -> None:

@@ -320,6 +320,17 @@ def play_crowded_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(*draw_crowded(seed), seed, history)
 
 
+def draw_driven(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, with a caller that gives most batches and makes calls, and so with one coordinator."""
+    setup, schedule = draw(seed)
+    return replace(setup, has_caller=True, num_coordinators=1, thinks_s=setup.step_s / 2), schedule
+
+
+def play_driven_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_driven` draws."""
+    return play(*draw_driven(seed), seed, history)
+
+
 def play_stall_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Like `play_seed`, with stuck disks and hung saving threads among the faults, and a short stall limit."""
     setup, schedule = draw(seed, STALL_MENU)

@@ -1,7 +1,6 @@
 """The simulator finds bugs that are put into the real code. Some are new; the others are those that it has found."""
 
 import inspect
-import sys
 import textwrap
 
 import pytest
@@ -87,7 +86,7 @@ def plant(monkeypatch, owner: type, method: str, old: str, new: str) -> None:
     source = textwrap.dedent(inspect.getsource(getattr(owner, method)))
     assert source.count(old) == 1, f"{owner.__name__}.{method} has changed, so this bug must be planted anew"
     defined: dict = {}
-    exec(source.replace(old, new), vars(sys.modules[owner.__module__]), defined)
+    exec(source.replace(old, new), getattr(owner, method).__globals__, defined)
     monkeypatch.setattr(owner, method, defined[method])
 
 

@@ -15,6 +15,7 @@ from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
+from meshcut.runtime.protocol.calls import NO_LAST_STEP
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.telemetry.events import encode_event
@@ -22,6 +23,7 @@ from meshcut.runtime.telemetry.known_lines import key_of
 from tests.checkpoint.support import Node, run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
+from tests.simulation.caller import CallerProcess
 from tests.simulation.children import WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
 from tests.simulation.kernel import Clock, Kernel, Process
@@ -71,6 +73,9 @@ class Setup:
     compacts: bool = False
     is_metered: bool = False
     """Whether the coordinators' work takes time, as work.py counts it."""
+    has_caller: bool = False
+    thinks_s: float = 0.0
+    """How long that caller sometimes takes between its requests."""
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
@@ -134,6 +139,9 @@ class Machine:
         """Starts whatever should be running and is not, as the command's supervisor or the user would."""
         if self.outages or self.pauses:
             return
+        world = self.world
+        if self.coordinator_index == 0 and world.setup.has_caller and not (world.caller and world.caller.alive):
+            world.caller = CallerProcess(self)
         if self.coordinator_index is not None and not (self.coordinator and self.coordinator.alive):
             self.coordinator = CoordinatorProcess(self, self.coordinator_index)
         if self.slots and not (self.agent and self.agent.alive):
@@ -144,6 +152,8 @@ class Machine:
 
     def power_off(self) -> None:
         self.outages += 1
+        if self.world.caller and self.coordinator_index == 0:
+            self.world.caller.kill()
         for process in self.processes:
             process.kill()
         self._set_clock()
@@ -174,6 +184,7 @@ class World:
         self.data_plane = arithmetic.DataPlane(setup.ranks)
         self.schema = arithmetic.schema(setup.ranks, setup.periods)
         self.oracle = Oracle(self)
+        self.caller: CallerProcess | None = None
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()
         self.outcomes: list[m.Outcome] = []
@@ -231,7 +242,8 @@ class World:
         return CoordinatorConfig(
             program=self.PROGRAM,
             rank_order=tuple(range(setup.ranks)),
-            last_step=setup.last_step,
+            last_step=NO_LAST_STEP if setup.has_caller else setup.last_step,
+            has_caller=setup.has_caller,
             commit_every=setup.commit_every,
             copies=setup.copies,
             index=index,
@@ -294,6 +306,8 @@ class World:
 
     def concluded(self, coordinator: CoordinatorProcess, outcome: m.Outcome) -> None:
         self.outcomes.append(outcome)
+        if self.caller:
+            self.caller.kill()
         self.record("concluded", {"host": coordinator.machine.name, "outcome": outcome})
         if not self.setup.attended:
             return

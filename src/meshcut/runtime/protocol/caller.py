@@ -183,6 +183,7 @@ class Caller:
     def _begin_order(self, standing: Standing) -> list[Action]:
         """Orders the next step that the workers have lost, or else the oldest request."""
         behind = self.steps_done - standing.finished
+        assert 0 <= behind <= len(self._uncommitted), "the run stands at a step that the caller cannot go on from"
         request = self._uncommitted[-behind] if behind else self._requests[0] if self._requests else None
         if isinstance(request, Step) and (behind or not self._is_full):
             self._order = Order(standing.generation, standing.finished + 1, has_arguments=request.arguments is not None)

@@ -42,7 +42,6 @@ class OrderDesk:
         self._channel: rpc.Channel | None = None
         self._order: Order | None = None
         """The order that the file holds whole."""
-        self._answered: Order | None = None
         self._results_at = 0
 
     def attend(self, caller: rpc.Address, attending: Attending) -> None:
@@ -53,7 +52,6 @@ class OrderDesk:
 
     def send_results(self, order: Order) -> None:
         """Sends an order's results. If they are lost, the caller gives the order again, and they are sent again."""
-        self._answered = order
         if self._channel:
             self._service.spawn(send_pieces(self._channel, order, self._results(order)))
 
@@ -65,7 +63,7 @@ class OrderDesk:
 
     async def _serve(self, caller: rpc.Address, attending: Attending) -> None:
         async for channel in connections(caller, self._secret, Piece):
-            self._channel, beating = channel, self._service.spawn(self._beat(channel, attending))
+            beating = self._service.spawn(self._beat(channel, attending))
             try:
                 async for piece in channel:
                     await self._receive(channel, piece)
@@ -76,17 +74,17 @@ class OrderDesk:
                 channel.close()
 
     async def _receive(self, channel: rpc.Channel, piece: Piece) -> None:
-        """Takes an order, from its first piece on."""
-        if piece.order == self._order:
-            if piece.is_last and piece.order == self._answered:
-                self.send_results(piece.order)
-            return
-        self._order = None
-        self.file.replace(order_header(piece.order) + piece.data)
+        """Takes an order, from its first piece on. The workers may be using the file of one that comes again."""
+        if is_new := piece.order != self._order:
+            self._order = None
+            self.file.replace(order_header(piece.order) + piece.data)
         while not piece.is_last:
-            os.write(self.file.fd, (piece := await channel.receive()).data)
+            piece = await channel.receive()
+            os.write(self.file.fd, piece.data if is_new else b"")
             await asyncio.sleep(0)
-        self._order, self._results_at = piece.order, os.fstat(self.file.fd).st_size
+        if is_new:
+            self._order, self._results_at = piece.order, os.fstat(self.file.fd).st_size
+        self._channel = channel
         self._service.feed(OrderArrived(piece.order))
 
     async def _beat(self, channel: rpc.Channel, attending: Attending) -> None:

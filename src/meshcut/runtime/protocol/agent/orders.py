@@ -27,6 +27,10 @@ class MachineOrders:
         """Notes that an order has arrived."""
         self.latest, self.is_answered, self._returned = order, False, 0
 
+    def repeat(self) -> None:
+        """Notes that the order has come again on a new connection, so that its results may have been lost."""
+        self.is_answered = False
+
     def returned(self) -> bool:
         """Notes that a worker has finished the call, and returns whether it was the last on this machine to do so."""
         self._returned += 1
