@@ -45,7 +45,7 @@ class TorchDialect:
 
         run.__name__ = getattr(function, "__name__", "the function")
         with jax.core.eval_context(), without_garbage_collection():
-            program = Program(self._code, self._batches, arguments, run)
+            program = Program(self._code, self._batches, {"call": (run, arguments)})
 
         def in_jax(state: dict[str, Any], arrays: dict[str, Any], earlier_calls: Any) -> Any:
             if missing := sorted(name for name in program.dtypes if name not in state):
