@@ -43,6 +43,8 @@ def build(mesh, plant=""):
             loss = loss + (logits * ok / ok).mean()  # loss
         if plant == "backward":
             loss = loss + (logits * logits * ok).sqrt().mean()  # backward
+        if plant == "index":
+            loss = loss + logits[(9 - 9 * ok).long()].mean()  # index
         jax.debug.print("loss {:.4f} on {labels}", loss, labels=labels)
         optimizer.zero_grad()
         loss.backward()

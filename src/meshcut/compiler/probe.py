@@ -11,6 +11,7 @@ from typing import Any
 
 import jax
 import jax.numpy as jnp
+import msgspec
 from jax.sharding import PartitionSpec
 
 from meshcut.backends.emit import emit
@@ -18,7 +19,7 @@ from meshcut.backends.executable import COUNT_NANS, PROBE, SAVED_PREFIX, Leaf, i
 from meshcut.backends.gates import Gates, Timetable
 from meshcut.backends.interface import Collectives, DeviceFunction
 from meshcut.backends.registry import backend_for
-from meshcut.compiler.building import Builder
+from meshcut.compiler.building import SAVE_BUFFER_BYTES, Builder
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.frontend.function import TracedFunction
@@ -49,17 +50,24 @@ class Probe(PlannedFunction):
         return replace(step, trace=trace, inputs=(*step.inputs, Leaf("allowed", (4,), "int32", Sharding(((),)))))
 
 
-def with_probe(compiled: Compiled) -> tuple[Compiled, Timetable]:
+def with_probe(compiled: Compiled, cap_bytes: int | None) -> tuple[Compiled, Timetable]:
     """Returns the job with the two functions in place of its evaluations. The caller compares it with the cap."""
     bundle, step = compiled.bundle, compiled.main
     probe = Probe(**{each.name: getattr(step, each.name) for each in fields(step)})
     planned = {name: each for name, each in compiled.functions.items() if not is_evaluation(name)}
     with own_settings(step.function.settings):
         traced = {COUNT_NANS: _counting(step.function, bundle.mesh.sizes)}
-        backend, cap_bytes = backend_for(bundle.engine, bundle.target), compiled.cap_bytes
+        backend = backend_for(bundle.engine, bundle.target)
         builder = Builder(traced, bundle.engine, backend, bundle.numerics, cap_bytes, room_bytes=cap_bytes)
         built = builder.build_planned({PROBE: probe, **planned})
     return Compiled(built.bundle, compiled.plan_file, cap_bytes, lambda: built.functions), probe.timetable
+
+
+def without_saves(compiled: Compiled) -> Compiled:
+    """Returns a job for workers that will never save, and so need no buffers for that."""
+    bundle = compiled.bundle
+    less = {name: getattr(bundle, name) - SAVE_BUFFER_BYTES for name in ("peak_bytes", "process_bytes")}
+    return compiled if bundle.target.accelerator else replace(compiled, bundle=msgspec.structs.replace(bundle, **less))
 
 
 def _counting(step: TracedFunction, mesh: dict[str, int]) -> TracedFunction:

@@ -11,7 +11,9 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
+from jax.extend import source_info_util
 
+from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import Batches, Evaluations
 from meshcut.frontend.torch.dtypes import is_inexact
@@ -62,6 +64,12 @@ class Program:
         """The name of the leaf behind each of the state's placeholders."""
         self._merged = Merge(*recorder.results(first, later), carried.keys() - made.keys(), self._is_first)
         self._initial |= self._merged.initial
+        lines = {text: [each.call.origin.traceback for each in values] for text, values in later.checks.items()}
+        self._check_lines = {
+            f"checks/{text}": each[0]
+            for text, each in lines.items()
+            if all(each) and len(set(map(model_frames, each))) == 1
+        }
 
     def _choose_leaves(self, recorder: Recorder) -> None:
         """Leaves out of the state what no later step reads, such as gradients that the next step begins by zeroing."""
@@ -121,7 +129,10 @@ class Program:
             with jax.enable_x64():
                 fits = [(x == narrow[name]).all() for name, x in metrics.items() if x.dtype.kind in "iu"]
             results[_TOO_LARGE] = reduce(jnp.logical_and, fits)
-        checks = {name: jnp.where(results.pop(name), state[name], np.float32("nan")) for name in self._checks}
+        checks = {}
+        for name in self._checks:
+            with source_info_util.user_context(self._check_lines.get(name)):  # `meshcut replay` then names that line.
+                checks[name] = jnp.where(results.pop(name), state[name], np.float32("nan"))
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
 
     def evaluate(self, name: str, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:

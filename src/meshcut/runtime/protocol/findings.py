@@ -1,5 +1,7 @@
 """What `meshcut eval` and `meshcut replay` ask of workers in the last step of a scratch run, and what they answer."""
 
+from typing import Literal
+
 import msgspec
 
 
@@ -10,8 +12,8 @@ class Inspection(msgspec.Struct, frozen=True):
     """They search the step for its first NaN, among this many times. With None they only evaluate the state."""
     metrics: tuple[str, ...] = ()
     """The metrics in which a NaN is searched for, if the state gains none."""
-    commits: bool = False
-    """Whether the step is run and committed even after a NaN has been found."""
+    takes_step: Literal["always", "if it has no NaN", "never"] = "never"
+    """Whether the step is then run and committed."""
 
 
 class FirstNan(msgspec.Struct, frozen=True):

@@ -213,7 +213,7 @@ class Worker:
             self._snapshot.fill(map(device.view, self._state))
             self._state = []
             found = NanSearch(self._bundle, device, arguments).run(inspection.gate_times, inspection.metrics)
-            if inspection.commits or not found:
+            if inspection.takes_step == "always" or (inspection.takes_step != "never" and not found):
                 self._state = list(map(device.put, self._snapshot.blocks))
                 return found
         self._check_memory(generation, processes.peak_resident_bytes())

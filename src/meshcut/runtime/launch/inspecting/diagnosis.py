@@ -50,7 +50,9 @@ def diagnose(found: FirstNan, timetable: Timetable, mesh: Mesh) -> Diagnosis:
     if found.infinity is not None and found.infinity != found.time:
         infinity = _place(*timetable.at(found.infinity))
         text += f"\nIt comes from an infinity, which {_describe(*timetable.at(found.infinity), devices='')}"
-    return Diagnosis(_place(gate, trips), min(ranks, default=None), infinity, "\n".join(dict.fromkeys(text.split("\n"))))
+    return Diagnosis(
+        _place(gate, trips), min(ranks, default=None), infinity, "\n".join(dict.fromkeys(text.split("\n")))
+    )
 
 
 def _place(gate: Gate, trips: list[Trip]) -> Place:
@@ -70,7 +72,7 @@ def _describe(gate: Gate, trips: list[Trip], devices: str) -> str:
     for file, line, _ in (*own, *stack[-1:]):
         code = linecache.getline(file, line).strip()
         lines.append(f"  {installed_path(file) or file}:{line}:  {code}")
-    lines += [f"  at row {row} of the {loop.op.length} of the scan at {loop.source}" for loop, row in trips]
+    lines += [f"  at row {row} of a loop over {loop.op.length} rows, from {loop.source}" for loop, row in trips]
     return "\n".join(lines)
 
 

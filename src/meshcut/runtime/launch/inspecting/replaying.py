@@ -1,5 +1,7 @@
 """Runs steps of a run again, compares them with its record, and has workers trace a NaN to its line."""
 
+import contextlib
+import dataclasses
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -8,18 +10,18 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from meshcut import checkpoint
-from meshcut.errors import BadInput, DoesNotFit
+from meshcut.errors import BadInput
 from meshcut.runtime.launch.inspecting.record import Record, differing_leaves
 from meshcut.runtime.launch.inspecting.scratch import ScratchRun, Subject
+from meshcut.runtime.launch.inspecting.search import NeedsRoom, Search
 from meshcut.runtime.launch.request import Origin
-from meshcut.runtime.protocol.findings import FirstNan, Inspection
+from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.telemetry.events import Observer
 from meshcut.runtime.telemetry.history import read_events
 from meshcut.storage import locate
 from meshcut.units import describe_bytes
 
 if TYPE_CHECKING:
-    from meshcut.compiler import Compiled
     from meshcut.runtime.launch.inspecting.diagnosis import Diagnosis
 
 MOST_EXPERIMENTS = 200
@@ -51,11 +53,12 @@ class Replay:
         self, subject: Subject, observe: Observer, saved: Sequence[str] = (), keep: Callable[[str], object] = bool
     ) -> None:
         self._subject, self._observe, self._saved, self._keep = subject, observe, tuple(saved), keep
+        self._is_replanned = bool(saved)
         self._commits = {commit.step: commit for commit in subject.log.commits}
         assert subject.run_dir and subject.log.run
         self._run, self._record = subject.log.run, Record(read_events(locate(subject.run_dir)))
         self._record.digests |= {step: commit.digest for step, commit in self._commits.items()}
-        self._diagnose: Callable[[FirstNan], Diagnosis] | None = None
+        self._search: Search | None = None
 
     def run(self, step: int | None = None, searches: bool = False) -> ReplayResult:
         """Replays up to a step. Compiling the search takes time, so it is left out unless a NaN is expected."""
@@ -69,10 +72,11 @@ class Replay:
             step = min([step, *(at for at in record.nans if at > start)])
         fields, metrics = self._fields(origin), record.metrics_that_turned_nan(step)
         if searches or step in record.nans or metrics or subject.scratch_dir:
-            fields["inspect"] = lambda compiled: self._with_probe(compiled, metrics)
+            fields["inspect"] = self._search = Search(subject.cap_bytes, metrics, always_commits=bool(self._saved))
             fields["step_deadline_s"] *= MOST_EXPERIMENTS
         self._note(f"Replaying {_steps(start, step)}, from {f'the commit of step {start}' if origin else '`init`'}.")
-        with subject.scratch_run(self._observe, **fields, steps=step) as scratch:
+        with contextlib.ExitStack() as stack:
+            scratch = self._launch(fields | {"steps": step}, stack)
             if self._saved:
                 self._keep(scratch.run_dir)
             nan = scratch.first("nan")
@@ -80,6 +84,18 @@ class Replay:
             if not nan or searches or subject.scratch_dir or (nan["step"] == step and "inspect" in fields):
                 return self._judge(scratch, start, step)
         return Replay(subject, self._observe).run(nan["step"], searches=True)
+
+    def _launch(self, fields: dict[str, Any], stack: contextlib.ExitStack) -> ScratchRun:
+        """Runs the steps. If the search is over the cap by the run's own plan, the step is planned to leave it room."""
+        subject = self._subject
+        while True:
+            try:
+                return stack.enter_context(subject.scratch_run(self._observe, **fields))
+            except NeedsRoom as error:
+                self._note(f"{error} So the step is planned again, for {describe_bytes(error.step_bytes)}.")
+                choices = {**subject.choices, "compiler_options": {"memory": error.step_bytes}}
+                subject, self._is_replanned = dataclasses.replace(subject, choices=choices), True
+                fields["allow_changes"] |= {"plan"}
 
     def _origin_before(self, step: int) -> Origin | None:
         """Returns the latest commit before a step, which for a fork may be its parent's."""
@@ -108,33 +124,23 @@ class Replay:
             fields["allow_changes"] |= {"state", "plan"}
         return fields
 
-    def _with_probe(self, compiled: "Compiled", metrics: tuple[str, ...]) -> tuple["Compiled", Inspection]:
-        from meshcut.compiler.probe import with_probe
-        from meshcut.runtime.launch.inspecting.diagnosis import diagnose
-
-        probed, timetable = with_probe(compiled)
-        if probed.cap_bytes is not None and probed.peak_bytes > probed.cap_bytes:
-            raise DoesNotFit(
-                f"Tracing the NaN needs {describe_bytes(probed.peak_bytes)} a device, and the cap is "
-                f"{describe_bytes(probed.cap_bytes)}. Allow that much with --memory."
-            )
-        self._diagnose = lambda found: diagnose(found, timetable, probed.bundle.mesh)
-        return probed, Inspection(timetable.whole.length, metrics, commits=bool(self._saved))
-
     def _judge(self, scratch: ScratchRun, start: int, step: int) -> ReplayResult:
         result, replayed = scratch.result, Record(scratch.events)
         diagnosis, faults = self._find_nan(scratch, replayed, step)
-        leaves, differences = ([], []) if self._saved else self._compare(scratch, replayed, step)
+        leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
         if differences and result.plan_hash != self._run.plan_hash:
             differences.append("This job is not the one that the run last had: its code or its settings differ.")
-        message = "\n".join(faults + differences) or f"No NaN appears in {_steps(start, step)}. {self._agreement(step)}"
+        message = (
+            "\n".join(faults + differences)
+            or f"No NaN appears in {_steps(start, step)}. {self._agreement(step, replayed)}"
+        )
         figures = result.state_digest, result.mesh, result.plan_hash, result.peak_bytes
         return ReplayResult(not (faults or differences), start, step, message, diagnosis, tuple(leaves), *figures)
 
     def _find_nan(self, scratch: ScratchRun, replayed: Record, step: int) -> tuple["Diagnosis | None", list[str]]:
         """Returns what the search has found, and the sentences about NaNs."""
-        if (event := scratch.first("first_nan")) and self._diagnose:
-            diagnosis = self._diagnose(found := msgspec.convert(event["found"], FirstNan))
+        if (event := scratch.first("first_nan")) and self._search:
+            diagnosis = self._search.diagnose(found := msgspec.convert(event["found"], FirstNan))
             leaf = (self._record.nans | replayed.nans).get(step)
             what = f'the metric "{found.metric}"' if found.metric else f'the leaf "{leaf}"' if leaf else "the state"
             return diagnosis, [f"At step {step}, {what} gains a NaN.", diagnosis.text]
@@ -164,9 +170,11 @@ class Replay:
             )
         return leaves, sentences
 
-    def _agreement(self, step: int) -> str:
-        if self._saved:
-            return "Saving a value changes the plan, so the bits were not compared with the record."
+    def _agreement(self, step: int, replayed: Record) -> str:
+        if self._is_replanned:
+            return "The replay had another plan, so the bits were not compared with the record."
+        if step not in replayed.metrics:
+            return f"The cap left no room to save step {step} as well, so its bits were not compared with the record."
         if self._record.digests.get(step):
             return "The state and the metrics agree with the record, bit for bit."
         if step in self._record.metrics:

@@ -45,6 +45,15 @@ class Subject:
             raise BadInput(f"There is no run in {self.run_dir}. Name the --run-dir of `meshcut train`.")
         return log
 
+    @property
+    def cap_bytes(self) -> int | None:
+        """The memory cap: the one that was chosen, or else the run's."""
+        assert self.log.run
+        cap_bytes: int | None = self.choices.get("compiler_options", {}).get(
+            "memory", self.log.run.invocation.cap_bytes
+        )
+        return cap_bytes
+
     def reading(self, step: int | None) -> contextlib.AbstractContextManager[checkpoint.Reader]:
         """Opens one of the run's commits, by default the latest."""
         assert self.run_dir
