@@ -5,6 +5,7 @@ A machine loads only its own rows of a batch, so nobody else could tell that the
 
 import abc
 import contextlib
+import copy
 import dataclasses
 import functools
 import os
@@ -12,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import jax
 import numpy as np
@@ -47,6 +48,9 @@ class Source(abc.ABC):
     batch_size: int
     _working_state: tuple[str, ...] = ()
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
+    _follows: "tuple[Source, int] | None" = None
+    """In a schedule, the source whose place it takes, and the call from which it does."""
+    _stop_of_earlier = 0
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):
@@ -54,7 +58,35 @@ class Source(abc.ABC):
 
     def key(self) -> places.Key:
         """Returns what tells the source from the job's others, and from itself with another batch size."""
-        return self._order, self.batch_size
+        return (self._order + (self._follows[1] if self._follows else 0)) % 2**64, self.batch_size
+
+    def lineage(self) -> object:
+        """Returns what two sources have in common if one can go on where the other has stopped."""
+        return self._order
+
+    def among(self, relatives: list[Self]) -> Self:
+        """Returns a source like this that takes its examples in an order which all of these can share."""
+        return self
+
+    def following(self, earlier: "Source", stop: int, first: int) -> Self:
+        """Returns a copy whose call `first` begins where the call `stop` of an earlier source would have."""
+        follower = copy.copy(self)
+        follower._follows, follower._stop_of_earlier = (earlier, first), stop
+        Source.__init__(follower)
+        return follower
+
+    @property
+    def example_size(self) -> int:
+        """How much of its order an example takes up."""
+        return 1
+
+    def _place(self) -> places.Place:
+        own = places.Place(*self.key())
+        if self._follows:
+            earlier, first = self._follows
+            taken = earlier._place().position(self._stop_of_earlier) * earlier.example_size
+            own = places.Place(*own.key, 0, -(-taken // self.example_size) - first * self.batch_size, first)
+        return places.in_force(own)
 
     @functools.cached_property
     def _order(self) -> int:
@@ -63,6 +95,8 @@ class Source(abc.ABC):
     def _first_example(self, step: int) -> int:
         """Returns the number of the example with which a call begins (see places.py)."""
         self._note_call()
+        if self._follows:
+            return places.reach(self._place(), step)
         return places.position_of(step, self.batch_size, lambda: self._order)
 
     def _note_call(self) -> None:

@@ -108,9 +108,19 @@ def placing(offsets: Places) -> Iterator[Placing]:
 
 def position_of(call: int, batch_size: int, hash_order: Callable[[], int]) -> int:
     """Returns the example at which a source's call begins. Outside a run, no offset applies."""
-    if (block := current.get()) is None:
+    if current.get() is None:
         return call * batch_size
-    plain = Place(hash_order(), batch_size)
-    place = next((each for each in block.offsets if each.key == plain.key), plain)
-    block.reached.append(replace(place, calls=int(call) + 1))
+    return reach(in_force(Place(hash_order(), batch_size)), call)
+
+
+def in_force(own: Place) -> Place:
+    """Returns the place that the run has handed to a source, or else the source's own."""
+    block = current.get()
+    return next((each for each in (block.offsets if block else ()) if each.key == own.key), own)
+
+
+def reach(place: Place, call: int) -> int:
+    """Notes that a call is being made from a place, and returns the example at which it begins."""
+    if block := current.get():
+        block.reached.append(replace(place, calls=int(call) + 1))
     return place.position(call)

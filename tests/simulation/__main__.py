@@ -20,6 +20,7 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from tests.simulation.resizing import draw_resizing, play_resizing_seed
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
@@ -46,6 +47,7 @@ KINDS = {
     "compacted": (draw_compacted, play_compacted_seed),
     "frozen": (draw_frozen, play_frozen_seed),
     "drains": (draw_drains, play_drain_seed),
+    "resizing": (draw_resizing, play_resizing_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
 

@@ -110,12 +110,11 @@ class AgentProcess(Process):
                 child.kill()
             case s.Record(name, fields):
                 self.world.record(name, fields)
-            case s.FetchProgram() if self.machine.blocked_stage != "fetch":
+            case s.FetchProgram(index) if self.machine.blocked_stage != "fetch":
                 address = self.copies.location if self.copies else None
                 setup, directory = self.world.setup, self.machine.directory
-                fetched = s.ProgramFetched(
-                    self.world.PROGRAM, BATCHES_AHEAD, setup.last_step, address, setup.step_deadline_s, directory
-                )
+                program, last_step = self.world.program_of(index)
+                fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
                 self.later(FETCH_S, self.feed, fetched)
             case s.Quit(finish):
                 for child in list(self.children.values()) if finish else ():
@@ -126,7 +125,8 @@ class AgentProcess(Process):
                 self.start_thread(self.copies.tend, effect)
 
     def _fork(self, number: int, role: s.Role) -> None:
-        self.children[number] = child = (WorkerProcess if role is s.Role.WORKER else LoaderProcess)(self, number)
+        kind = self.world.worker_type if role is s.Role.WORKER else LoaderProcess
+        self.children[number] = child = kind(self, number)
         self.feed(s.ChildStarted(number, child.pid))
 
     def _dial(self, index: int, coordinator: CoordinatorProcess | None) -> None:

@@ -62,20 +62,23 @@ def shards(ranks: int, step: int) -> dict[int, int]:
     }
 
 
-@functools.cache
 def digest(ranks: int, step: int) -> str:
     """Returns the digest of this step's state, as one device that held all of it would compute it."""
+    return digest_of(tuple(undisturbed(ranks, step)))
+
+
+@functools.cache
+def digest_of(state: tuple[int, ...]) -> str:
     mesh = Mesh.of({"data": 1})
-    whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32")])
-    return checkpoint.digest.to_text(
-        checkpoint.digest.partial_digest(whole, 0, [np.array(undisturbed(ranks, step), np.uint32)])
-    )
+    whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (len(state),), "uint32")])
+    return checkpoint.digest.to_text(checkpoint.digest.partial_digest(whole, 0, [np.array(state, np.uint32)]))
 
 
 @dataclass
 class Collective:
     """One all-reduce, with the workers that have entered it so far."""
 
+    size: float = float("inf")
     total: int = 0
     workers: list = field(default_factory=list)
     diverged: object = None
@@ -90,6 +93,8 @@ class DataPlane:
 
     def __init__(self, ranks: int) -> None:
         self._ranks = ranks
+        self.sizes: dict[int, int] = {}
+        """The size of each generation's mesh, where that is another."""
         self._collectives: dict[tuple[int, int], Collective] = {}
         self._cuts: list[tuple[object, float]] = []
 
@@ -110,7 +115,9 @@ class DataPlane:
 
     def contribute(self, worker, generation: int, step: int, value: int) -> Collective:
         self._collectives.pop((generation, step - 2), None)
-        collective = self._collectives.setdefault((generation, step), Collective())
+        collective = self._collectives.setdefault(
+            (generation, step), Collective(self.sizes.get(generation, self._ranks))
+        )
         collective.total += value
         collective.workers.append(worker)
         if worker.diverges and step > 0:
@@ -119,7 +126,7 @@ class DataPlane:
         return collective
 
     def is_complete(self, collective: Collective) -> bool:
-        if len(collective.workers) < self._ranks:
+        if len(collective.workers) < collective.size:
             return False
         return not any(worker.machine is machine for machine, _ in self._cuts for worker in collective.workers)
 

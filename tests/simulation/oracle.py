@@ -62,6 +62,17 @@ class Oracle:
         if state != arithmetic.undisturbed(self.world.setup.ranks, step)[rank]:
             raise Violation("same bits", f"rank {rank} has the wrong state after step {step}")
 
+    def state_of(self, step: int) -> list[int]:
+        """Returns what the commit of a step must hold."""
+        return arithmetic.undisturbed(self.world.setup.ranks, step)
+
+    def savers_of(self, step: int) -> range:
+        """Returns the ranks that have a shard of a step."""
+        return range(self.world.setup.ranks)
+
+    def has_right_shards(self, commit: Commit) -> bool:
+        return bool(self.world.setup.periods) or commit.shards == arithmetic.shards(self.world.setup.ranks, commit.step)
+
     def read_slow(self, rank: int, step: int, blocks: list[np.ndarray]) -> None:
         if not np.array_equal(blocks, arithmetic.slow_blocks(self.world.setup.periods, rank, step)):
             raise Violation("same bits", f"rank {rank} has a leaf of another step than {step}")
@@ -81,9 +92,7 @@ class Oracle:
                 self._writer = entry.head.generation, entry.writer
             elif (entry.head.generation, entry.writer) != self._writer:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
-            body, ranks = entry.body, self.world.setup.ranks
-            is_predictable = isinstance(body, Commit) and not self.world.setup.periods
-            if is_predictable and body.shards != arithmetic.shards(ranks, body.step):
+            if isinstance(body := entry.body, Commit) and not self.has_right_shards(body):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
             if isinstance(body, Commit):
                 if self._kept and self.reported_step < self._kept[-1].step < body.step:
@@ -115,7 +124,7 @@ class Oracle:
 
     def committed(self, step: int, digest: str) -> None:
         world = self.world
-        if digest != arithmetic.digest(world.setup.ranks, step):
+        if digest != arithmetic.digest_of(tuple(self.state_of(step))):
             raise Violation("same bits", f"the commit of step {step} is not that step's state")
         self.reported_step = max(self.reported_step, step)
         backend = world.backend()
@@ -129,7 +138,7 @@ class Oracle:
         shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
         holders = world.machines.values()
         bases = _entry(backend, head.latest_at).body.bases if world.setup.periods else ()
-        for path in (*(shards.path(latest, rank) for rank in range(world.setup.ranks)), *_paths(shards, bases)):
+        for path in (*(shards.path(latest, rank) for rank in self.savers_of(latest.step)), *_paths(shards, bases)):
             if len({each.failure_domain for each in holders if each.disk.is_durable(path)}) < needed:
                 raise Violation("durability", f"{path} is synced in fewer than {needed} domains")
 
@@ -154,7 +163,7 @@ class Oracle:
             return [on.local_copy(save, rank) for on in shards]
 
         reader = Reader(checkpoint, sources)
-        if reader.read_whole("state").tolist() != arithmetic.undisturbed(world.setup.ranks, world.setup.last_step):
+        if reader.read_whole("state").tolist() != self.state_of(world.setup.last_step):
             raise Violation("same bits", "the last commit is not the undisturbed run's")
         for commit in world.open_log().commits if world.setup.periods else ():
             reader = Reader(world.open_log().checkpoint(commit.step), sources)

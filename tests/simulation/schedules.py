@@ -231,9 +231,11 @@ class Nemesis:
         return self.world.random.choice([process for process in processes if isinstance(process, kind)])
 
 
-def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None) -> Report:
+def play(
+    setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None, kind: type[World] = World
+) -> Report:
     """Plays a schedule. It raises Violation, or whatever the system raised, and fills in `history` even then."""
-    world = World(setup, seed)
+    world = kind(setup, seed)
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
     usual_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s * setup.slowness

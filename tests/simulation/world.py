@@ -135,7 +135,7 @@ class Machine:
         if self.outages or self.pauses:
             return
         if self.coordinator_index is not None and not (self.coordinator and self.coordinator.alive):
-            self.coordinator = CoordinatorProcess(self, self.coordinator_index)
+            self.coordinator = self.world.coordinator_type(self, self.coordinator_index)
         if self.slots and not (self.agent and self.agent.alive):
             self.agent = AgentProcess(self)
 
@@ -163,6 +163,7 @@ class World:
     PROGRAM = "program"
     run_dir = RUN_DIR
     timing = Timing()
+    worker_type, oracle_type, coordinator_type = WorkerProcess, Oracle, CoordinatorProcess
 
     def __init__(self, setup: Setup, seed: int = 0) -> None:
         self.setup, self.random = setup, Random(seed)
@@ -173,7 +174,7 @@ class World:
         self.network = Network(self.random, setup.latency_s)
         self.data_plane = arithmetic.DataPlane(setup.ranks)
         self.schema = arithmetic.schema(setup.ranks, setup.periods)
-        self.oracle = Oracle(self)
+        self.oracle = self.oracle_type(self)
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()
         self.outcomes: list[m.Outcome] = []
@@ -243,6 +244,10 @@ class World:
             machine=self.coordinator_hosts[index].name,
         )
 
+    def program_of(self, index: int) -> tuple[str, int]:
+        """Returns the id and the last step of the program that a coordinator hands out."""
+        return self.PROGRAM, self.setup.last_step
+
     def run_record(self) -> checkpoint.Run:
         """Returns the record that a command which started now would write, with the policy of its flags."""
         config = self.coordinator_config(0)
@@ -254,6 +259,8 @@ class World:
             stall_limit_s=config.stall_limit_s,
             longest_operation_s=config.longest_operation_s,
             copies=config.copies or 1,
+            min_workers=config.min_workers,
+            shrink_after_s=config.shrink_after_s,
         )
         invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)

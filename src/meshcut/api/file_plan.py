@@ -15,7 +15,6 @@ from typing import Any, NoReturn
 
 from meshcut.api.arguments import job_spec, plan_job, resolve_job
 from meshcut.api.in_child import JobFile, Vetting
-from meshcut.backends.executable import Bundle
 from meshcut.compiler import Compiled, Options
 from meshcut.errors import BadInput
 from meshcut.job import load_job
@@ -77,11 +76,11 @@ class FilePlan(Plan):
         self._request, self._file = request, file
         self._child = child = self._start()
         try:
-            bundle, plan_file, cap_bytes, self._code = file.call(child, partial(_plan, request))
+            compiled, self._code = file.call(child, partial(_plan, request))
         except BaseException:
             child.close()
             raise
-        super().__init__(Compiled(bundle, plan_file, cap_bytes, _no_graphs), request.title)
+        super().__init__(compiled, request.title)
         self._keep(child)
 
     def _start(self) -> Child:
@@ -114,13 +113,18 @@ def _no_graphs() -> NoReturn:
 # These run in the child.
 
 
-def _plan(request: Request, vet: Vetting) -> tuple[Bundle, bytes, int | None, JobCode]:
+def _plan(request: Request, vet: Vetting) -> tuple[Compiled, JobCode]:
     global _own_plan
     text = read_job_file(request.path)
     job = resolve_job(request.path, request.mesh, request.devices, request.settings, request.options, text)
     compiled = plan_job(job, request.options, request.weights)
     _own_plan = Plan(compiled, request.title)
-    return compiled.bundle, compiled.plan_file, compiled.cap_bytes, vet(JobCode.capture(request.path, text))
+    return _without_graphs(compiled), vet(JobCode.capture(request.path, text))
+
+
+def _without_graphs(compiled: Compiled) -> Compiled:
+    later = {number: _without_graphs(each) for number, each in compiled.later.items()}
+    return Compiled(compiled.bundle, compiled.plan_file, compiled.cap_bytes, _no_graphs, later)
 
 
 def _replay(request: Request, code: JobCode) -> None:

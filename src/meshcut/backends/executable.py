@@ -10,6 +10,8 @@ import numpy as np
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
 
+BOUNDS = ("peak_bytes", "process_bytes", "sent_bytes", "machine_sent_bytes", "collectives")
+"""The figures for which a run with several plans reports the worst."""
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
 

@@ -13,9 +13,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from meshcut.checkpoint.course import Course, StoredPlan
 from meshcut.checkpoint.schema import Schema
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
+from meshcut.sharding import Mesh
 from meshcut.target import Target
 from meshcut.weights import Weights
 
@@ -227,6 +229,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The run's identifier, if it has drawn one."""
     former: tuple[Machine, ...] = ()
     """The machines that have had ranks or been heirs since the commit. They may have its only copies."""
+    own_mesh: Mesh | None = None
+    """The run's own mesh, if the commit was made on another."""
+
+    @property
+    def batch_mesh(self) -> Mesh:
+        """The mesh for which the job that made the batches was built."""
+        return self.own_mesh or self.schema.mesh
 
     @property
     def parts(self) -> list["Checkpoint"]:
@@ -351,6 +360,14 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The flags that forced or forbade rewrites when the plan was made."""
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
+    schedule: tuple[StoredPlan, ...] = ()
+    """The other plans that were certified before the run started, for later shapes or for meshes that it replays."""
+    course: Course = Course()
+
+    @property
+    def saved_schema(self) -> Schema:
+        """The layout of the commits that are made under this record."""
+        return self.course.schema or self.schema
 
     @property
     def key(self) -> bytes:
@@ -364,7 +381,8 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
             called.data_hash,
         )
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
-        return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()
+        scheduled = (plan.identity for plan in self.schedule)
+        return hashlib.blake2b(msgspec.msgpack.encode((*decisive, *scheduled), order="sorted"), digest_size=16).digest()
 
     def differences(self, new: "Run") -> dict[str, str]:
         """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""

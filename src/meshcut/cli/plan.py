@@ -53,4 +53,4 @@ def plan(
     if dump:
         dump_stages(found.compiled, dump)
     if as_json:
-        print(json.dumps(found.compiled.bundle.figures | {"warnings": found.warnings}))
+        print(json.dumps(found.compiled.figures | {"warnings": found.warnings}))

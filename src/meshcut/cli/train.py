@@ -30,6 +30,7 @@ from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 
 T = TypeVar("T")
 
@@ -105,6 +106,13 @@ def train(
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
+    min_workers: Annotated[
+        str | None, _remembered("With no spare left, go on with a smaller mesh, down to this.", "N|all", "all")
+    ] = None,
+    shrink_after: Annotated[
+        float | None, _remembered("With --min-workers: first wait this long.", "SECONDS", f"{SHRINK_AFTER_S:g}")
+    ] = None,
+    meshes_from: Annotated[str | None, _saving("Resize just as this other run did.", metavar="DIR")] = None,
     copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
@@ -131,6 +139,9 @@ def train(
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),
+        min_workers=_interval("--min-workers", min_workers, "all", "workers"),
+        shrink_after_s=_if_given(shrink_after),
+        meshes_from=meshes_from,
         longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()
@@ -169,14 +180,14 @@ def _if_given(value: T | None) -> T | UnsetType:
     return UNSET if value is None else value
 
 
-def _interval(flag: str, text: str | None, word_for_none: str) -> int | UnsetType | None:
+def _interval(flag: str, text: str | None, word_for_none: str, unit: str = "steps") -> int | UnsetType | None:
     """Parses a flag that takes a number of steps, or a word in place of one."""
     if text is None:
         return UNSET
     try:
         return None if text == word_for_none else int(text)
     except ValueError:
-        raise BadInput(f"{flag} is {text!r}. Give a number of steps, or `{word_for_none}`.") from None
+        raise BadInput(f"{flag} is {text!r}. Give a number of {unit}, or `{word_for_none}`.") from None
 
 
 def _keep(text: str | None) -> int | Literal["auto"] | UnsetType | None:

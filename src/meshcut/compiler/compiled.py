@@ -1,10 +1,10 @@
 """Defines the compiler's result."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
-from meshcut.backends.executable import Bundle
+from meshcut.backends.executable import BOUNDS, Bundle
 from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.spmd import Program
@@ -21,6 +21,22 @@ class Compiled:
     cap_bytes: int | None
     _planned: Callable[[], Mapping[str, PlannedFunction]]
     """Returns the planned functions. A cached bundle needs them only if somebody asks to see them."""
+    later: Mapping[int, "Compiled"] = field(default_factory=dict)
+    """The plans for a job's `shape_changes`, by the number of their first batch."""
+
+    def worst(self, figure: str) -> int:
+        """Returns the largest value that one of a bundle's figures has for any of the job's shapes."""
+        return max(int(getattr(each.bundle, figure)) for each in (self, *self.later.values()))
+
+    @property
+    def figures(self) -> dict[str, object]:
+        """The fields that `--json` prints. The bounds are the worst of all shapes, which are listed too."""
+        shapes = [{"step": number, **each.bundle.figures} for number, each in {0: self, **self.later}.items()]
+        return (
+            self.bundle.figures
+            | {name: self.worst(name) for name in BOUNDS}
+            | ({"shapes": shapes} if self.later else {})
+        )
 
     @cached_property
     def functions(self) -> Mapping[str, PlannedFunction]:

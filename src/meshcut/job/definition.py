@@ -1,15 +1,16 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field, fields
-from numbers import Real
+from dataclasses import dataclass, field, fields, replace
+from numbers import Integral, Real
 from typing import Any, Protocol
 
 import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -75,6 +76,10 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    shape_changes: Sequence[int] = ()
+    """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
+    for_shapes: Callable[[int], "Job"] | None = None
+    """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -90,6 +95,20 @@ class Job:
             raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
+        changes = self.shape_changes if _has_items(self.shape_changes) else getattr(self.batch, "shape_changes", ())
+        if not (
+            isinstance(changes, Collection) and all(isinstance(each, Integral) and int(each) >= 0 for each in changes)
+        ):
+            raise BadInput(f"The job's `shape_changes` are {changes!r}. List numbers of batches, such as [1000, 5000].")
+        object.__setattr__(self, "shape_changes", tuple(sorted({int(each) for each in changes} - {0})))
+
+    def with_shapes_of(self, number: int) -> "Job":
+        """Returns the job as it is compiled for the batches from this one on, which is 0 or among `shape_changes`."""
+        if not number:
+            return self
+        with user_code(f"calling batch({number})"):
+            batch = self.batch(number)
+        return replace(self.for_shapes(number) if self.for_shapes else self, batch_shapes=batch)
 
     @staticmethod
     def like(source: Any, mesh: Mapping[str, int]) -> "Job":
@@ -103,6 +122,10 @@ class Job:
             name: value for name, value in given.items() if value is not None or name in _REQUIRED
         }
         return Job(dict(mesh), **optional)
+
+
+def _has_items(value: Any) -> bool:
+    return not isinstance(value, Collection) or len(value) > 0
 
 
 def _is_pair(rule: Any) -> bool:

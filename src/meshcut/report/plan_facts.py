@@ -22,11 +22,11 @@ class PlanFacts:
         self.mesh = compiled.bundle.mesh.sizes
         self.plan_hash = compiled.bundle.plan_hash
         self.predicted_step_s = compiled.bundle.predicted_step_s
-        self.peak_bytes = compiled.bundle.peak_bytes
-        self.process_bytes = compiled.bundle.process_bytes
-        self.sent_bytes = compiled.bundle.sent_bytes
-        self.machine_sent_bytes = compiled.bundle.machine_sent_bytes
-        self.collectives = compiled.bundle.collectives
+        self.peak_bytes = compiled.worst("peak_bytes")
+        self.process_bytes = compiled.worst("process_bytes")
+        self.sent_bytes = compiled.worst("sent_bytes")
+        self.machine_sent_bytes = compiled.worst("machine_sent_bytes")
+        self.collectives = compiled.worst("collectives")
         self.optimality_gap = compiled.bundle.optimality_gap
 
     @cached_property

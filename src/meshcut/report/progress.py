@@ -4,7 +4,9 @@ import sys
 from typing import TextIO
 
 from meshcut.report.run_metrics import RunMetrics, scalars
+from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.telemetry.events import Event
+from meshcut.sharding import Mesh
 from meshcut.units import describe_bytes
 
 LINE_EVERY_S = 2.0
@@ -58,6 +60,13 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"The links are far from their description: {event['reason']}"
         case "moved":
             return f"A spare takes over from {event['host']} after step {event['step']}. No work is lost."
+        case "planned":
+            return describe_cost(event)
+        case "resized":
+            return f"After step {event['step']} the run goes on with the mesh {Mesh.of(event['mesh'])}."
+        case "shapes":
+            shapes = ", ".join(f"{name}{list(shape)}" for name, shape in event["batch"].items() if shape)
+            return f"After step {event['step']} the batches are {shapes}."
         case "resume":
             return f"Resuming from step {event['step']}."
         case "data_check":

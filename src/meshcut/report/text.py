@@ -39,6 +39,7 @@ def summary(plan: PlanFacts) -> str:
             *_between_machines(plan),
             optimality(plan),
         ],
+        "Shapes (the bounds above are their worst, and the rest is about the first)": _shapes(plan),
         "Where the time goes": _bars(plan.time_spent.rows, describe_seconds),
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Instead of microbatches (--microbatches 1 tries this)": [f"  {each}" for each in plan.instead_of_microbatches],
@@ -49,6 +50,17 @@ def summary(plan: PlanFacts) -> str:
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
     }
     return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items() if lines)
+
+
+def _shapes(plan: PlanFacts) -> list[str]:
+    """Returns a line for each of a job's shapes, if it has several."""
+    lines = []
+    for first, each in ({0: plan.compiled, **plan.compiled.later} if plan.compiled.later else {}).items():
+        bundle = each.bundle
+        shapes = ", ".join(f"{leaf.name}{list(leaf.shape)}" for leaf in bundle.batch if leaf.shape)
+        cost = f"{describe_seconds(bundle.predicted_step_s)} a step, and {describe_bytes(bundle.peak_bytes)} a device"
+        lines.append(f"  from batch {first:,}: {shapes}: {cost}")
+    return lines
 
 
 def optimality(plan: PlanFacts) -> str:

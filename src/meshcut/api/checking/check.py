@@ -26,7 +26,7 @@ from meshcut.job import Job, as_target
 from meshcut.job.target_devices import on_host
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
-from meshcut.runtime.launch.initial_weights import choose_start, compile_from
+from meshcut.runtime.launch.initial_weights import Start, choose_start, compile_from
 from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 STATE_COPIES = 4
@@ -59,6 +59,7 @@ def check(
 
     Args:
         steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
+            If its batches change their shapes, that many are compared for each shape.
         seed: The seed of the key that `init` gets.
         virtual: Whether to run the mesh on JAX's virtual CPU devices in one process, in place of worker processes.
         force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
@@ -107,10 +108,43 @@ def check_job(
     if virtual or options.target.accelerator:
         options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
     compiled = compile_from(job, start := choose_start(job, weights, options), options)
-    _require_enough_memory(compiled.bundle)
+    for each in (compiled, *compiled.later.values()):
+        _require_enough_memory(each.bundle)
     if start:
         start.describe()  # This refuses the values that `train` would.
         say(start.note)
+    firsts, results = (0, *job.shape_changes), []
+    for first, stop in zip(firsts, (*firsts[1:], firsts[-1] + steps), strict=True):
+        shaped, plan = _from_batch(job, first), compiled.later.get(first, compiled)
+        results.append(
+            _check_plan(
+                shaped, plan, start, min(steps, stop - first), seed, options, virtual, force_rewrites and not first
+            )
+        )
+    later = zip(firsts[1:], results[1:], strict=True)
+    more = [replace(one, stage=f"{one.stage} from batch {first}") for first, each in later for one in each.comparisons]
+    return replace(results[0], comparisons=[*results[0].comparisons, *more])
+
+
+def _from_batch(job: Job, first: int) -> Job:
+    """Returns the job that begins with one of the batches at which the shapes change."""
+    return (
+        replace(job.with_shapes_of(first), batch=lambda step: job.batch(first + step), shape_changes=())
+        if first
+        else job
+    )
+
+
+def _check_plan(
+    job: Job,
+    compiled: Compiled,
+    start: Start | None,
+    steps: int,
+    seed: int,
+    options: Options,
+    virtual: bool,
+    force_rewrites: bool,
+) -> CheckResult:
     if force_rewrites and steps:
         forced = plan_forced_rewrites(compiled.main, options)
     else:

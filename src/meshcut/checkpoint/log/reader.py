@@ -284,10 +284,11 @@ class LogReader:
     def _checkpoint(self, entry: Entry, commit: Commit) -> Checkpoint:
         if entry.head.run_at is None:
             raise self._damaged(entry.index, "names no run")
-        schema = self._run(entry.head.run_at).schema
+        run = self._run(entry.head.run_at)
+        schema, own_mesh = run.saved_schema, run.schema.mesh if run.course.schema else None
         written, current = self._placement(entry.head), self._placement(self._head)
         former = (*(written.heirs if written else ()), *self._machines_since(entry.index))
-        return Checkpoint(commit, schema, written, current, run=self.run_id, former=former)
+        return Checkpoint(commit, schema, written, current, run=self.run_id, former=former, own_mesh=own_mesh)
 
     def _find(self, step: int) -> tuple[Entry, Commit]:
         steps = []

@@ -10,6 +10,7 @@ Most such changes are harmless: a running loss that starts as `0.0` becomes floa
 So the step is traced for each signature that it can meet, and the job is refused only if the programs differ.
 """
 
+import bisect
 from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
@@ -83,27 +84,30 @@ def require_one_program(job: Job, step: Trace, evaluate: Trace | None = None) ->
 def with_checked_batches(job: Job) -> Job:
     """Returns the job with batch functions that raise BadInput if a batch would change the program."""
     eval_batch = _CheckedBatches(job, "evaluate", "eval_batch") if job.evaluate else job.eval_batch
-    return replace(job, batch=_CheckedBatches(job, "step", "batch"), eval_batch=eval_batch)
+    firsts = (0, *job.shape_changes)
+    checked = [_CheckedBatches(job, "step", "batch", first) for first in firsts]
+    return replace(job, batch=lambda step: checked[bisect.bisect_right(firsts, step) - 1](step), eval_batch=eval_batch)
 
 
 class _CheckedBatches:
     """A job's batch function, which compares the signature of each batch with that of batch 0.
 
     If the job declares `batch_shapes`, the step was compiled for those, so they take the place of batch 0.
+    After a change of shapes, the batch `first` does.
     `name` is the batch function's name in the job, and `consumer` that of the function which takes its batches.
     Batches with other leaves, shapes or dtypes pass through. Whoever copies them into buffers reports those.
     """
 
-    def __init__(self, job: Job, consumer: str, name: str):
-        self._job, self._consumer, self._name = job, consumer, name
+    def __init__(self, job: Job, consumer: str, name: str, first: int = 0):
+        self._job, self._consumer, self._name, self._number = job, consumer, name, first
         self._make: Callable[[int], Any] = getattr(job, name)
-        declared = job.batch_shapes if name == "batch" else None
+        declared = job.batch_shapes if name == "batch" and not first else None
         self._has_first, self._first = declared is not None, jax.tree.map(shape_of, declared)
         self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)
 
     def __call__(self, step: int) -> Any:
-        if not self._has_first and step != 0:
-            self(0)  # This comes before the step's own batch is made, because a loader may reuse its buffers.
+        if not self._has_first and step != self._number:
+            self(self._number)  # It comes first, because a loader may reuse its buffers.
         batch = self._make(step)
         shapes = jax.tree.map(shape_of, batch)
         if not self._has_first:
@@ -112,10 +116,10 @@ class _CheckedBatches:
         if not is_known and leaf_types(shapes) == leaf_types(self._first):
             if list(leaf_types(shapes)) != list(leaf_types(self._first)):  # Traces are compared by position.
                 raise BadInput(
-                    f"{self._name}({step}) has the leaves of {self._name}(0) in another order. "
+                    f"{self._name}({step}) has the leaves of {self._name}({self._number}) in another order. "
                     "Keep one order, or use a plain dict, whose keys JAX sorts."
                 )
-            self._require_same_program(shapes, f"{self._name}({step}) differs from {self._name}(0)")
+            self._require_same_program(shapes, f"{self._name}({step}) differs from {self._name}({self._number})")
             self._accepted.append(shapes)
         return batch
 

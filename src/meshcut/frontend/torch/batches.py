@@ -77,14 +77,16 @@ def dtype_in_step(leaf: Any) -> torch.dtype:
 class Batches:
     """One of a job's batch functions, as one that returns a flat dict of arrays."""
 
-    def __init__(self, make: Callable[[int], Any], name: str) -> None:
-        self._make, self._name = make, name
+    def __init__(self, make: Callable[[int], Any], name: str, number: int = 0) -> None:
+        self._make, self._name, self.number = make, name, number
 
     @cached_property
     def first(self) -> Any:
-        """Batch 0, as the user's function returns it."""
-        with user_code(f"calling {self._name}(0)", remedy="It must take a step's number and return arrays."):
-            return self._make(0)
+        """The batch whose shapes the step is recorded for, as the user's function returns it."""
+        with user_code(
+            f"calling {self._name}({self.number})", remedy="It must take a step's number and return arrays."
+        ):
+            return self._make(self.number)
 
     @cached_property
     def arrays(self) -> dict[str, Any]:

@@ -9,7 +9,7 @@ import numpy as np
 import torch
 
 from meshcut.corpus import hash_dataset
-from meshcut.data import Examples, shuffled
+from meshcut.data import Examples, Schedule, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import ARRAYS, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of
@@ -18,7 +18,9 @@ from meshcut.job.user_code import user_code
 _HASHED_EXAMPLES = 64
 
 
-def as_batch_function(source: Any, batch_size: int | None, shuffle: bool, name: str) -> Callable[[int], Any]:
+def as_batch_function(
+    source: Any, batch_size: int | Mapping[int, int] | None, shuffle: bool, name: str
+) -> Callable[[int], Any]:
     """Returns a batch function as it is, and makes one of a map-style dataset."""
     if isinstance(source, torch.utils.data.DataLoader | torch.utils.data.IterableDataset):
         raise BadInput(
@@ -32,6 +34,8 @@ def as_batch_function(source: Any, batch_size: int | None, shuffle: bool, name: 
     if not batch_size:
         raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
     with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
+        if isinstance(batch_size, Mapping):
+            return Schedule({first: _Batches(source, size, shuffle) for first, size in batch_size.items()})
         return _Batches(source, batch_size, shuffle)
 
 

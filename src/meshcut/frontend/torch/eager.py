@@ -5,6 +5,7 @@ is also given the random numbers that Meshcut draws, so dropout has the same mas
 """
 
 import contextlib
+import warnings
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -46,6 +47,10 @@ class EagerRun:
     def __init__(self, session: Session, dtypes: Mapping[str, Any], batches: Mapping[str, Batches]) -> None:
         self._session, self._dtypes, self._batches = session, dtypes, batches
         self._scheduler = session.code.schedule(session.optimizer) if session.code.schedule else None
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns of a scheduler that steps before its optimizer.
+            for _ in range(batches["step"].number):
+                if self._scheduler:
+                    self._scheduler.step()
 
     def __call__(self, function: str, state: Any, batch: Any) -> dict[str, Any]:
         def convert(name: str, like: Any) -> Any:

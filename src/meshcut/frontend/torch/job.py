@@ -30,7 +30,7 @@ def job(
     batch: Any,
     schedule: Callable[[Any], Any] | None = None,
     *,
-    batch_size: int | None = None,
+    batch_size: int | Mapping[int, int] | None = None,
     shuffle: bool = False,
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,
@@ -52,7 +52,7 @@ def job(
         step: An ordinary eager training step, which returns a dict of metrics.
         batch: Makes a nest of arrays or tensors from the number of a step. It may also be a map-style dataset.
         schedule: Takes the optimizer and returns a scheduler.
-        batch_size: How many examples of a dataset make a batch.
+        batch_size: How many examples of a dataset make a batch. `{0: 64, 1000: 256}` changes that at batch 1000.
         shuffle: Whether each pass over a dataset has a new order.
         evaluate: Takes the model and a batch, and returns metrics. It runs in eval mode, without gradients.
         eval_batch: The same as `batch`, for `evaluate`.
@@ -63,26 +63,34 @@ def job(
     for name, function in (("make", make), ("step", step), ("schedule", schedule), ("evaluate", evaluate)):
         if not callable(function) and (function is not None or name in ("make", "step")):
             raise BadInput(f"The job's `{name}` is a {type(function).__name__}. Make it a function.")
-    batches = Batches(as_batch_function(batch, batch_size, shuffle, "batch"), "batch")
+    make_batch = as_batch_function(batch, batch_size, shuffle, "batch")
+    batch_size = batch_size.get(0) if isinstance(batch_size, Mapping) else batch_size
     eval_batches = None
     if eval_batch is not None:
         eval_batches = Batches(as_batch_function(eval_batch, batch_size, False, "eval_batch"), "eval_batch")
-    it = _Translation(Code(make, step, schedule, evaluate), batches, eval_batches if evaluate else None, tokenizer)
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
-    return Job(
-        mesh,
-        init=lambda key: it.program.init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
-        init_reading=lambda key, read: it.program.init(key, read),
-        batch=it.batch,
-        step=lambda state, batch: it.program.step(state, batch),
-        evaluate=(lambda state, batch: it.program.evaluate(state, batch)) if evaluate else None,
-        eval_batch=eval_batches,
-        batch_rules=batch_rules or {},
-        original=lambda: eager_run(it.code, it.program, batches, eval_batches),
-        model_folder=it.model_folder,
-        **options,
-    )
+    options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
+
+    def for_shapes(number: int) -> Job:
+        batches = Batches(make_batch, "batch", number)
+        it = _Translation(Code(make, step, schedule, evaluate), batches, eval_batches if evaluate else None, tokenizer)
+        return Job(
+            mesh,
+            init=lambda key: it.program.init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
+            init_reading=lambda key, read: it.program.init(key, read),
+            batch=it.batch,
+            step=lambda state, batch: it.program.step(state, batch),
+            evaluate=(lambda state, batch: it.program.evaluate(state, batch)) if evaluate else None,
+            eval_batch=eval_batches,
+            batch_rules=batch_rules or {},
+            original=lambda: eager_run(it.code, it.program, batches, eval_batches),
+            model_folder=it.model_folder,
+            for_shapes=for_shapes,
+            **options,
+        )
+
+    return for_shapes(0)
 
 
 class _Translation:

@@ -47,6 +47,7 @@ def coordinator_setup(
         commit_of_other_data=prepared.commit_of_other_data,
         places=prepared.places,
         audit=prepared.audit,
+        plans=tuple(each.plan for each in prepared.plans.scheduled if each.plan),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(
@@ -62,6 +63,7 @@ def coordinator_setup(
         timeline_path=timeline_path,
         run_key=prepared.run.key,
         events_dir=events_dir,
+        plans=prepared.plans,
     )
 
 

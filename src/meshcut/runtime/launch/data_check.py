@@ -88,7 +88,7 @@ class DataCheck:
                     return _compare_as_a_loader(rehash.Request(replace(source, mesh=mesh), code, record))
             return change
 
-        change, own_mesh = change_in(self._job, source.mesh), self._start.schema.mesh
+        change, own_mesh = change_in(self._job, source.mesh), self._start.batch_mesh
         if change and own_mesh != Mesh.of(source.mesh):
             self._begin_new_chain()
             return change_in(compared, own_mesh.sizes)
@@ -112,7 +112,7 @@ def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callabl
         try:
             if program.code is None:
                 raise _Failed("this machine's agent has left")
-            source = replace(program.job, mesh=end.schema.mesh.sizes)
+            source = replace(program.job, mesh=end.batch_mesh.sizes)
             change = _compare_as_a_loader(rehash.Request(source, program.code, end.commit.data, True), is_stopped)
         except _Failed as why:
             raise MeshcutError(f"The earlier batches could not be checked: {why}. Run the command again.") from None

@@ -16,6 +16,7 @@ from meshcut import checkpoint, compiler
 from meshcut.checkpoint.formats.weight_files import some
 from meshcut.checkpoint.formats.weight_names import name_in_state, outline
 from meshcut.checkpoint.formats.weights import WeightChoice
+from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
@@ -104,7 +105,10 @@ def initial_weights(
 
 def compile_from(job: Job, start: Start | None, options: compiler.Options) -> compiler.Compiled:
     """Compiles a job as `train` would for these weights."""
-    return compiler.compile_job(job, replace(options, loaded=tuple(start.choice.arrays)) if start else options)
+    options = replace(options, loaded=tuple(start.choice.arrays)) if start else options
+    first = compiler.compile_job(job, options)
+    options = replace(options, target=first.bundle.target, replay=None)
+    return replace(first, later=compile_later_shapes(job, first, lambda _, each: compiler.compile_job(each, options)))
 
 
 def _reads_of(graph: InitGraph) -> list[Weights]:

@@ -3,9 +3,12 @@
 import time
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from meshcut.backends.executable import Bundle
 from meshcut.runtime.launch.result import StepTimes, TrainResult
 from meshcut.runtime.protocol.messages import Outcome
+from meshcut.runtime.protocol.plans import BOUNDS, worst
 from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
 
 
@@ -58,6 +61,7 @@ class Reporter:
 
     def result(self, bundle: Bundle, outcome: Outcome, stopped_by: int | None) -> TrainResult:
         """Combines the plan's figures, the coordinator's outcome and what the events showed."""
+        bundle = replace(bundle, **worst({name: getattr(bundle, name) for name in BOUNDS}, outcome.bounds))
         return TrainResult(
             fits=True,
             mesh=bundle.mesh.sizes,

@@ -99,6 +99,14 @@ class Training:
     # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
+    # It keeps a run going that has used up its spares. It is off because the bits then depend on when machines were
+    # lost. Set it if a replacement may take longer than you can wait (journal/resizing.md).
+    min_workers: int | UnsetType | None = UNSET
+    """The smallest mesh that the run may go on with while it lacks machines. With None, the default, it waits."""
+    shrink_after_s: float | UnsetType = UNSET
+    """How long it waits for them first."""
+    meshes_from: str | Path | None = None
+    """Another run, whose changes of mesh this one makes at the same steps and with the same plans."""
 
     @property
     def job_file(self) -> str | None:
@@ -129,10 +137,18 @@ class Training:
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
 
+    def _check_min_workers(self, fewest: int, workers: int) -> None:
+        if fewest > workers:
+            raise BadInput(f"--min-workers is {fewest}, and the whole mesh has {workers}. Give at most that many.")
+        if fewest < workers and self.meshes_from:
+            raise BadInput("--meshes-from fixes the mesh of every step, so the run cannot shrink. Drop --min-workers.")
+        if fewest < workers and not self.job_file:
+            raise BadInput("A job that exists only here runs on one machine, and cannot shrink. Put it in a file.")
+
     def __post_init__(self) -> None:
         storage.bucket_url(self.run_dir)  # It refuses any other URL.
         least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
-        for name, minimum in least.items():
+        for name, minimum in (least | {"min_workers": 1}).items():
             if (
                 (value := getattr(self, name)) not in (None, UNSET)
                 and (name, value) != ("keep", "auto")
@@ -145,6 +161,10 @@ class Training:
             raise BadInput(f"--step-deadline is {self.step_deadline_s:g}. Give it in seconds, above 0.")
         if self.stall_limit_s is not UNSET and not self.stall_limit_s > 0:
             raise BadInput(f"--stall-limit is {self.stall_limit_s:g}. Give it in seconds, above 0.")
+        if self.shrink_after_s is not UNSET and not 0 <= self.shrink_after_s < float("inf"):
+            raise BadInput(f"--shrink-after is {self.shrink_after_s:g}. Give it in seconds, 0 or more.")
+        if isinstance(self.min_workers, int):
+            self._check_min_workers(self.min_workers, Mesh.of(self.mesh).size)
         least_s = Timing().deadlock_s
         if self.longest_operation_s is not UNSET and not self.longest_operation_s >= least_s:
             raise BadInput(f"--longest-operation is {self.longest_operation_s:g}. Give at least {least_s:g} seconds.")

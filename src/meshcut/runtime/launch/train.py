@@ -42,6 +42,7 @@ from meshcut.runtime.launch.run_record import (
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
+from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
 from meshcut.runtime.telemetry.events import Observer
@@ -98,15 +99,19 @@ def train(
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
+    from meshcut.runtime.launch.planner import answer_orders
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
     cluster.check_storage(training.run_dir)
     cluster.storage(training.run_dir).refuse_if_live()
     _check_etcd_name(training, cluster, claims=False)
-    bundle = prepare_run(training, cluster, training.job_source, say).program.bundle
-    require_closed_ports(bundle)
-    return bundle
+    prepared = prepare_run(training, cluster, training.job_source, say)
+    require_closed_ports(bundle := prepared.program.bundle)
+    if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
+        for result in answer_orders(prepared.program, plans.recipe, orders):
+            say(describe_cost(result.figures))
+    return msgspec.structs.replace(bundle, **plans.bounds)
 
 
 def _launch(
@@ -161,7 +166,7 @@ def _launch(
     os.ftruncate(admitted.fd, 1)
     prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
-    bundle = prepared.program.bundle
+    bundle = msgspec.structs.replace(prepared.program.bundle, **prepared.plans.bounds)
     reporter.compiled(bundle)
 
     latest, damage, idle = log.as_proposed().latest, None, None
@@ -182,6 +187,8 @@ def _launch(
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
+    results = stack.enter_context(contextlib.closing(processes.MemoryFile("plans")))
+    setup = msgspec.structs.replace(setup, plans=msgspec.structs.replace(setup.plans, results_path=results.path))
     verifies = is_done and may_be_repeat and not storage.is_shared
     config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))

@@ -70,7 +70,7 @@ def take_up_audit(log: CommitLog, request: AuditRequest) -> AuditTask | None:
     assert end.commit.data
     if audit.checked < (first := end.commit.data.chain.first):
         audit = replace(audit, checked=first - 1, chained=0)
-    return AuditTask(audit, end.commit.data, end.schema.mesh.sizes, is_last=end is ends[-1])
+    return AuditTask(audit, end.commit.data, end.batch_mesh.sizes, is_last=end is ends[-1])
 
 
 def chain_ends(log: CommitLog) -> list[Checkpoint]:

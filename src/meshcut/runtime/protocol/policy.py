@@ -7,6 +7,7 @@ import msgspec
 from meshcut.checkpoint import Run
 from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -21,6 +22,8 @@ class Policy(msgspec.Struct, frozen=True):
     stall_limit_s: float = STALL_LIMIT_S
     longest_operation_s: float = Timing().deadlock_s
     copies: int = 2
+    min_workers: int | None = None
+    shrink_after_s: float = SHRINK_AFTER_S
 
     @staticmethod
     def of(run: Run | None) -> "Policy":

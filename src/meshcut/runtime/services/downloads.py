@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut import rpc
+from meshcut.backends.executable import Bundle
 from meshcut.checkpoint import (
     Commit,
     Identity,
@@ -30,6 +31,7 @@ from meshcut.runtime.config import (
     Program,
 )
 from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.event_loop import give_way
 
@@ -102,6 +104,8 @@ class Downloads:
         self._program = setup.program
         self._packed: tuple[bytes, asyncio.Future[bytes]] | None = None
         """A program, and its compressed form."""
+        self._replanned: tuple[bytes, str, asyncio.Future[bytes]] | None = None
+        """A program, the name of another plan, and the program with that plan."""
         self._kept: dict[Identity | None, asyncio.Future[list[KeptCommit]]] = {}
 
     async def follow(self, policy: Policy | None) -> str | None:
@@ -118,9 +122,14 @@ class Downloads:
         self._program, changed_id = await asyncio.to_thread(change)
         return changed_id
 
-    async def send_program(self, channel: rpc.Channel) -> None:
-        """Sends the program, compressed unless the agent is on this machine."""
+    async def send_program(self, channel: rpc.Channel, plan: Plan | None = None, bundle: bytes = b"") -> None:
+        """Sends the program, with any other plan that is given, compressed unless the agent is on this machine."""
         data, compressed = self._program, channel.peer_host != channel.local_host
+        if plan:
+            if not self._replanned or self._replanned[0] is not data or self._replanned[1] != plan.name:
+                self._replanned = data, plan.name, asyncio.ensure_future(asyncio.to_thread(_replan, data, plan, bundle))
+            await self._show_life_until(making := self._replanned[2], channel, PackedProgram(b"", compressed, False))
+            data = making.result()
         if compressed:
             if not self._packed or self._packed[0] is not data:
                 self._packed = data, asyncio.ensure_future(asyncio.to_thread(zlib.compress, data, 3))
@@ -146,6 +155,11 @@ class Downloads:
     async def _show_life_until(self, work: asyncio.Future[Any], channel: rpc.Channel, filler: object) -> None:
         while not work.done() and not (await asyncio.wait([work], timeout=self._setup.config.timing.heartbeat_s))[0]:
             channel.send(filler)
+
+
+def _replan(program: bytes, plan: Plan, bundle: bytes) -> bytes:
+    decode = msgspec.msgpack.decode
+    return msgspec.msgpack.encode(decode(program, type=Program).with_plan(plan, decode(bundle, type=Bundle)))
 
 
 async def _send_all(channel: rpc.Channel, parts: Iterable[object]) -> None:

@@ -11,6 +11,7 @@ from meshcut.checkpoint import (
     Save,
     SaveFailed,
 )
+from meshcut.checkpoint.course import Course, Resize
 from meshcut.checkpoint.replication.recount import Answer, recount
 from meshcut.checkpoint.shards.peers import ShowCopies
 from meshcut.errors import MeshcutError
@@ -54,12 +55,14 @@ def answer(
                 log.withdraw_proposal()
                 log.require(seen)
             is_first = not had_leader and log.as_proposed().latest is None
-            policy = Policy.of(log.as_proposed().run)
-            return s.GenerationBegun(log.generation, _state_of(log), log.last_placement, is_first, policy)
+            policy, course = Policy.of(run := log.as_proposed().run), run.course if run else Course()
+            return s.GenerationBegun(
+                log.generation, _state_of(log), log.last_placement, is_first, policy, course=course
+            )
         case s.RecordPlacement(placement):
             if placement:
                 log.record_placement(placement)
-            return s.Placed(log.as_proposed().checkpoint())
+            return s.Placed(log.as_proposed().checkpoint(), _record_plan(log, request))
         case s.RecordHeirs(heirs):
             log.record_heirs(heirs.placement.machines)
             return s.HeirsRecorded(heirs)
@@ -116,6 +119,16 @@ def check_copies(
         if shortfall:
             return (s.ShardMissing if shortfall.is_certain else s.CopiesUnconfirmed)(shortfall.rank, shortfall.reason)
     return None
+
+
+def _record_plan(log: CommitLog, request: s.RecordPlacement) -> tuple[Resize, ...]:
+    """Notes the plan with which a generation is about to begin, and returns the run's resizes."""
+    if (plan := request.plan) is None or (run := log.as_proposed().run) is None:
+        return ()
+    smaller = plan.stored if request.is_smaller else None
+    course = run.course.going_on(Resize(request.step, plan.mesh), run.schema.mesh.sizes, plan.schema, smaller)
+    log.record_course(course)
+    return course.resizes
 
 
 def _check_run(log: CommitLog, run_key: bytes | None, proposal_at: int | None) -> None:

@@ -6,6 +6,7 @@ from meshcut.checkpoint import Save
 from meshcut.places import Places
 from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
+from meshcut.runtime.protocol.plans import SHRINK_AFTER_S, Plan
 from meshcut.runtime.protocol.policy import Policy
 
 
@@ -62,6 +63,22 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None
     """What the command found wrong with that commit on a shared file system. The run ends with this error."""
+    plans: tuple[Plan, ...] = ()
+    """The plans that were certified before the run started, in the order of their steps."""
+    plan_until: int | None = None
+    """The last step of the present plan, if another follows it."""
+    min_workers: int | None = None
+    shrink_after_s: float = SHRINK_AFTER_S
+
+    def with_plan(self, plan: Plan) -> "CoordinatorConfig":
+        """Returns these settings for a generation that runs this plan."""
+        return msgspec.structs.replace(
+            self,
+            program=plan.program(self.program),
+            rank_order=plan.rank_order,
+            has_stages=plan.has_stages,
+            plan_until=plan.until,
+        )
 
     def under(self, policy: Policy) -> "CoordinatorConfig":
         """Returns these settings with the choices of a policy."""
@@ -73,4 +90,6 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
             stall_limit_s=policy.stall_limit_s,
             longest_operation_s=policy.longest_operation_s,
             stops_on_nan=policy.on_nan == "stop",
+            min_workers=policy.min_workers,
+            shrink_after_s=policy.shrink_after_s,
         )

@@ -20,8 +20,8 @@ from meshcut.runtime.protocol.messages import Heirs
 class Departures:
     """The leader's policy for machines that hand their copies over."""
 
-    def __init__(self, membership: Membership, rank_order: Sequence[int], log_queue: LogWriteQueue) -> None:
-        self._membership, self._rank_order, self._log_queue = membership, rank_order, log_queue
+    def __init__(self, membership: Membership, log_queue: LogWriteQueue) -> None:
+        self._membership, self._log_queue = membership, log_queue
         self.is_awaited = False
         """Whether some machine has yet to finish its hand-over, as of the last `review`."""
         self._heirs: Heirs | None = None
@@ -72,10 +72,10 @@ class Departures:
         """
         working, spares = [one for one in staying if one.ranks], [one for one in staying if not one.ranks]
         taken = {rank for machine in working for rank in machine.ranks}
-        if (free := tuple(rank for rank in self._rank_order if rank not in taken)) and staying:
+        if (free := tuple(rank for rank in self._membership.rank_order if rank not in taken)) and staying:
             turns = enumerate([*spares, *working])
             working = [replace(one, ranks=one.ranks + free[turn :: len(staying)]) for turn, one in turns]
             spares = []
-        working.sort(key=lambda machine: min(machine.ranks, default=len(self._rank_order)))
+        working.sort(key=lambda machine: min(machine.ranks, default=len(self._membership.rank_order)))
         placement = choose_partners(working, self._membership.copies, self._membership.last_placement)
         return replace(placement, machines=(*placement.machines, *spares))

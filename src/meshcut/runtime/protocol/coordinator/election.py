@@ -75,12 +75,12 @@ class LeaderElection:
         """Notes that this coordinator has led for long enough to commit."""
         self._defeats, self._quiet_s, self._has_claimed_early = 0, QUIET_LOG_S, False
 
-    def claim(self, now: float) -> int | None:
-        """Notes a claim. If that cuts the longer wait short, it returns the length that the log must still have."""
+    def claim(self, now: float, is_wary: bool = False) -> int | None:
+        """Notes a claim. If it is wary or cuts the longer wait short, it returns the length that the log must keep."""
         self._has_claimed_early = now < self._backs_off_until
         longest_wait_s = self._timing.silence_s * 2**MOST_DOUBLINGS
         self._beats_until = now + longest_wait_s * self._has_unseen_rival
-        return self._log_length if self._has_claimed_early else None
+        return self._log_length if self._has_claimed_early or is_wary else None
 
     def needs_heartbeats(self, now: float) -> bool:
         """Returns whether the coordinator that this one has replaced may be waiting for the log to stand still."""
@@ -100,9 +100,11 @@ class LeaderElection:
             self._quiet_s *= 2 if self._has_claimed_early else 1
         self._log_length, self._looks_at = log_length, now + self._quiet_s
 
-    def is_due(self, now: float, is_leaderless: bool, is_idle: bool) -> bool:
+    def is_due(self, now: float, is_leaderless: bool, is_idle: bool, is_wary: bool = False) -> bool:
         """Returns whether this coordinator should claim the lead, because the mesh has been without a leader, or idle
         for want of machines that the leader cannot reach, for long enough.
+
+        It `is_wary` if the leader may be training a smaller mesh out of its sight.
         """
         if not is_leaderless:
             self._leaderless_since = max(self._leaderless_since, now)
@@ -111,7 +113,7 @@ class LeaderElection:
         waits_until = min(self._backs_off_until, self._looks_at)
         turn, idle_since = now - self._index * STAGGER_S, max(self._idle_since, waits_until)
         has_lasted = (is_leaderless and turn >= self._leaderless_since) or turn >= idle_since + IDLE_MESH_S
-        return has_lasted and turn >= max(self._not_before, waits_until)
+        return has_lasted and turn >= max(self._not_before, self._looks_at if is_wary else waits_until)
 
     def _wait_until(self, moment: float) -> None:
         self._not_before, self._idle_since = max(self._not_before, moment), max(self._idle_since, moment)

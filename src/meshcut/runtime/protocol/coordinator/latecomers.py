@@ -47,6 +47,8 @@ class Latecomers:
         # A machine that was replaced itself needs no later commit to qualify, since it is known to be ready.
         spares = [one for one in self._membership.spares_for(late, committed + 1) if one.is_available]
         if not have_room(spares, late):
+            for member in late if self._membership.min_workers and len(late) < len(self._membership.working) else ():
+                member.is_set_aside = True
             return False
         for member, since in self._late_since.items():
             reason = f"its workers have not become ready in {now - since:.0f} s, so a spare takes over"

@@ -15,6 +15,7 @@ from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.resizing import Resizing
 from meshcut.runtime.protocol.coordinator.slow_machines import Move, SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
@@ -35,12 +36,14 @@ class Training:
     ) -> None:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
+        self.resizing = Resizing(now, config, membership, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
 
     def adopt(self, config: CoordinatorConfig) -> None:
         """Takes the settings of a new generation."""
         self.stragglers.stall_limit_s, self._slow_machines.program = config.stall_limit_s, config.program
+        self._slow_machines.has_stages = config.has_stages
 
     def begin(
         self,
@@ -55,7 +58,8 @@ class Training:
         commits, working = self._commits, self._membership.working
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
-        window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
+        last_step = min(config.last_step, config.plan_until or config.last_step)
+        window = StepWindow(settled, last_step, config.commit_every, self.interval, config.keep_every)
         if early_save is not None:
             window.save_at(early_save)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
@@ -95,6 +99,9 @@ class Training:
             commits.healed()
         if commits.is_going_back and self._log_queue.idle and _has_restored(config, state, is_healed):
             self._log_queue.ask(s.RollBack())
+        if window.settled == config.plan_until and window.settled < config.last_step and not is_stopping:
+            yield Abort(Fault(Cause.MOVE, "the next step has another plan"))
+            return
         if window.settled >= window.last_step:
             is_in_doubt = config.verifies_last_commit or commits.awaits_healing
             is_verified = not is_in_doubt or _has_restored(config, state, is_healed)
@@ -109,9 +116,12 @@ class Training:
         elif self._log_queue.idle and (report := state.complete_save()):
             yield from self._settle_save(now, config, state, report, is_stopping)
         yield from self._move_ranks(now, state)
+        yield from self._grow(state)
         # Once a machine is leaving, no step beyond its save could be kept.
         last_saves = {member.leaves_after for member in self._membership.working} | {state.move and state.move.step}
-        if any(map(window.ends_with, last_saves)) or (config.stops_on_nan and state.unlogged_nans):
+        if any(map(window.ends_with, {*last_saves, state.grows_after})) or (
+            config.stops_on_nan and state.unlogged_nans
+        ):
             return
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
@@ -126,6 +136,11 @@ class Training:
         self.stragglers.watch(now, self._commits.step or 0)
         if is_running and (member := self.stragglers.machine_to_replace(self._commits.step or 0)):
             yield self._hand_over(member, str(member.status.slowdown))
+        elif is_running and self.stragglers.lacks_spare and self.resizing.would_shrink(self._commits.step or 0):
+            stuck = next(member for member in self._membership.working if member.is_stuck)
+            reason = f"the run goes on without {stuck.status.machine}: {stuck.status.slowdown}"
+            stuck.is_set_aside = True
+            yield Abort(Fault(Cause.STRAGGLER, reason, min(stuck.ranks)))
 
     def _compare_batches(self, state: GenerationState) -> Iterator[Decision]:
         """If a batch is disputed, this saves the step before, and then ends the generation."""
@@ -155,6 +170,18 @@ class Training:
             # If the save has failed or the spare has gone, training goes on where it is.
             if committed == move.step and self._slow_machines.carry_out(now, move):
                 yield Abort(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
+
+    def _grow(self, state: GenerationState) -> Iterator[Decision]:
+        """Asks for a save when a larger mesh can be filled, and ends the generation once that is committed."""
+        window, committed = state.window, self._commits.step or 0
+        is_in_time = state.start.step < window.run_until < window.last_step and window.abandoned is None
+        if not (is_in_time and self.resizing.would_grow(committed)):
+            state.grows_after = None  # If the save has failed or a machine has gone again, training goes on as it is.
+        elif state.grows_after is None:
+            state.grows_after = window.save_soon()
+            yield Tell.WORKING
+        elif committed >= state.grows_after:
+            yield Abort(Fault(Cause.MOVE, "the run goes on with a larger mesh"))
 
     def _settle_save(
         self, now: float, config: CoordinatorConfig, state: GenerationState, report: m.SaveReport, is_stopping: bool

@@ -1,0 +1,164 @@
+"""Compiles a run's plans besides its own: for later shapes of the batch, and for other meshes."""
+
+import contextlib
+import dataclasses
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+
+import jax
+import msgspec
+from msgspec.structs import replace
+
+from meshcut import compiler
+from meshcut.backends.accelerator.drivers import require_trainable
+from meshcut.backends.accelerator.stand_in import with_stand_ins
+from meshcut.backends.executable import Bundle
+from meshcut.checkpoint import Run, open_log
+from meshcut.checkpoint.course import Course, Resize, StoredPlan
+from meshcut.compiler.shapes import compile_later_shapes
+from meshcut.errors import BadInput, DoesNotFit, MeshcutError
+from meshcut.job import Job, as_target
+from meshcut.runtime.launch.request import Training
+from meshcut.runtime.other_plans import Certified, OtherPlans, PlanOrder, Shrinkable, describe_plan
+from meshcut.sharding import Mesh
+from meshcut.storage import locate
+
+BUCKET_CLIENT_BYTES = 32 << 20
+"""What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
+
+Build = Callable[[dict[str, int]], Job]
+"""Builds the job for a mesh."""
+
+
+class Recipe(msgspec.Struct, frozen=True):
+    """How all of a run's plans are compiled, and made ready for its workers."""
+
+    options: compiler.Options
+    mesh: dict[str, int]
+    """The run's own mesh."""
+    stand_in: bool = False
+    uses_bucket: bool = False
+
+    def runnable(self, compiled: compiler.Compiled) -> Bundle:
+        """Returns the bundle that workers are to run."""
+        bundle = compiled.bundle
+        if not self.stand_in:
+            require_trainable(bundle)
+        elif bundle.target.accelerator:
+            bundle = with_stand_ins(bundle, {name: each.device_function for name, each in compiled.functions.items()})
+        else:
+            raise BadInput("--stand-in lets CPUs stand in for accelerators. Name those with --target, or leave it out.")
+        if not self.uses_bucket:
+            return bundle
+        loaded_bytes = bundle.loaded_process_bytes and bundle.loaded_process_bytes + BUCKET_CLIENT_BYTES
+        process_bytes = bundle.process_bytes + BUCKET_CLIENT_BYTES
+        return replace(bundle, process_bytes=process_bytes, loaded_process_bytes=loaded_bytes)
+
+    def following(self, own: compiler.Compiled, run: Run) -> "Recipe":
+        """Returns the recipe with the cap, target, numerics and flags of the run's own plan."""
+        fixed = {"memory": own.cap_bytes, "target": run.target, "numerics": run.numerics, "replay": None}
+        return replace(self, options=dataclasses.replace(self.options, **fixed, **run.plan_flags))  # type: ignore[arg-type]
+
+
+@dataclasses.dataclass(frozen=True)
+class Script:
+    """What binds the plans that are certified before a run starts."""
+
+    resizes: Sequence[Resize] = ()
+    """The meshes that it must take, if it replays those of another run."""
+    plans: Sequence[StoredPlan] = ()
+    """The plans that are used again wherever they still apply."""
+
+    def plan_for(self, after: int, until: int | None, mesh: dict[str, int]) -> StoredPlan | None:
+        """Returns the plan that some of a range of steps have had on a mesh."""
+        within = (plan for plan in self.plans if after <= plan.after and (until is None or plan.after < until))
+        return next((plan for plan in within if plan.mesh == mesh), None)
+
+
+def script_for(training: Training, recorded: Run | None, keeps_plans: bool) -> Script:
+    """Returns the script of the run whose meshes are to be replayed, or else the one that this run has had so far."""
+    mesh = Mesh.of(training.mesh)
+    if training.meshes_from:
+        if (other := open_log(locate(training.meshes_from)).run) is None:
+            raise BadInput(f"There is no run in {training.meshes_from}. Give --meshes-from the --run-dir of one.")
+        if other.schema.mesh != mesh:
+            raise BadInput(f"The run in {training.meshes_from} has --mesh {other.schema.mesh}, not {mesh}. Give that.")
+        return Script(other.course.resizes, (*other.schedule, *other.course.plans))
+    if recorded is None or recorded.schema.mesh != mesh:
+        return Script()
+    meshes = [Resize(0, mesh.sizes), *(Resize(plan.after, plan.mesh) for plan in recorded.schedule)]
+    resizes = [after for before, after in itertools.pairwise(meshes) if before.mesh != after.mesh]
+    return Script(resizes, recorded.schedule if keeps_plans else ())
+
+
+def with_plans(run: Run, plans: OtherPlans, recorded: Run | None) -> Run:
+    """Returns a run's record with its scheduled plans, and with as much of its earlier course as still holds."""
+    course = recorded.course if recorded and recorded.schema.mesh == run.schema.mesh else Course()
+    if recorded and recorded.differences(run):
+        course = Course(course.resizes)
+    schedule = tuple(each.plan.stored for each in plans.scheduled if each.plan and each.plan.stored)
+    return replace(run, schedule=schedule, course=course)
+
+
+def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Recipe, script: Script) -> OtherPlans:
+    """Compiles every plan that the run is certain to need. It raises if any of them does not fit."""
+    ends = dict(zip((0, *job.shape_changes), (*job.shape_changes, None), strict=True))
+
+    def compile_shapes(after: int, shaped: Job) -> compiler.Compiled:
+        return _compile(shaped, recipe.options, script.plan_for(after, ends[after], recipe.mesh))
+
+    whole = {0: own} | compile_later_shapes(job, own, compile_shapes)
+    shrinkable = {at: Shrinkable.of(each.bundle, each.plan_file, at, ends[at]) for at, each in whole.items()}
+    scheduled, starts = [], sorted({*whole, *(resize.step for resize in script.resizes)})
+    for after, until in zip(starts, (*starts[1:], None), strict=True):
+        shapes = max(at for at in whole if at <= after)
+        mesh = next((each.mesh for each in reversed(script.resizes) if each.step <= after), recipe.mesh)
+        compiled = whole[shapes]
+        if mesh != recipe.mesh:
+            recorded = script.plan_for(shapes, ends[shapes], mesh)
+            compiled = _compile_on_other_mesh(
+                build, recipe, replace(shrinkable[shapes].order, mesh=mesh, recorded=recorded)
+            )
+        bundle, is_own = recipe.runnable(compiled), compiled is own and not after
+        plan = describe_plan(bundle, after, until, None if is_own else compiled.plan_file)
+        scheduled.append(Certified(None, plan, b"" if is_own else msgspec.msgpack.encode(bundle)))
+    if script.resizes:  # The job's globals must be those of the run's own mesh again.
+        jax.clear_caches()
+        build(recipe.mesh)
+    may_shrink = () if script.resizes else tuple(shrinkable.values())
+    return OtherPlans(tuple(scheduled), may_shrink, recipe=msgspec.msgpack.encode(recipe))
+
+
+def certify_smaller(build: Build, recipe: Recipe, orders: Sequence[PlanOrder]) -> Iterator[Certified]:
+    """Yields the result of each order. A mesh that is refused is one that the run will not shrink to."""
+    for order in orders:
+        try:
+            bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
+        except MeshcutError as refusal:
+            yield Certified(order, refusal=str(refusal))
+        else:
+            plan = describe_plan(bundle, order.after, order.until, compiled.plan_file)
+            yield Certified(order, plan, msgspec.msgpack.encode(bundle))
+
+
+def _compile_on_other_mesh(build: Build, recipe: Recipe, order: PlanOrder) -> compiler.Compiled:
+    """Compiles the run's very program for another mesh.
+
+    What `build` makes for that mesh may have another batch size or learning rate, or it may refuse the mesh. The job
+    that it makes for the run's own mesh is then laid out on the other one.
+    """
+    for built_for in (order.mesh, recipe.mesh):
+        jax.clear_caches()  # `build` may set globals, and JAX has kept its traces of what read the old values.
+        with contextlib.suppress(*([BadInput] if built_for is order.mesh else [])):
+            with as_target(recipe.options.target.accelerator):
+                job = dataclasses.replace(build(built_for).with_shapes_of(order.after), mesh=order.mesh)
+            if compiler.is_plan_for(order.whole_plan_file, job, recipe.options.ignore_constraints):
+                return _compile(job, recipe.options, order.recorded)
+    raise BadInput(f"On {Mesh.of(order.mesh)} the step would compute something else, since it reads the mesh's sizes.")
+
+
+def _compile(job: Job, options: compiler.Options, recorded: StoredPlan | None) -> compiler.Compiled:
+    if recorded:
+        with contextlib.suppress(compiler.PlanDoesNotApply, DoesNotFit):
+            return compiler.compile_to_run(job, dataclasses.replace(options, replay=recorded.plan_file))
+    return compiler.compile_to_run(job, options)
