@@ -131,6 +131,7 @@ if __name__ == "__main__":
     additions |= {"drains": "drains, rolling replacements and lost racks", "crowded": "machines, up to 32"}
     additions |= {"frozen": "leaves that seldom change, so that commits use earlier saves"}
     additions |= {"compacted": "a log in etcd that is compacted at every commit"}
+    additions |= {"resizing": "a machine that is lost for long, in a run that may shrink and change its shapes"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

@@ -124,7 +124,7 @@ def _plan(request: Request, vet: Vetting) -> tuple[Compiled, JobCode]:
 
 def _without_graphs(compiled: Compiled) -> Compiled:
     later = {number: _without_graphs(each) for number, each in compiled.later.items()}
-    return Compiled(compiled.bundle, compiled.plan_file, compiled.cap_bytes, _no_graphs, later)
+    return Compiled(compiled.bundle, compiled.plan_file, compiled.cap_bytes, _no_graphs, later=later)
 
 
 def _replay(request: Request, code: JobCode) -> None:

@@ -16,6 +16,7 @@ import msgspec
 from meshcut.checkpoint.course import Course, StoredPlan
 from meshcut.checkpoint.schema import Schema
 from meshcut.job.hashes import DataRecord
+from meshcut.places import Places
 from meshcut.rpc import Address
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -344,6 +345,16 @@ class Invocation(msgspec.Struct, frozen=True):
     weights: InitialWeights | None = None
 
 
+class Parent(NamedTuple):
+    """The commit of another run at which a fork began."""
+
+    run_dir: str
+    run: str
+    save: Save
+    places: Places
+    """How far the parent's sources of data had come."""
+
+
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The record of everything that decides a run's results, against which a resume is checked."""
 
@@ -360,6 +371,7 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     """The flags that forced or forbade rewrites when the plan was made."""
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
+    parent: Parent | None = None
     schedule: tuple[StoredPlan, ...] = ()
     """The other plans that were certified before the run started, for later shapes or for meshes that it replays."""
     course: Course = Course()
@@ -379,6 +391,7 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
             called.settings,
             called.code_hash,
             called.data_hash,
+            self.parent,
         )
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
         scheduled = (plan.identity for plan in self.schedule)

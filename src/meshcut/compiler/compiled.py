@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Any
 
 from meshcut.backends.executable import BOUNDS, Bundle
 from meshcut.compiler.planned_function import PlannedFunction, main_name
@@ -21,6 +22,7 @@ class Compiled:
     cap_bytes: int | None
     _planned: Callable[[], Mapping[str, PlannedFunction]]
     """Returns the planned functions. A cached bundle needs them only if somebody asks to see them."""
+    _result_shapes: Mapping[str, Any] | None = None
     later: Mapping[int, "Compiled"] = field(default_factory=dict)
     """The plans for a job's `shape_changes`, by the number of their first batch."""
 
@@ -41,6 +43,11 @@ class Compiled:
     @cached_property
     def functions(self) -> Mapping[str, PlannedFunction]:
         return self._planned()
+
+    @property
+    def result_shapes(self) -> Mapping[str, Any]:
+        """What each function returns, as a pytree of `ShapeDtypeStruct`s."""
+        return self._result_shapes or {name: each.function.result_shapes for name, each in self.functions.items()}
 
     @property
     def main(self) -> PlannedFunction:

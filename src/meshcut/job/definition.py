@@ -10,6 +10,7 @@ import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.job.calls import Dialect
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
@@ -76,6 +77,8 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    dialect: Dialect | None = None
+    """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
     shape_changes: Sequence[int] = ()
     """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
     for_shapes: Callable[[int], "Job"] | None = None

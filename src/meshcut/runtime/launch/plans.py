@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 import jax
 import msgspec
@@ -13,11 +14,13 @@ from meshcut import compiler
 from meshcut.backends.accelerator.drivers import require_trainable
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import Run, open_log
+from meshcut.checkpoint import InitialWeights, Run, open_log
 from meshcut.checkpoint.course import Course, Resize, StoredPlan
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
+from meshcut.runtime.config import ParentCommit
+from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.other_plans import Certified, OtherPlans, PlanOrder, Shrinkable, describe_plan
 from meshcut.sharding import Mesh
@@ -28,6 +31,19 @@ BUCKET_CLIENT_BYTES = 32 << 20
 
 Build = Callable[[dict[str, int]], Job]
 """Builds the job for a mesh."""
+
+
+def uses_bucket(run_dir: str | Path, weights: InitialWeights | None, parent: ParentCommit | None) -> bool:
+    """Returns whether a run's workers read or write any bucket."""
+    return any(map(bucket_url, (run_dir, parent.run_dir if parent else "", *(weights.stamps if weights else ()))))
+
+
+def with_bucket_client(bundle: Bundle, is_used: bool) -> Bundle:
+    """Adds the client of a bucket, if one is used, to the idle process in the bounds on a worker's memory."""
+    if not is_used:
+        return bundle
+    loaded_bytes = bundle.loaded_process_bytes and bundle.loaded_process_bytes + BUCKET_CLIENT_BYTES
+    return replace(bundle, process_bytes=bundle.process_bytes + BUCKET_CLIENT_BYTES, loaded_process_bytes=loaded_bytes)
 
 
 class Recipe(msgspec.Struct, frozen=True):
@@ -48,11 +64,7 @@ class Recipe(msgspec.Struct, frozen=True):
             bundle = with_stand_ins(bundle, {name: each.device_function for name, each in compiled.functions.items()})
         else:
             raise BadInput("--stand-in lets CPUs stand in for accelerators. Name those with --target, or leave it out.")
-        if not self.uses_bucket:
-            return bundle
-        loaded_bytes = bundle.loaded_process_bytes and bundle.loaded_process_bytes + BUCKET_CLIENT_BYTES
-        process_bytes = bundle.process_bytes + BUCKET_CLIENT_BYTES
-        return replace(bundle, process_bytes=process_bytes, loaded_process_bytes=loaded_bytes)
+        return with_bucket_client(bundle, self.uses_bucket)
 
     def following(self, own: compiler.Compiled, run: Run) -> "Recipe":
         """Returns the recipe with the cap, target, numerics and flags of the run's own plan."""
@@ -75,17 +87,21 @@ class Script:
         return next((plan for plan in within if plan.mesh == mesh), None)
 
 
-def script_for(training: Training, recorded: Run | None, keeps_plans: bool) -> Script:
+def script_for(training: Training, beginning: Beginning, keeps_plans: bool) -> Script:
     """Returns the script of the run whose meshes are to be replayed, or else the one that this run has had so far."""
-    mesh = Mesh.of(training.mesh)
+    mesh, recorded, parent = Mesh.of(training.mesh), beginning.run, beginning.borrowed
     if training.meshes_from:
         if (other := open_log(locate(training.meshes_from)).run) is None:
             raise BadInput(f"There is no run in {training.meshes_from}. Give --meshes-from the --run-dir of one.")
         if other.schema.mesh != mesh:
             raise BadInput(f"The run in {training.meshes_from} has --mesh {other.schema.mesh}, not {mesh}. Give that.")
         return Script(other.course.resizes, (*other.schedule, *other.course.plans))
-    if recorded is None or recorded.schema.mesh != mesh:
+    if recorded is None or recorded.schema.mesh != mesh or training.caller_port:
         return Script()
+    if parent and not parent.is_copied:  # It looks into another run, and so takes the meshes that its steps have had.
+        resizes = [each for each in recorded.course.resizes if each.step < training.steps]
+        superseded = max(sum(each.step <= beginning.step for each in resizes) - 1, 0)
+        return Script(resizes[superseded:], (*recorded.schedule, *recorded.course.plans))
     meshes = [Resize(0, mesh.sizes), *(Resize(plan.after, plan.mesh) for plan in recorded.schedule)]
     resizes = [after for before, after in itertools.pairwise(meshes) if before.mesh != after.mesh]
     return Script(resizes, recorded.schedule if keeps_plans else ())
@@ -126,7 +142,9 @@ def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Re
         jax.clear_caches()
         build(recipe.mesh)
     may_shrink = () if script.resizes else tuple(shrinkable.values())
-    return OtherPlans(tuple(scheduled), may_shrink, recipe=msgspec.msgpack.encode(recipe))
+    per_machine = own.bundle.target.devices_per_machine
+    per_machine = per_machine if per_machine < own.bundle.mesh.size else 1
+    return OtherPlans(tuple(scheduled), may_shrink, per_machine, msgspec.msgpack.encode(recipe))
 
 
 def certify_smaller(build: Build, recipe: Recipe, orders: Sequence[PlanOrder]) -> Iterator[Certified]:

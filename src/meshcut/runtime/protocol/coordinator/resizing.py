@@ -186,13 +186,15 @@ class Resizing:
         self.plan = self._present(step) or whole
         return self.plan is whole or self._attendance.is_settled
 
-    def would_grow(self, step: int) -> bool:
-        """Returns whether the run should commit, in order to go on with a larger mesh."""
-        return bool(self._membership.min_workers and self._larger(step))
+    @property
+    def would_grow(self) -> bool:
+        """Whether the run should commit, in order to go on with a larger mesh."""
+        return bool(self._membership.min_workers and self._larger(self.plan.after))
 
-    def would_shrink(self, step: int) -> bool:
-        """Returns whether the next generation would have a smaller mesh."""
-        return bool(self._membership.min_workers and self._lesser(step))
+    @property
+    def would_shrink(self) -> bool:
+        """Whether the next generation would have a smaller mesh."""
+        return bool(self._membership.min_workers and self._lesser(self.plan.after))
 
     def request(self, placement: s.Placement | None, step: int) -> s.RecordPlacement:
         """Returns what the log must record before a generation goes on from this step."""

@@ -60,13 +60,16 @@ class Training:
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         last_step = min(config.last_step, config.plan_until or config.last_step)
         window = StepWindow(settled, last_step, config.commit_every, self.interval, config.keep_every)
+        commit = checkpoint.commit if checkpoint else config.parent
+        if commit and not checkpoint:
+            window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
-        start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
+        start = m.Start(window.finished, checkpoint, placement, endpoints, identity)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
-        nans = checkpoint.commit.nans if checkpoint and not config.stops_on_nan else ()
+        nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
@@ -87,6 +90,8 @@ class Training:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
             if nan := state.find_nan(done.step):
                 self._record("nan", step=nan.step, leaf=nan.leaf)
+            if not (nan and config.stops_on_nan):
+                state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
 
@@ -136,7 +141,7 @@ class Training:
         self.stragglers.watch(now, self._commits.step or 0)
         if is_running and (member := self.stragglers.machine_to_replace(self._commits.step or 0)):
             yield self._hand_over(member, str(member.status.slowdown))
-        elif is_running and self.stragglers.lacks_spare and self.resizing.would_shrink(self._commits.step or 0):
+        elif is_running and self.stragglers.lacks_spare and self.resizing.would_shrink:
             stuck = next(member for member in self._membership.working if member.is_stuck)
             reason = f"the run goes on without {stuck.status.machine}: {stuck.status.slowdown}"
             stuck.is_set_aside = True
@@ -175,7 +180,7 @@ class Training:
         """Asks for a save when a larger mesh can be filled, and ends the generation once that is committed."""
         window, committed = state.window, self._commits.step or 0
         is_in_time = state.start.step < window.run_until < window.last_step and window.abandoned is None
-        if not (is_in_time and self.resizing.would_grow(committed)):
+        if not (is_in_time and self.resizing.would_grow):
             state.grows_after = None  # If the save has failed or a machine has gone again, training goes on as it is.
         elif state.grows_after is None:
             state.grows_after = window.save_soon()
@@ -195,6 +200,7 @@ class Training:
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
+        state.save_error = report.error
         if report.is_disk_full or report.room == 0:
             self._commits.make_room()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
