@@ -45,8 +45,9 @@ def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: 
     if any(each.workload is HEAVY and each.in_bucket for each in scenarios):
         play(system, IDLE_IN_BUCKET, out / IDLE_IN_BUCKET.name)
         scenarios = [*scenarios, IDLE_IN_BUCKET]
+    on_one_mesh = [each for each in scenarios if not LAYOUTS[each.layout].min_workers]
     for name, workload in WORKLOADS.items():
-        records = [Record.read(out / each.name) for each in scenarios if each.workload is workload]
+        records = [Record.read(out / each.name) for each in on_one_mesh if each.workload is workload]
         if records or workload is LIGHT:
             record_undisturbed(system, workload, records, out / f"undisturbed-{name}", lanes)
     total = Verdict()
@@ -57,7 +58,9 @@ def judge_campaign(system: System, scenarios: list[Scenario], out: Path, lanes: 
         if scenario.workload is HEAVY:
             light = Record.read(out / IDLE_IN_BUCKET.name) if scenario.in_bucket else undisturbed["light"]
             _note_idle_worker(light, Log(out / scenario.name / "record.jsonl"))
-        total.add(_judged(scenario.name, Record.read(out / scenario.name), undisturbed[LAYOUTS[scenario.layout].job]))
+        layout = LAYOUTS[scenario.layout]
+        truth = Record.read(out / f"undisturbed-{scenario.name}") if layout.min_workers else undisturbed[layout.job]
+        total.add(_judged(scenario.name, Record.read(out / scenario.name), truth))
     return total
 
 

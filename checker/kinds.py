@@ -35,6 +35,8 @@ class Kind:
     """A spare must take over from one of its `hosts`, and no step may be lost to that."""
     hands_over: bool = False
     """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
+    resizes: bool = False
+    """The run must go on with a smaller mesh, and later with its own again."""
 
 
 KILLED = (-9, 137)
@@ -133,4 +135,7 @@ KINDS = {
     "lost-answers": HARMLESS,
     "cut-from-bucket": Kind(Abort.MAY),
     "replace-every-machine": _MACHINE_DIES,
+    "lost-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
+    "returning-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
+    "split-cluster": Kind(Abort.MUST, resizes=True),
 }

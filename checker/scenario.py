@@ -17,6 +17,9 @@ from checker.faults.processes import stop
 from checker.kinds import KINDS, Abort, Victims
 from checker.lab.cluster import PATIENCE_S, Cluster, Stuck
 from checker.lab.shell import run
+from checker.lab.store import RUN_URL
+from checker.oracle import record_undisturbed
+from checker.record import Record
 from checker.recorder import record_history, record_lines
 from checker.schedule import LAYOUTS, Move, Scenario
 from checker.system import System
@@ -105,7 +108,9 @@ def _all_reported(cluster: Cluster, name: str, strike: Strike, since: int) -> bo
 
 def _await_recovery(cluster: Cluster, first: str, since: int) -> None:
     """Until the run is somewhere between the first abort and the first steps after it."""
-    if KINDS[first].abort is Abort.MUST:
+    if KINDS[first].resizes:  # It has come as far as its resize.
+        time.sleep(cluster.random.choice([0, 0, 0.02, 0.2]))
+    elif KINDS[first].abort is Abort.MUST:
         cluster.wait(lambda: cluster.mark() and cluster.events("abort", since), ABORT_WAIT_S)
         time.sleep(cluster.random.choice([0, 0, 0.02, 0.2, 1.0]))
     elif KINDS[first].moves:
@@ -122,6 +127,9 @@ def _settle(cluster: Cluster) -> None:
         roles = ["agent", "coordinator"] if machine in cluster.coordinators else ["agent"]
         if not cluster.wait(lambda m=machine, r=roles: all(cluster.has(role, m) for role in r), PATIENCE_S):
             raise Stuck(f"{machine.name} to come back")
+    if cluster.layout.min_workers:
+        cluster.await_mesh(shrunk=False)
+        cluster.await_commits(2)
     time.sleep(max(0, calm_at - time.monotonic()))
 
 
@@ -175,7 +183,11 @@ def main(out: Path) -> None:
     (scratch := out / "lab").mkdir()
     run("mount", "-t", "tmpfs", "lab", scratch)
     layout = dataclasses.replace(LAYOUTS[scenario.layout], bucket=scenario.in_bucket)
-    play(Cluster(system, scenario.workload, layout, scratch, out, scenario.name), scenario.moves)
+    play(cluster := Cluster(system, scenario.workload, layout, scratch, out, scenario.name), scenario.moves)
+    if layout.min_workers:  # What it must equal is a run without faults that takes the same meshes.
+        flag = f"--meshes-from={RUN_URL if cluster.store else cluster.machines[0].run_dir}"
+        replay = dataclasses.replace(scenario.workload, flags=(flag,))
+        record_undisturbed(system, replay, [Record.read(out)], out.with_name(f"undisturbed-{out.name}"), lanes=2)
 
 
 if __name__ == "__main__":

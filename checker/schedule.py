@@ -1,5 +1,6 @@
 """Which faults strike which runs. It all follows from the seed."""
 
+import itertools
 import random
 from collections import defaultdict
 from dataclasses import dataclass, replace
@@ -43,6 +44,8 @@ LAYOUTS = {
     "staged-spare": Layout(machines=3, spares=1, job="staged"),
     "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
     "racks": Layout(machines=3, spares=2, local_disks=True, racks="abbcc"),
+    "shrinking": Layout(machines=3, min_workers=2),
+    "shrinking-local": Layout(machines=3, local_disks=True, min_workers=4),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -115,7 +118,8 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     lone = [name for name in ordinary if LAYOUTS[name].coordinators == 1]
     racked = [name for name in ordinary if LAYOUTS[name].racks]
-    ordinary = [name for name in ordinary if name not in stalling + lone + racked]
+    shrinking = [name for name in ordinary if LAYOUTS[name].min_workers]
+    ordinary = [name for name in ordinary if name not in stalling + lone + racked + shrinking]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
     kinds = [kind for kind in kinds if kind not in OTHER_FLAGS + PASSING_FAULTS]
@@ -165,6 +169,7 @@ def draw_scenarios(
     scenarios += _in_runs(str(seed), _draw_singles(RACK_FAULTS, rounds, only, racked, racks), racks)
     if "stall-shared" in stalling:
         scenarios += _draw_bucket_faults(seed, rounds, only)
+    scenarios += _draw_resizes(seed, rounds, only, shrinking)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _without(NOT_ON_ENGINE[engine], scenarios)
@@ -184,6 +189,18 @@ def _draw_bucket_faults(seed: int, rounds: int, only: list[str] | None) -> list[
     moves = [[kind] for kind in BUCKET_FAULTS if not only or kind in only] * rounds
     runs = _in_runs(f"{seed}-bucket", {"stall-shared": moves}, random.Random(f"{seed}-bucket"))
     return [replace(scenario, in_bucket=True) for scenario in runs]
+
+
+def _draw_resizes(seed: int, rounds: int, only: list[str] | None, layouts: list[str]) -> list[Scenario]:
+    """A second fault strikes as a run shrinks, and as one grows. Shared storage is a bucket in every other round."""
+    draws, scenarios = random.Random(f"{seed}-resizes"), []
+    for turn, layout in itertools.product(range(rounds), layouts):
+        is_local = LAYOUTS[layout].local_disks
+        first = ("returning-machine", "lost-machine")[(turn + is_local) % 2]
+        moves = [[first, draws.choice(SECOND_FAULTS)], *([] if is_local else [["split-cluster"]])]
+        moves = [move for move in moves if not only or move[0] in only]
+        scenarios.append(Scenario(f"{seed}-{layout}-{turn}", layout, moves, not is_local and turn % 2 == 0))
+    return scenarios
 
 
 def _without(kinds: set[str], scenarios: list[Scenario]) -> list[Scenario]:

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from checker.judge import aborts, commits, liveness, memory, results, stalls
+from checker.judge import aborts, commits, liveness, memory, resizes, results, stalls
 from checker.judge.verdict import Verdict
 from checker.record import Record
 
@@ -27,6 +27,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     aborts.check_reports(record, verdict)
     aborts.check_no_false_aborts(record, verdict)
     stalls.check_stalls(record, verdict)
+    resizes.check_resizes(record, verdict)
     liveness.check_progress(record, verdict)
     liveness.check_exits(record, verdict)
     liveness.check_refusals(record, verdict)

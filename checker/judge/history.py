@@ -20,7 +20,8 @@ def between(events: list[Line], start: float, end: float = math.inf) -> list[Lin
 
 
 def members(record: Record, time: float) -> list[Worker]:
-    started = between(record.events("worker_started"), 0, time)
+    sizes = [math.inf, *(math.prod(event["mesh"].values()) for event in between(record.events("resized"), 0, time))]
+    started = [event for event in between(record.events("worker_started"), 0, time) if event["rank"] < sizes[-1]]
     return list({event["rank"]: Worker(event["rank"], event["host"], event["pid"]) for event in started}.values())
 
 

@@ -1,7 +1,9 @@
 """Memory, as the kernel counts it."""
 
+import math
 from statistics import median
 
+from checker.judge.history import between
 from checker.judge.verdict import Verdict
 from checker.record import Line, Record
 
@@ -19,9 +21,21 @@ def check_bounds(record: Record, undisturbed: Record | None, verdict: Verdict) -
     for idle in record.saw("idle"):
         bounds["an idle worker plus peak_bytes"] = idle["bytes"] + min(plan["peak_bytes"] for plan in plans)
     for worker in workers:
-        for name, bound in bounds.items():
+        for name, bound in (bounds | _bound_after_resize(record, worker)).items():
             detail = f"worker {worker['pid']} on {worker['host']} held {worker['peak_bytes']}; {name} is {bound}"
             verdict.require(worker["peak_bytes"] <= bound, "memory", worker["time"], detail)
+
+
+def _bound_after_resize(record: Record, worker: Line) -> dict[str, int]:
+    """A worker serves one mesh, which is that of the first step after it has got a rank."""
+    started = (
+        one["time"]
+        for one in record.events("worker_started")
+        if (one["host"], one["pid"]) == (worker["host"], worker["pid"])
+    )
+    began = min((one["time"] for one in between(record.events("step"), min(started, default=0))), default=math.inf)
+    resized = between(record.events("resized"), 0, began)
+    return {"process_bytes": resized[-1]["process_bytes"]} if resized else {}
 
 
 def check_growth(record: Record, verdict: Verdict) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
+from checker.judge.history import between
 from checker.judge.verdict import Verdict
 from checker.record import Record
 
@@ -29,8 +30,10 @@ def check_same_bits(record: Record, undisturbed: Record, verdict: Verdict) -> No
 
 
 def _sightings(record: Record) -> Iterator[tuple[str, int, Any, float]]:
+    """A step that was lost, and then run on another mesh, rightly had other bits the first time."""
     for event in record.events("step"):
-        yield "metrics", event["step"], repr(sorted(event["metrics"].items())), event["time"]
+        if not any(later["step"] < event["step"] for later in between(record.events("resized"), event["time"])):
+            yield "metrics", event["step"], repr(sorted(event["metrics"].items())), event["time"]
     for event in record.events("commit"):
         if "digest" in event:
             yield "digest", event["step"], event["digest"], event["time"]

@@ -1,5 +1,6 @@
 """A running job on the lab's machines, as its operator sees it: through commands and events."""
 
+import math
 import os
 import random
 import secrets
@@ -21,6 +22,7 @@ from checker.witness import Witness
 
 CONTROL_PORTS, DATA_PORTS, ETCD_PORTS = range(7000, 7001), range(9000, 9100), range(2379, 2380)
 PATIENCE_S = 120.0
+SHRINK_AFTER_S = 2.0
 ENDLESS = 10**9
 NO_PROCESS = 2**31 - 1
 
@@ -45,6 +47,8 @@ class Layout:
     """A letter for each machine's failure domain. Such a run is no rehearsal, and keeps all its commits for good."""
     bucket: bool = False
     """Whether the run is in a bucket. A machine's disk then holds only its temporary files."""
+    min_workers: int | None = None
+    """The size down to which the run may shrink."""
 
 
 @dataclass(frozen=True)
@@ -131,7 +135,20 @@ class Cluster:
         self.mark()
         latest = {event["rank"]: event for event in self.events("worker_started")}
         holders = [Worker(rank, self._named(event["host"]), event["pid"]) for rank, event in sorted(latest.items())]
-        return [worker for worker in holders if processes.is_running(worker.pid)]
+        return [worker for worker in holders if worker.rank < self.mesh_size and processes.is_running(worker.pid)]
+
+    @property
+    def mesh_size(self) -> float:
+        """That of the last resize, if there has been one."""
+        return next((math.prod(event["mesh"].values()) for event in reversed(self.events("resized"))), math.inf)
+
+    @property
+    def is_shrunk(self) -> bool:
+        return self.mesh_size < self.layout.machines * self.workload.workers_per_machine
+
+    def await_mesh(self, *, shrunk: bool) -> None:
+        if not self.wait(lambda: self.is_shrunk == shrunk, 3 * PATIENCE_S):  # A probation may take five minutes.
+            raise Stuck("the run to shrink" if shrunk else "the run to grow")
 
     def leader(self) -> Machine:
         self.mark()
@@ -173,6 +190,8 @@ class Cluster:
         train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
         if self.layout.stall_limit_s:
             train.append(f"--stall-limit={self.layout.stall_limit_s}")
+        if self.layout.min_workers:
+            train += [f"--min-workers={self.layout.min_workers}", f"--shrink-after={SHRINK_AFTER_S}"]
         if self.layout.racks:
             common.append(f"--failure-domain={self.rack_of(machine)}")
             train.append(f"--keep-every={self.workload.commit_every}")

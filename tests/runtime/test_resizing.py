@@ -86,6 +86,7 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
         run = machines.train()
         run.await_event("commit", run.await_event("step", began_at)["time"])
         assert "--min-workers 1 --shrink-after 1" in run.errors
+        eventually(lambda: "With 2 workers (data=2,model=1): a predicted" in run.errors)
         machines.start(0, 2)
         machines.await_commit_on(lambda size: size == 3)
         result = machines.stop()
@@ -93,7 +94,6 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
         commits = [event["step"] for event in run.events("commit")]
         assert commits == sorted(commits) and {event["step"] for event in run.events("resized")} <= set(commits)
         assert result["measured_process_bytes"] <= result["process_bytes"]
-        assert "With 2 workers (data=2,model=1): a predicted" in run.errors
 
     assert_matches_one_device(tmp_path / "run", steps := result["committed_step"])
     machines.hurry.touch()

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import jax
@@ -52,7 +51,7 @@ def test_a_run_recovers_and_resumes_across_changes_and_sees_no_token_twice(tmp_p
     with start("run", 18, "--set", f"hurry={tmp_path / 'hurry'}", "--commit-every", 100) as run:
         eventually(lambda: any(event["step"] == 12 for event in run.events("step")))
         os.kill(run.pid("worker_started", rank=1), signal.SIGKILL)
-        run.await_event("abort", time.time() - 1)
+        run.await_event("abort")
         (tmp_path / "hurry").touch()
         assert run.result()["state_digest"] == undisturbed["state_digest"]
     before = files_of(tmp_path / "run")
@@ -76,7 +75,6 @@ def test_plan_and_check_cover_every_shape_and_a_late_one_that_does_not_fit_is_re
 
 
 def test_a_pytorch_job_changes_its_batch_size_on_the_jax_engine(tmp_path):
-    pytest.importorskip("torch")
     job = JOB.with_name("scheduled_torch_job.py")
     figures("check", job, "--steps", 2, "--no-force-rewrites")
     with train(tmp_path / "run", "--engine", "jax", steps=4, mesh="data=2", job=job) as run:

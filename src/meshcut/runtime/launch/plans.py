@@ -24,7 +24,7 @@ from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.other_plans import Certified, OtherPlans, PlanOrder, Shrinkable, describe_plan
 from meshcut.sharding import Mesh
-from meshcut.storage import locate
+from meshcut.storage import bucket_url, locate
 
 BUCKET_CLIENT_BYTES = 32 << 20
 """What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
