@@ -136,6 +136,5 @@ KINDS = {
     "cut-from-bucket": Kind(Abort.MAY),
     "replace-every-machine": _MACHINE_DIES,
     "lost-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
-    "returning-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
     "split-cluster": Kind(Abort.MUST, resizes=True),
 }

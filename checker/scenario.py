@@ -108,7 +108,11 @@ def _all_reported(cluster: Cluster, name: str, strike: Strike, since: int) -> bo
 
 def _await_recovery(cluster: Cluster, first: str, since: int) -> None:
     """Until the run is somewhere between the first abort and the first steps after it."""
-    if KINDS[first].resizes:  # It has come as far as its resize.
+    if KINDS[first].resizes:  # The run has just shrunk. Half of the second faults wait until it grows again.
+        if cluster.random.random() < 0.5:
+            cluster.await_commits(1)
+            cluster.start_what_is_down()
+            cluster.await_mesh(shrunk=False)
         time.sleep(cluster.random.choice([0, 0, 0.02, 0.2]))
     elif KINDS[first].abort is Abort.MUST:
         cluster.wait(lambda: cluster.mark() and cluster.events("abort", since), ABORT_WAIT_S)

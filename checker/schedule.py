@@ -192,12 +192,11 @@ def _draw_bucket_faults(seed: int, rounds: int, only: list[str] | None) -> list[
 
 
 def _draw_resizes(seed: int, rounds: int, only: list[str] | None, layouts: list[str]) -> list[Scenario]:
-    """A second fault strikes as a run shrinks, and as one grows. Shared storage is a bucket in every other round."""
+    """A second fault strikes as a run shrinks or grows. Shared storage is a bucket in every other round."""
     draws, scenarios = random.Random(f"{seed}-resizes"), []
     for turn, layout in itertools.product(range(rounds), layouts):
         is_local = LAYOUTS[layout].local_disks
-        first = ("returning-machine", "lost-machine")[(turn + is_local) % 2]
-        moves = [[first, draws.choice(SECOND_FAULTS)], *([] if is_local else [["split-cluster"]])]
+        moves = [["lost-machine" if is_local else "split-cluster"], ["lost-machine", draws.choice(SECOND_FAULTS)]]
         moves = [move for move in moves if not only or move[0] in only]
         scenarios.append(Scenario(f"{seed}-{layout}-{turn}", layout, moves, not is_local and turn % 2 == 0))
     return scenarios

@@ -2,7 +2,7 @@
 
 import itertools
 
-from checker.faults.injection import Strike, any_machine, fault
+from checker.faults.injection import Strike, fault
 from checker.lab.cluster import Cluster, Layout
 from checker.lab.network import dropping, sent_by, sent_to
 
@@ -19,17 +19,6 @@ def lost_machine(cluster: Cluster):
     cluster.await_mesh(shrunk=True)
     yield strike
     cluster.start_what_is_down()
-
-
-@fault("returning-machine", _may_shrink)
-def returning_machine(cluster: Cluster):
-    strike = Strike([any_machine(cluster)], lasts=False)
-    strike.hosts[0].kill()
-    cluster.await_mesh(shrunk=True)
-    cluster.await_commits(1)
-    cluster.start_what_is_down()
-    cluster.await_mesh(shrunk=False)
-    yield strike
 
 
 @fault("split-cluster", _may_shrink)
