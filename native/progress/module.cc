@@ -12,6 +12,7 @@
 #include <string>
 
 #include "../common/clock.h"
+#include "../common/trail_binding.h"
 #include "xla/ffi/api/ffi.h"
 
 namespace ffi = xla::ffi;
@@ -20,6 +21,7 @@ namespace nb = nanobind;
 namespace {
 
 using Status = std::array<uint32_t, 5>;
+using Word = ffi::BufferR0<ffi::U32>;
 using Words = ffi::BufferR1<ffi::U32>;
 // The type of cuMemcpyDtoHAsync. Python looks the function up, so that building needs no CUDA.
 using CopyToHost = int (*)(void* host, const void* device, size_t bytes, void* stream);
@@ -54,6 +56,15 @@ ffi::Error report_from_cpu(Words status, ffi::Result<Words>) {
   return ffi::Error::Success();
 }
 
+meshcut::Trail trail;
+
+// Takes the checksums of what a CPU has given to a collective and received from it. The status only orders the calls.
+ffi::Error add_to_trail(Words, Word given, Word received, ffi::Result<Words>) {
+  trail.add(meshcut::Trail::kGiven, [&] { return *given.typed_data(); });
+  trail.add(meshcut::Trail::kReceived, [&] { return *received.typed_data(); });
+  return ffi::Error::Success();
+}
+
 ffi::Error report_from_gpu(void* stream, Words status, ffi::Result<Words>) {
   if (status.size_bytes() != sizeof(Status)) return ffi::Error::InvalidArgument("A status has five words.");
   if (!copy_to_host) return ffi::Error::Success();  // This process is not a worker, so nobody reads the mailbox.
@@ -63,6 +74,7 @@ ffi::Error report_from_gpu(void* stream, Words status, ffi::Result<Words>) {
 }
 
 XLA_FFI_DEFINE_HANDLER(kReportFromCpu, report_from_cpu, ffi::Ffi::Bind().Arg<Words>().Ret<Words>());
+XLA_FFI_DEFINE_HANDLER(kAddToTrail, add_to_trail, ffi::Ffi::Bind().Arg<Words>().Arg<Word>().Arg<Word>().Ret<Words>());
 XLA_FFI_DEFINE_HANDLER(kReportFromGpu, report_from_gpu,
                        ffi::Ffi::Bind().Ctx<ffi::PlatformStream<void*>>().Arg<Words>().Ret<Words>());
 
@@ -77,6 +89,9 @@ nb::dict table(XLA_FFI_Handler* handler) {
 NB_MODULE(_progress, module) {
   module.def("cpu_handlers", [] { return table(kReportFromCpu); });
   module.def("cuda_handlers", [] { return table(kReportFromGpu); });
+  module.def("trail_handler", [] { return nb::capsule(reinterpret_cast<void*>(kAddToTrail)); });
+  module.def("begin_trail", [] { trail.begin(); });
+  module.def("take_trail", [] { return meshcut::take_as_bytes(trail); });
   module.def("latest", latest);
   module.def("waited_s", [] { return waited_ns / 1e9; });
   module.def("clear", [] { post(Status().data()); });

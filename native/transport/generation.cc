@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "../common/checksum.h"
+
 namespace meshcut {
 namespace {
 
@@ -15,6 +17,22 @@ namespace {
 constexpr int kMostInFlight = 16;
 // A lease ends 9 s after a fault at the latest, and the abort must be reported within 10.
 constexpr int64_t kAbortPatienceNs = 500'000'000;
+
+// Adds a collective's sources or its destinations to the trail. It has as many of each, and then one scratch buffer.
+void add_to(Trail& trail, Trail::Kind kind, Buffers buffers) {
+  trail.add(kind, [&] {
+    const size_t moves = buffers.size() / 2;
+    Checksum checksum;
+    for (Bytes buffer : buffers.subspan(kind == Trail::kGiven ? 0 : moves, moves)) checksum.add(buffer);
+    return checksum.value();
+  });
+}
+
+// Adds a collective that is complete. Its sources count as they are now, since they were read until now.
+void add_complete(Trail& trail, Buffers buffers) {
+  add_to(trail, Trail::kGiven, buffers);
+  add_to(trail, Trail::kReceived, buffers);
+}
 
 }  // namespace
 
@@ -42,12 +60,15 @@ void Generation::rejoin() { foreground_.next_invocation(); }
 
 bool Generation::transfer(Call call, Buffers buffers) {
   const MessagePlan* plan = find(call, buffers);
-  return (plan && foreground_.run(*plan, call, buffers)) || stop();
+  if (!plan || !foreground_.run(*plan, call, buffers)) return stop();
+  add_complete(status_->trail, buffers);
+  return true;
 }
 
 bool Generation::begin(Call call, Buffers buffers, bool wanted) {
   const MessagePlan* plan = find(call, buffers);
   if (!plan || abort_flag_.raised()) return stop();
+  if (wanted) add_to(status_->trail, Trail::kGiven, buffers);
   std::lock_guard lock(mutex_);
   if (!runner_.joinable()) runner_ = std::thread(&Generation::run_background, this);
   if (recycled_calls_.empty()) recycled_calls_.emplace_back();
@@ -55,6 +76,7 @@ bool Generation::begin(Call call, Buffers buffers, bool wanted) {
   entry.plan = plan;
   entry.call = call;
   entry.buffers.assign(buffers.begin(), buffers.end());
+  entry.wanted = wanted;
   entry.enqueued = entry.done = !wanted;
   unfinished_calls_ += wanted;
   calls_.splice(calls_.end(), recycled_calls_, recycled_calls_.begin());
@@ -67,6 +89,7 @@ bool Generation::finish(Buffers buffers) {
   std::unique_lock lock(mutex_);
   auto entry =
       std::ranges::find_if(calls_, [&](const BackgroundCall& entry) { return same_memory(entry.buffers, buffers); });
+  const bool was_wanted = entry != calls_.end() && entry->wanted;
   if (entry == calls_.end()) {
     abort_flag_.raise({"diverged", "a background collective was finished with other buffers than it began with", {}});
   } else {
@@ -81,7 +104,9 @@ bool Generation::finish(Buffers buffers) {
     if (entry->done) recycled_calls_.splice(recycled_calls_.end(), calls_, entry);
   }
   lock.unlock();
-  return !abort_flag_.raised() || stop();
+  if (abort_flag_.raised()) return stop();
+  if (was_wanted) add_complete(status_->trail, buffers);
+  return true;
 }
 
 void Generation::abort(Fault fault) {

@@ -62,7 +62,7 @@ class Generation {
     const MessagePlan* plan;
     Call call;
     std::vector<Bytes> buffers;
-    bool enqueued, done;
+    bool wanted, enqueued, done;
   };
 
   const MessagePlan* find(Call call, Buffers buffers);

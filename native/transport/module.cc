@@ -8,6 +8,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "../common/checksum_binding.h"
+#include "../common/trail_binding.h"
 #include "ffi.h"
 #include "generation.h"
 
@@ -109,6 +110,8 @@ void bind_status(nb::module_& module) {
       .def("wakeups", [](StatusHandle& self) { return self.status->wakeups.load(); })
       .def("stalled_ns", [](StatusHandle& self) { return self.status->stalled_ns.load(); })
       .def("network_wait_ns", [](StatusHandle& self) { return self.status->network_wait_ns.load(); })
+      .def("begin_trail", [](StatusHandle& self) { self.status->trail.begin(); })
+      .def("take_trail", [](StatusHandle& self) { return take_as_bytes(self.status->trail); })
       .def("reserve_spans", [](StatusHandle& self, size_t capacity) { self.status->spans.reserve(capacity); })
       .def("take_spans", [](StatusHandle& self) {
         nb::list spans;

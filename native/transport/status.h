@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "../common/cores.h"
+#include "../common/trail.h"
 
 namespace meshcut {
 
@@ -64,6 +65,7 @@ struct Status {
   // The part of that time in which it needed the network.
   std::atomic<int64_t> network_wait_ns = 0;
   SpanLog spans;
+  Trail trail;
   // If this is set, the calling thread offers its core to other workers while it waits.
   Cores* cores = nullptr;
 };

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
+from meshcut.backends.self_test import CPU_ANSWER
 from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
 from meshcut.checkpoint.failures import DiskFull
 from meshcut.checkpoint.shards.reuse import ShardWriter
@@ -17,6 +18,8 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.progress import MOST_REPEATED_BYTES
 from meshcut.runtime.protocol.metrics import to_message
+from meshcut.runtime.protocol.repeats import RECEIVED, Run
+from meshcut.runtime.worker.repeater import Repeater, Stepper
 from tests.simulation import arithmetic
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, park, sleep
@@ -143,6 +146,9 @@ class WorkerProcess(ChildProcess):
         self._snapshot = np.zeros(1, np.uint32)
         self._snapshot_of: tuple[int, Save] | None = None
         self._saving = False
+        self._expected: int | None = None
+        """What the snapshot must hold, if it is the save of a step that was repeated."""
+        self._state = self._calls = 0
         self.thread = self.start_thread(self._serve)
 
     @property
@@ -236,15 +242,22 @@ class WorkerProcess(ChildProcess):
 
     def _run_generation(self, generation: int, rank: int, start: m.Start) -> None:
         self._all_reduce(generation, -1, 0)  # Connecting.
-        state = self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
+        self._state = (
+            self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
+        )
+        self._calls, self._repeater = start.step, self._begin_repeating(generation, rank, start)
         self.tell(m.HasState(generation))
         writer = ShardWriter(
             self._shards, self.world.schema, rank, start.checkpoint, self._may_be_base, lambda *_: None
         )
         step = start.step
         while True:
-            if self._await_turn(generation, step) == "save":
-                self._snapshot[0], self._snapshot_of = state, (rank, Save(generation, step))
+            if (turn := self._await_turn(generation, step)) == "again":
+                self._repeater.run_third(step)
+                continue
+            if turn == "save":
+                self._snapshot[0] = self._state ^ self._flip("snapshot", generation, step)
+                self._snapshot_of, self._expected = (rank, Save(generation, step)), self._repeater.state_hash
                 self._saving = True
                 self.start_thread(self._write, writer, Save(generation, step))
                 continue
@@ -253,17 +266,50 @@ class WorkerProcess(ChildProcess):
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
             if step == self.world.refuses_memory_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.MEMORY, "refused", rank)))
-            self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
-            computed_at = self.kernel.now
-            state = arithmetic.advance(state, self._all_reduce(generation, step, state))
-            self.world.oracle.stepped(rank, step, state)
+            self._state ^= self._flip("memory", generation, step)
+            spent_s = self._repeater.step(step, self.lease.repeats)
+            self.world.oracle.stepped(generation, rank, step, self._state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
             metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
-            self.apply(m.StepDone(generation, step, metrics, nan_changes, own_s, self.kernel.now - computed_at))
+            self.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
+
+    def _begin_repeating(self, generation: int, rank: int, start: m.Start) -> Repeater:
+        """Returns the real Repeater. A state stands for its own hash, and a step returns how it spent its time."""
+
+        def keep_state(step: int) -> int:
+            save = start.checkpoint.commit.save if start.checkpoint and step == start.step else Save(generation, step)
+            if self._snapshot_of != (rank, save):
+                self._wait(lambda: not self._saving, generation)
+                self._snapshot[0], self._snapshot_of, self._expected = self._state, None, None
+            return int(self._snapshot[0])
+
+        def run(step: int, from_snapshot: bool = False) -> tuple[tuple[float, float], Run]:
+            before = int(self._snapshot[0]) if from_snapshot else self._state
+            self._compute(own_s := self.world.setup.step_s * self.machine.slowness)
+            computed_at, self._calls = self.kernel.now, self._calls + 1
+            given = before ^ self._flip("message", generation, step)
+            total = self._all_reduce(generation, self._calls, given)
+            self._state = arithmetic.advance(before, total) ^ self._flip("result", generation, step)
+            trail = np.array([given << 1, total << 1 | RECEIVED]).astype(np.uint32).tobytes()
+            return (own_s, self.kernel.now - computed_at), Run(trail, self._state)
+
+        def self_test() -> int:
+            return CPU_ANSWER ^ self._flip("self-test", generation, self._calls)
+
+        stepper = Stepper(lambda step: run(step)[0], keep_state, run, self_test)
+        return Repeater(stepper, self.tell, generation, rank, start.step, self._expected if start.checkpoint else None)
+
+    def _flip(self, where: str, generation: int, step: int) -> int:
+        """Returns the bits that this machine gets wrong here."""
+        if bits := self.machine.flips(where, self.rank, step):
+            self.world.oracle.flipped(generation, self.rank, self.machine)
+        return bits
 
     def _await_turn(self, generation: int, step: int) -> str:
         def turn() -> str | None:
             now = self.clock.read()
+            if step in self.lease.repeats.steps:
+                return "again" if self._repeater.owes_third_run(step, self.lease.repeats) else None
             if self.lease.owes_save(step):
                 return "save" if not self._saving and self.lease.begin_save(now, generation, step) else None
             return "step" if self.lease.allows(now, generation, step + 1) else None
@@ -291,7 +337,7 @@ class WorkerProcess(ChildProcess):
     def _restore(self, generation: int, rank: int, checkpoint: Checkpoint) -> int:
         if self._snapshot_of != (rank, checkpoint.commit.save):
             self._wait(lambda: not self._saving, generation)
-            self._snapshot_of = None
+            self._snapshot_of = self._expected = None
             peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
             reader = Reader(checkpoint, lambda *shard: self._shards.sources(checkpoint, peers, *shard))
             slow = [np.empty(leaf.block_shape, leaf.dtype) for leaf in self.world.schema.leaves[1:]]
@@ -317,7 +363,8 @@ class WorkerProcess(ChildProcess):
         except SaveFailed as failure:
             error, is_full = str(failure), isinstance(failure, DiskFull)
         share = digest.partial_digest(arithmetic.schema(self.world.setup.ranks), rank, [self._snapshot])
+        decayed = () if self._expected in (None, self._snapshot[0]) else (rank,)
         self._saving = False
         report = m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share, is_disk_full=is_full)
-        self.tell(m.Saved(save.generation, replace(report, reused=reused)))
+        self.tell(m.Saved(save.generation, replace(report, reused=reused, decayed=decayed)))
         self.thread.unpark()

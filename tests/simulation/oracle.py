@@ -52,19 +52,33 @@ class Oracle:
         self._joined_at: dict[tuple[int, int], float] = {}
         self._aborted_at: dict[int, dict[int, float]] = {}
         self._entries_checked = 0
+        self._spoiled_generations: set[int] = set()
+        self._culprits: set[tuple[int | None, str | None]] = set()
         self._policies: dict[int, Policy] = {}
         self._kept: list[Save] = []
         self._writer: tuple[int, str] = (0, "")
 
     # No mixing of steps.
 
-    def stepped(self, rank: int, step: int, state: int) -> None:
+    def stepped(self, generation: int, rank: int, step: int, state: int) -> None:
+        if generation in self._spoiled_generations:
+            return  # Its commits are still checked.
         if state != arithmetic.undisturbed(self.world.setup.ranks, step)[rank]:
             raise Violation("same bits", f"rank {rank} has the wrong state after step {step}")
 
     def read_slow(self, rank: int, step: int, blocks: list[np.ndarray]) -> None:
         if not np.array_equal(blocks, arithmetic.slow_blocks(self.world.setup.periods, rank, step)):
             raise Violation("same bits", f"rank {rank} has a leaf of another step than {step}")
+
+    # Only a machine that has computed wrongly is blamed for it.
+
+    def flipped(self, generation: int, rank: int, machine: "Machine") -> None:
+        self._spoiled_generations.add(generation)
+        self._culprits |= {(rank, machine.name), (None, None)}
+
+    def blamed(self, rank: int | None, host: str | None) -> None:
+        if (rank, host) not in self._culprits:
+            raise Violation("no false alarm", f"rank {rank} on {host} is blamed, and has flipped no bit")
 
     # Fencing.
 

@@ -17,6 +17,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 from meshcut.runtime.telemetry.events import encode_event
 from meshcut.runtime.telemetry.known_lines import key_of
 from tests.checkpoint.support import Node, run_of
@@ -48,6 +49,7 @@ class Setup:
     keep: int | str | None = 2
     keep_every: int | None = None
     stops_on_nan: bool = True
+    audit: float = DEFAULT_SHARE
     survives_abort: bool = True
     step_s: float = 0.05
     slowness: float = 1.0
@@ -110,6 +112,8 @@ class Machine:
         """The hash of this machine's corpus."""
         self.wrong_batches: dict[int, int] = {}
         """For some steps, how many more times this machine is to make another batch than the others."""
+        self.flips: Callable[[str, int, int], int] = lambda where, rank, step: 0
+        """Returns the bits that a worker gets wrong in a "message", "result", "memory", "snapshot" or "self-test"."""
         self._set_clock()
 
     def batch_hashes(self, step: int) -> BatchHashes:
@@ -254,6 +258,7 @@ class World:
             stall_limit_s=config.stall_limit_s,
             longest_operation_s=config.longest_operation_s,
             copies=config.copies or 1,
+            audit=self.setup.audit,
         )
         invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
@@ -287,6 +292,8 @@ class World:
         self.history.append({"time": self.kernel.now, "event": event, **fields})
         if event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])
+        elif event == "corruption":
+            self.oracle.blamed(fields["rank"], fields["host"])
         elif event == "left" and not fields["keep_disk"]:
             self.oracle.left(self.machines[fields["host"]])
         if self.on_event:

@@ -158,6 +158,20 @@ class Nan(msgspec.Struct, frozen=True, tag="nan"):
     leaf: str
 
 
+class Bar(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A machine that gets no ranks, because it computed wrongly in this generation and step."""
+
+    machine: str
+    generation: int
+    step: int
+    agent: str = ""
+    """If several agents had that machine's name, the only one of them that is barred."""
+
+    def covers(self, machine: str, agent: str) -> bool:
+        """Returns whether this agent is barred."""
+        return machine == self.machine and self.agent in ("", agent)
+
+
 class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
     """A machine with a local disk, and the ranks that run on it."""
 

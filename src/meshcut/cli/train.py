@@ -30,6 +30,7 @@ from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 
 T = TypeVar("T")
 
@@ -59,6 +60,10 @@ def train(
     eval_every: Annotated[str | None, _remembered("Run the job's `evaluate` this often.", "K|never", "never")] = None,
     on_nan: Annotated[
         str | None, _remembered("What to do when the state gains a NaN.", "stop|continue", "stop")
+    ] = None,
+    audit: Annotated[
+        float | None,
+        _remembered("Repeat this share of the steps, and compare the bits.", "FRACTION", f"{DEFAULT_SHARE:g}"),
     ] = None,
     step_deadline: Annotated[
         float | None, _remembered("A step that stays busy for longer is a fault.", "SECONDS", f"{STEP_DEADLINE_S:g}")
@@ -100,6 +105,7 @@ def train(
     machine: machines.MachineName = "",
     host: machines.Host = None,
     ports: machines.Ports = None,
+    readmit: Annotated[str, _cluster("Lift the bar on machines that computed wrongly.", metavar="NAME,...")] = "",
     failure_domain: machines.FailureDomain = None,
     drain_wait: machines.DrainWait = Timing().drain_s,
     etcd: disks.EtcdEndpoints = "",
@@ -126,6 +132,8 @@ def train(
         keep_every=_interval("--keep-every", keep_every, "never"),
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
+        audit=_if_given(audit),
+        readmit=frozenset(filter(None, readmit.split(","))),
         init_from=given.weights() or (None if given.init_from else UNSET),
         from_step=from_step,
         allow_changes=frozenset(filter(None, allow_change.split(","))),

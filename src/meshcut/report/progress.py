@@ -54,6 +54,12 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
         case "nan":
             return f'The state gained a NaN at step {event["step"]}, in the leaf "{event["leaf"]}".'
+        case "corruption":
+            return f"Step {event['step']} was computed wrongly: {event['reason']}."
+        case "barred":
+            return event["text"]
+        case "readmitted":
+            return f"{event['host']} computed step {event['step']} wrongly, and may now work again."
         case "links":
             return f"The links are far from their description: {event['reason']}"
         case "moved":

@@ -7,7 +7,7 @@ from functools import partial
 import jax
 import numpy as np
 
-from meshcut.backends.accelerator import nans
+from meshcut.backends.accelerator import nans, self_test
 from meshcut.backends.accelerator.compiler import device_bytes, prepare_for
 from meshcut.backends.accelerator.machine_code import Member, Module, load_modules
 from meshcut.backends.executable import Bundle
@@ -18,6 +18,7 @@ from meshcut.units import describe_bytes
 logger = logging.getLogger(__name__)
 
 _NAN_COUNTER = "count NaNs"
+_SELF_TEST = "self-test"
 
 
 class AcceleratorFunctions:
@@ -33,6 +34,9 @@ class AcceleratorFunctions:
         if "init" in modules and (shapes := nans.counted_blocks(bundle.state)):
             text, own = partial(nans.counter_module, shapes, platform_name), device.pjrt.local_devices()
             modules[_NAN_COUNTER] = Module(repr(shapes).encode(), text, own, modules["init"].options)
+        if "init" in modules:
+            test, own = partial(self_test.self_test_module, platform_name), device.pjrt.local_devices()
+            modules[_SELF_TEST] = Module(_SELF_TEST.encode(), test, own, modules["init"].options)
         self._executables = load_modules(modules, device.pjrt, member)
         if platform_name == "cuda":
             _report_excess(bundle, max(device_bytes(self._executables[name]) for name in bundle.functions))
@@ -58,6 +62,11 @@ class AcceleratorFunctions:
         """Counts on the device, in one call, so that only the counts cross to the host."""
         (counts,) = self.call(_NAN_COUNTER, [self.put(nans.bounds_of(blocks, indices)), *blocks])
         return self.view(counts).tolist()
+
+    def self_test(self) -> int:
+        """Runs the self-test on the device, and returns its answer."""
+        (answer,) = self.call(_SELF_TEST, [self.put(self_test.SEED)])
+        return int(self.view(answer))
 
 
 def _report_excess(bundle: Bundle, needed_bytes: int) -> None:

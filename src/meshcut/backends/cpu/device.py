@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from meshcut import _kernels
+from meshcut.backends import self_test
 from meshcut.backends.cpu.runner import Runner, process_client
 from meshcut.backends.cpu.transport.transport import Transport, TransportFault, WorkerAddress
 from meshcut.backends.executable import Bundle
@@ -132,6 +133,15 @@ class CpuDevice:
 
     def take_collectives(self) -> Sequence[CollectiveTime]:
         return self.transport.take_spans()
+
+    def begin_trail(self) -> None:
+        self.transport.begin_trail()
+
+    def take_trail(self) -> bytes:
+        return self.transport.take_trail()
+
+    def self_test(self) -> int:
+        return self_test.run_on_host()
 
     def extend_lease(self, until: float) -> None:
         self.transport.lease_until(until)

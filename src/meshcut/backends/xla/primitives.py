@@ -40,9 +40,18 @@ class Primitives:
 
     is_checked = False
 
-    def __init__(self, mesh: Mesh, platform_name: str = "cpu", run: Callable[..., jax.Array] = operator.call) -> None:
-        """`run` takes each collective that may wait and its operand, and returns the result."""
-        self._run = run
+    def __init__(
+        self,
+        mesh: Mesh,
+        platform_name: str = "cpu",
+        run: Callable[..., jax.Array] = operator.call,
+        note: Callable[[jax.Array, jax.Array], None] | None = None,
+    ) -> None:
+        """`run` takes each collective that may wait and its operand, and returns the result.
+
+        If there are checksums, `note` is then given those of the operand and the result.
+        """
+        self._run, self._note = run, note
         self.mesh, self._is_on_cpu = mesh, platform_name == "cpu"
         self.balance: Any = np.uint32(0)
         """The checksums of all that this device has sent, less those of all that it has received."""
@@ -119,7 +128,11 @@ class CheckedPrimitives(Primitives):
         as_it_is = self._moves_as_it_is(block)
         sent = self.materialize(block if as_it_is else _to_unsigned(block))
         received = self._run(move, sent)
-        self.balance += sends * _checksum(sent, piece) - receives * _checksum(received, piece)
+        given_sum = _checksum(sent, piece)
+        credit, received_sum = sends * given_sum, _checksum(received, piece)
+        self.balance += credit - receives * received_sum
+        if self._note:
+            self._note(jnp.where(sends != 0, given_sum, 0), received_sum)
         return received if as_it_is else _from_unsigned(received, block.dtype)
 
 

@@ -36,6 +36,8 @@ class Functions(Protocol):
 
     def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]: ...
 
+    def self_test(self) -> int: ...
+
 
 class Driver(Protocol):
     """The kind of device on which a worker runs one bundle."""
@@ -109,3 +111,7 @@ class Runner:
         """Counts the NaNs in a part of each block."""
         stacked = [None if index is None else (slice(0, 1), *index) for index in indices]
         return self._functions.count_nans(blocks, stacked)
+
+    def self_test(self) -> int:
+        """Returns the device's answer to the self-test."""
+        return self._functions.self_test()

@@ -14,7 +14,7 @@ from jax import lax
 from meshcut.backends.interface import Reporting
 from meshcut.backends.xla import axes, collectives
 from meshcut.backends.xla.exchange import exchange
-from meshcut.backends.xla.monitors.status import Status
+from meshcut.backends.xla.monitors.status import Status, add_to_trail
 from meshcut.backends.xla.ordering import available_after, ordering_for
 from meshcut.backends.xla.primitives import CheckedPrimitives, Collective, Primitives
 from meshcut.sharding import Kind, Mesh, Transfer
@@ -131,7 +131,7 @@ class ShardMapCollectives:
         """Traces some collectives, and returns a token that has their checksums and follows the arrays they return."""
         waits = self._waits(token)
         kind = CheckedPrimitives if self._has_checksums else Primitives
-        primitives = kind(self.mesh, self._platform_name, waits.run)
+        primitives = kind(self.mesh, self._platform_name, waits.run, waits.note if waits.is_enabled else None)
         sent = send(primitives)
         balance = token.balance + primitives.balance if self._has_checksums else token.balance
         ready = functools.reduce(self.ordering.after, jax.tree.leaves(sent), token.ready)
@@ -209,6 +209,9 @@ class _ReportedWaits:
         received = collective(available_after(block, waiting))
         self.status = Status(*available_after(waiting, received))._replace(is_computing=True).posted()
         return received
+
+    def note(self, given: jax.Array, received: jax.Array) -> None:
+        self.status = add_to_trail(self.status, given, received)
 
 
 def is_mostly_padding(transfer: Transfer) -> bool:

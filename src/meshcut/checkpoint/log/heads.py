@@ -29,4 +29,6 @@ def after_rollback(head: Head) -> Head:
     """Returns the head with its proposed rollback done, or as it is if it has none."""
     if head.proposed is None:
         return head
-    return replace(head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at)
+    return replace(
+        head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at, bars=head.bars
+    )

@@ -14,6 +14,7 @@ from meshcut.checkpoint.log import compaction, entries, heads
 from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
 from meshcut.checkpoint.records import (
     Audit,
+    Bar,
     Checkpoint,
     Commit,
     Identity,
@@ -214,6 +215,11 @@ class LogReader:
     def retained(self) -> Retained:
         """The summary that garbage collectors work from."""
         return replace(heads.retained(self._head), extent=self.extent, identity=self.identity)
+
+    @property
+    def bars(self) -> tuple[Bar, ...]:
+        """The machines that are barred for computing wrongly."""
+        return self._head.bars
 
     @property
     def audit(self) -> Audit | None:

@@ -40,6 +40,8 @@ def coordinator_setup(
         index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
         num_coordinators=max(len(cluster.coordinators), 1),
         infers_stalls=bundle.target.accelerator is not None,
+        is_on_accelerators=bundle.target.accelerator is not None,
+        lifted_bars=prepared.lifted_bars,
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
         links=_expected_links(bundle, cluster),

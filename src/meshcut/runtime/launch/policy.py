@@ -4,6 +4,7 @@ import msgspec
 from msgspec import UNSET
 
 from meshcut import checkpoint
+from meshcut.checkpoint.records import Bar
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.protocol.policy import Policy
 
@@ -15,6 +16,12 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
     remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
     return msgspec.structs.replace(remembered, **given), [remembered.describe(field) for field in inherited]
+
+
+def lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Bar, ...]:
+    """Returns the bars that this command lifts. A command that no other machine can join lifts its own machine's."""
+    names = training.readmit if cluster.secret_file else {*training.readmit, cluster.machine}
+    return tuple(bar for bar in log.bars if bar.machine in names)
 
 
 def starts_afresh(training: Training, log: checkpoint.CommitLog) -> bool:

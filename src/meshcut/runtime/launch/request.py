@@ -99,6 +99,10 @@ class Training:
     # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
+    audit: float | UnsetType = UNSET
+    """The share of the steps that are run twice, to find a machine that computes wrongly. By default 0.01."""
+    readmit: frozenset[str] = frozenset()
+    """The names of machines that were barred for that, and have been mended."""
 
     @property
     def job_file(self) -> str | None:
@@ -148,6 +152,8 @@ class Training:
         least_s = Timing().deadlock_s
         if self.longest_operation_s is not UNSET and not self.longest_operation_s >= least_s:
             raise BadInput(f"--longest-operation is {self.longest_operation_s:g}. Give at least {least_s:g} seconds.")
+        if self.audit is not UNSET and not 0 <= self.audit <= 1:
+            raise BadInput(f"--audit is {self.audit:g}. Give the share of the steps to repeat, from 0 to 1.")
         if self.on_nan not in (UNSET, *ON_NAN):
             raise BadInput(f"--on-nan is {self.on_nan!r}. Choose among: {', '.join(ON_NAN)}.")
         if unknown := sorted(self.allow_changes - set(CHANGES)):

@@ -102,6 +102,10 @@ class BatchHistory:
         self._chains[step] = chain.then(hash_of_batch(totals)), furthest([*places, *reached])
         return None
 
+    def chain_at(self, step: int) -> Chain | None:
+        """Returns the hash of all batches up to this step's, or None if it has had no batch."""
+        return self._chains[step][0] if step in self._chains else None
+
     def to_commit(self, step: int) -> DataRecord | None:
         """Returns what a commit of this step records, or None if it has had no batch."""
         if step not in self._totals:

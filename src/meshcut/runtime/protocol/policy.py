@@ -7,6 +7,7 @@ import msgspec
 from meshcut.checkpoint import Run
 from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -21,6 +22,7 @@ class Policy(msgspec.Struct, frozen=True):
     stall_limit_s: float = STALL_LIMIT_S
     longest_operation_s: float = Timing().deadlock_s
     copies: int = 2
+    audit: float = DEFAULT_SHARE
 
     @staticmethod
     def of(run: Run | None) -> "Policy":

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint import Save
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, StepDone, Timing
+from meshcut.runtime.protocol.repeats import Repeats
 
 LeaseEvent = Join | Lease | Abort | StepDone | Failed | AgentGone | Tick
 
@@ -37,6 +38,12 @@ class WorkerLease:
         self._rank = 0
         self._finished = 0
         self._last_save: tuple[int, int, int] | None = None
+
+    @property
+    def repeats(self) -> Repeats:
+        """The steps that the lease asks to have repeated, and that the leader has not passed yet."""
+        lease = self.current
+        return lease.repeats if lease else Repeats()
 
     def holds(self, generation: int) -> bool:
         """Returns whether the worker has joined this generation and has not aborted it."""

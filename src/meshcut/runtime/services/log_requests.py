@@ -77,6 +77,9 @@ def answer(
         case s.RecordNan(nan):
             log.record_nan(nan)
             return s.NanRecorded(nan, _state_of(log))
+        case s.RecordBars(bars):
+            log.record_bars(bars)
+            return s.BarsRecorded(_state_of(log), tuple(sorted(commit.step for commit, _ in log.intact_commits())))
         case s.MakeRoom():
             retired = None
             with contextlib.suppress(LogUnavailable, SaveFailed):  # Waiting for the log would hold up the steps.
@@ -136,4 +139,4 @@ def _check_run(log: CommitLog, run_key: bytes | None, proposal_at: int | None) -
 def _state_of(log: CommitLog) -> s.LogState:
     latest = log.as_proposed().latest
     step, digest = (latest.step, latest.digest) if latest else (None, None)
-    return s.LogState(step, digest, log.retained, log.has_proposal, log.latest_at)
+    return s.LogState(step, digest, log.retained, log.has_proposal, log.latest_at, bars=log.bars)

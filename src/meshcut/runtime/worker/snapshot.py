@@ -2,7 +2,8 @@
 
 To save, the worker copies its state into the snapshot and goes on training, while a helper thread writes the copy to
 disk. The same memory is the buffer for restoring, so the memory bound has to count only one copy. After an abort, a
-worker whose snapshot still holds the latest commit restores it without reading the disk.
+worker whose snapshot still holds the latest commit restores it without reading the disk. A step that is repeated
+starts again from the snapshot too.
 """
 
 import contextlib
@@ -15,6 +16,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
@@ -59,6 +61,14 @@ def _populate(blocks: Iterable[np.ndarray]) -> None:
             madvise(ctypes.c_void_p(start), ctypes.c_size_t(min(_POPULATE_BYTES, stop - start)), _MADV_POPULATE_WRITE)
 
 
+def hash_blocks(blocks: Iterable[np.ndarray]) -> int:
+    """Returns a hash of all the blocks' bytes."""
+    hashed = xxhash.xxh3_64()
+    for block in blocks:
+        hashed.update(np.ravel(block).view(np.uint8).data)
+    return hashed.intdigest()
+
+
 class Snapshot:
     """A host copy of one rank's blocks of the state, and the thread that writes it."""
 
@@ -73,6 +83,8 @@ class Snapshot:
         self.blocks = _untouched_blocks(schema)
         self.in_use = False
         """While this is set, the blocks are being written and must not change."""
+        self.expected_hash: int | None = None
+        """What the blocks must hash to, if they hold the save of a step that was repeated."""
         self._schema = schema
         self._shards = shards
         self._recorder = recorder
@@ -96,17 +108,27 @@ class Snapshot:
 
     def forget(self) -> None:
         """Marks the blocks as holding no save. Call it before using them as a buffer for something else."""
-        self._holds = None
+        self._holds = self.expected_hash = None
 
-    def save(
-        self, writer: ShardWriter, save: Save, state: Iterable[np.ndarray], sent_bytes: int, busy_s: float
-    ) -> None:
-        """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
-        rank, began_at = writer.rank, time.monotonic()
+    def keep(self, state: Iterable[np.ndarray]) -> None:
+        """Copies the state into the blocks."""
         self.forget()
         for block, source in zip(self.blocks, state, strict=True):
             self._copy(block, source)
-        self._holds, self.in_use = (rank, save), True
+
+    def save(
+        self,
+        writer: ShardWriter,
+        save: Save,
+        state: Iterable[np.ndarray],
+        sent_bytes: int,
+        busy_s: float,
+        expected_hash: int | None = None,
+    ) -> None:
+        """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
+        rank, began_at = writer.rank, time.monotonic()
+        self.keep(state)
+        self._holds, self.in_use, self.expected_hash = (rank, save), True, expected_hash
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
         self._jobs.put(lambda: self._write(writer, save, report))
@@ -138,6 +160,8 @@ class Snapshot:
             report = replace(
                 report, checksums={rank: checksum}, reused=reused, partial_digest=share, replicas={rank: held}
             )
+            if self.expected_hash is not None and hash_blocks(self.blocks) != self.expected_hash:
+                report = replace(report, decayed=(rank,))
         except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
             error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))

@@ -32,12 +32,14 @@ from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import Metrics, to_message
+from meshcut.runtime.protocol.repeats import Run
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of, open_device
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.nan_count import NanCounter
-from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.runtime.worker.repeater import Repeater, Stepper
+from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -115,6 +117,7 @@ class Worker:
         self._agent_link.tell(m.HasState(generation))
         self._snapshot.prepare()
         writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
+        self._repeater = self._begin_repeating(generation, join, batches)
         step = start.step
         while True:
             with span("wait", step + 1):
@@ -123,7 +126,9 @@ class Worker:
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
-                    self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s)
+                    self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
+            elif turn == "again":
+                self._repeater.run_third(step)
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
@@ -134,6 +139,33 @@ class Worker:
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
                 del metrics  # They refer to the step's arrays, which the bound does not count during the next.
 
+    def _begin_repeating(self, generation: int, join: m.Join, batches: BatchReader) -> Repeater[list[Block]]:
+        """Returns what runs this generation's steps. Those that it repeats start again from the snapshot."""
+        device, snapshot, start = self._device, self._snapshot, join.start
+
+        def keep_state(step: int) -> int:
+            restored = start.checkpoint if step == start.step else None
+            if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
+                self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
+                snapshot.keep(map(device.view, self._state))
+            return hash_blocks(snapshot.blocks)
+
+        def run_with_trail(step: int, from_snapshot: bool) -> tuple[list[Block], Run]:
+            if from_snapshot:
+                self._state = []  # It is freed first, so that the memory bound holds.
+                self._state = [device.put(block) for block in snapshot.blocks]
+            device.begin_trail()
+            try:
+                results = self._run_step(step, batches)
+            finally:
+                trail = device.take_trail()
+            state, metrics = (hash_blocks(map(device.view, blocks)) for blocks in (self._state, results))
+            return results, Run(trail, state, metrics)
+
+        stepper = Stepper(partial(self._run_step, batches=batches), keep_state, run_with_trail, device.self_test)
+        state_hash = snapshot.expected_hash if start.checkpoint else None
+        return Repeater(stepper, self._agent_link.tell, generation, join.rank, start.step, state_hash)
+
     def _clocks(self) -> tuple[float, float]:
         """Reads a clock that stops while the device waits for other machines, and one that runs only then.
 
@@ -142,12 +174,14 @@ class Worker:
         network_wait_s = self._device.network_wait_s()
         return (0.0, 0.0) if network_wait_s is None else (time.monotonic() - network_wait_s, network_wait_s)
 
-    def _await_turn(self, generation: int, step: int) -> Literal["save", "step"]:
+    def _await_turn(self, generation: int, step: int) -> Literal["save", "step", "again"]:
         """Waits until the lease lets the worker save `step`, if that is due, or else run the next step."""
         lease = self._agent_link.lease
 
-        def turn() -> Literal["save", "step"] | None:
+        def turn() -> Literal["save", "step", "again"] | None:
             now = time.monotonic()
+            if step in lease.repeats.steps:  # The leader has yet to judge it.
+                return "again" if self._repeater.owes_third_run(step, lease.repeats) else None
             if lease.owes_save(step):
                 return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
@@ -156,6 +190,16 @@ class Worker:
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
+        results = self._repeater.step(step, self._agent_link.lease.repeats)
+        metrics, evaluation = self._metrics(rank, self._bundle.metrics, results), None
+        del results
+        if self._program.evaluates_after(step):
+            values = self._call("evaluate", step, batches)
+            evaluation = self._metrics(rank, self._bundle.functions["evaluate"].outputs, values)
+        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+
+    def _run_step(self, step: int, batches: BatchReader) -> list[Block]:
+        """Runs a step once, which replaces the state, and returns its other results."""
         device, count = self._device, len(self._state)
         sent_before, stalled_before_s, began_at = device.sent_bytes(), device.stalled_s(), time.monotonic()
         results = self._call("step", step, batches)
@@ -163,12 +207,7 @@ class Worker:
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-        metrics, evaluation = self._metrics(rank, self._bundle.metrics, results[count:]), None
-        del results
-        if self._program.evaluates_after(step):
-            values = self._call("evaluate", step, batches)
-            evaluation = self._metrics(rank, self._bundle.functions["evaluate"].outputs, values)
-        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+        return results[count:]
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""

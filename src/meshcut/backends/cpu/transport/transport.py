@@ -277,6 +277,14 @@ class Transport:
         """Starts keeping the timings of the latest `capacity` collectives."""
         self._status.reserve_spans(capacity)
 
+    def begin_trail(self) -> None:
+        """Starts keeping the checksums of what each collective takes and delivers (native/common/trail.h)."""
+        self._status.begin_trail()
+
+    def take_trail(self) -> bytes:
+        """Returns those checksums, and keeps no more."""
+        return bytes(self._status.take_trail())
+
     def take_spans(self) -> list[CollectiveSpan]:
         """Returns the timings that were kept, oldest first, and forgets them."""
         return [

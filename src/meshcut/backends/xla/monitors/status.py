@@ -9,9 +9,16 @@ from meshcut import _progress
 from meshcut.backends.interface import DeviceFault, FaultKind
 
 REPORT_CALL = "meshcut_report"
+TRAIL_CALL = "meshcut_trail"
 
 for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progress.cuda_handlers())):
     jax.ffi.register_ffi_target(REPORT_CALL, _handlers[REPORT_CALL], platform=_platform)
+jax.ffi.register_ffi_target(TRAIL_CALL, _progress.trail_handler(), platform="cpu")
+
+
+def add_to_trail(words: jax.Array, given: jax.Array, received: jax.Array) -> jax.Array:
+    """Traces the call that adds a collective's two checksums to a CPU's trail. A status's words pass through it."""
+    return jax.ffi.ffi_call(TRAIL_CALL, words, input_output_aliases={0: 0})(words, given, received)
 
 
 class Status(NamedTuple):

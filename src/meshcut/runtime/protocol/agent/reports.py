@@ -20,6 +20,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         batches_failed=progress.batch_error is not None,
         metrics=tuple(metrics for metrics in progress.metrics if metrics.step <= progress.finished),
         nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
+        checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
         save_retries=progress.grant.save_retries,
         is_healed=progress.is_healed and not progress.is_refilling,

@@ -3,6 +3,7 @@
 import msgspec
 
 from meshcut.checkpoint import Save
+from meshcut.checkpoint.records import Bar
 from meshcut.places import Places
 from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
@@ -44,6 +45,12 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     longest_operation_s: float = Timing().deadlock_s
     """How long such an operation may take before it counts as one."""
     stops_on_nan: bool = True
+    repeated_share: float = 0.0
+    """The share of the steps that are run twice. With 0, nothing else is compared for wrong arithmetic either."""
+    is_on_accelerators: bool = False
+    """Whether the plan is for accelerators, where wrong arithmetic is only reported."""
+    lifted_bars: tuple[Bar, ...] = ()
+    """The bars in the log that this coordinator's command lifts."""
     machine: str = ""
     """The name of the machine that this coordinator runs on."""
     is_open: bool = True
@@ -73,4 +80,5 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
             stall_limit_s=policy.stall_limit_s,
             longest_operation_s=policy.longest_operation_s,
             stops_on_nan=policy.on_nan == "stop",
+            repeated_share=policy.audit,
         )

@@ -22,6 +22,7 @@ been granted or the generation has ended, since a late deletion could otherwise 
 import math
 from collections import deque
 
+from meshcut.runtime.protocol.coordinator.repeating import Repeating
 from meshcut.runtime.protocol.messages import Grant
 
 MIN_STEPS_AHEAD = 2
@@ -132,6 +133,7 @@ class StepWindow:
         """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
         self.has_skipped_save = False
         """Whether a save that was due has been left out, so that the steps need not wait for healing."""
+        self.repeating = Repeating()
         self._healing_since: float | None = None
         self._granted_retries = 0
         self._retry_at = 0.0
@@ -148,7 +150,14 @@ class StepWindow:
     @property
     def grant(self) -> Grant:
         """The window as it is sent to the agents."""
-        return Grant(self.run_until, tuple(self.saves), self.finished, self.settled, self._granted_retries)
+        return Grant(
+            self.run_until,
+            tuple(self.saves),
+            self.finished,
+            self.settled,
+            self._granted_retries,
+            repeats=self.repeating.repeats,
+        )
 
     def save_at(self, step: int) -> None:
         """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
@@ -242,8 +251,17 @@ class StepWindow:
                 if not self._may_skip(now, step):
                     break
                 self.has_skipped_save = True
+            self.repeating.grant(step, self._may_hold_up_repeat(step))
             self.run_until = step
         return self.run_until > before
+
+    def _may_hold_up_repeat(self, step: int) -> bool:
+        """Returns whether a save may be using the snapshot, which a repeat of this step needs, for some other state.
+
+        Quick saves at fixed steps do not count, since the steps wait for those anyway.
+        """
+        is_brief = self._every is not None and 0 < self._interval.duration_s < TIME_AHEAD_S
+        return not is_brief and step - 1 not in self.saves and any(save < step for save in self.saves)
 
     def _must_save(self, step: int) -> bool:
         return self._is_irreplaceable(step) or (self._every is not None and step % self._every == 0)

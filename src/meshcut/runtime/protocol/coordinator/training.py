@@ -10,6 +10,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.corruption import Corruption
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
@@ -35,6 +36,7 @@ class Training:
     ) -> None:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
+        self.corruption = Corruption(membership, commits, log_queue, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
 
@@ -68,16 +70,20 @@ class Training:
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
         state.pair_machines([member.ranks for member in working])
         self._slow_machines.begin_generation()
+        self.corruption.begin(config, state)
         return state
 
     def follow(
         self, now: float, config: CoordinatorConfig, state: GenerationState, member: Member
     ) -> Iterator[Decision]:
         """Records the steps that a working machine's status completes."""
-        for done in state.hear(now, member.status):
+        state.hear(now, member.status)
+        yield from self.corruption.judge_checks(config, state)
+        for done in state.take_finished(now):
             self._membership.stepped_in = state.generation
             if config.stops_on_nan and state.unlogged_nans:
                 break  # Workers run a few steps ahead. Those after the NaN are thrown away.
+            yield from self.corruption.judge_step(config, state, done)
             self._record("step", step=done.step, metrics=to_json(done.metrics))
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
@@ -160,7 +166,9 @@ class Training:
         self, now: float, config: CoordinatorConfig, state: GenerationState, report: m.SaveReport, is_stopping: bool
     ) -> Iterator[Decision]:
         """Commits a save that succeeded. One that failed is skipped, unless nothing later can be saved instead."""
+        yield from self.corruption.judge_save(config, state, report)
         if differing := replicas.find_disagreement(report.replicas, report.step):
+            self.corruption.be_wary(report.step)
             yield Abort(Fault(Cause.DIVERGENCE, differing.reason, differing.suspect, report.step))
             return
         if not report.error:
