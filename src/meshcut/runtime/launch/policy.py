@@ -22,8 +22,3 @@ def lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog)
     """Returns the bars that this command lifts. A command that no other machine can join lifts its own machine's."""
     names = training.readmit if cluster.secret_file else {*training.readmit, cluster.machine}
     return tuple(bar for bar in log.bars if bar.machine in names)
-
-
-def starts_afresh(training: Training, log: checkpoint.CommitLog) -> bool:
-    """Returns whether training begins with the job's `init`, and not from a commit."""
-    return log.latest is None or training.from_step == 0
