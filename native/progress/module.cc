@@ -87,9 +87,12 @@ nb::dict table(XLA_FFI_Handler* handler) {
 }  // namespace
 
 NB_MODULE(_progress, module) {
-  module.def("cpu_handlers", [] { return table(kReportFromCpu); });
+  module.def("cpu_handlers", [] {
+    nb::dict handlers = table(kReportFromCpu);
+    handlers["meshcut_trail"] = nb::capsule(reinterpret_cast<void*>(kAddToTrail));
+    return handlers;
+  });
   module.def("cuda_handlers", [] { return table(kReportFromGpu); });
-  module.def("trail_handler", [] { return nb::capsule(reinterpret_cast<void*>(kAddToTrail)); });
   module.def("begin_trail", [] { trail.begin(); });
   module.def("take_trail", [] { return meshcut::take_as_bytes(trail); });
   module.def("latest", latest);

@@ -23,11 +23,13 @@ from dataclasses import dataclass, field
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
+    draw_audited,
     draw_compacted,
     draw_crowded,
     draw_drains,
     draw_frozen,
     draw_lasting,
+    play_audited_seed,
     play_compacted_seed,
     play_crowded_seed,
     play_drain_seed,
@@ -45,6 +47,7 @@ KINDS = {
     "crowded": (draw_crowded, play_crowded_seed),
     "compacted": (draw_compacted, play_compacted_seed),
     "frozen": (draw_frozen, play_frozen_seed),
+    "audited": (draw_audited, play_audited_seed),
     "drains": (draw_drains, play_drain_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""

@@ -407,15 +407,20 @@ def play_lasting_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(*draw_lasting(seed), seed, history)
 
 
-def play_audited_seed(seed: int, history: list[dict] | None = None) -> Report:
-    """Like `play_seed`, with every step repeated. A worker first gets a bit wrong, and the next fault follows soon."""
+def draw_audited(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, with every step repeated. A worker first gets a bit wrong, and the next fault follows soon."""
     (setup, (second, *others)), random = draw(seed), Random(f"audited {seed}")
     first = Fault(faults.wrong_bit, (WorkerProcess,), 0.0, after_s=1 + random.random() * setup.last_step * setup.step_s)
     if random.random() < 0.5:
         second = replace(second, after_s=0.0, at_write=None, at_event=random.choice(["corruption", "barred"]))
     else:
         second = replace(second, after_s=random.uniform(0, 4 * setup.step_s))
-    return play(replace(setup, audit=1, hosts=setup.hosts + 1), [first, second, *others], seed, history)
+    return replace(setup, audit=1, hosts=setup.hosts + 1), [first, second, *others]
+
+
+def play_audited_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_audited` draws."""
+    return play(*draw_audited(seed), seed, history)
 
 
 def play_flags_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -179,12 +179,23 @@ def test_on_accelerators_it_is_only_reported():
     assert world.outcome(0).committed_step == 40 and not world.events("abort") and not world.open_log().bars
 
 
-def test_a_default_audit_never_waits_for_a_stalled_save():
-    world = Scripted(commit_every=None, last_step=5000)
-    world.run(3)
-    world.machines["host1"].disk_stalls += 1
-    world.run(25)
-    assert world.events("step")[-1]["step"] > 450
+def test_a_default_audit_never_waits_for_a_slow_save():
+    def last_step_s(share: float) -> float:
+        world = Scripted(audit=share, commit_every=50, last_step=540, disk_s=0.2)
+        world.run(60)
+        return world.events("step")[539]["time"]
+
+    assert 0 < last_step_s(0.01) - last_step_s(0) < 5 * 0.06
+
+
+@pytest.mark.parametrize("run", [1, 2, 3])
+def test_a_worker_that_diverges_in_any_run_of_a_long_step_is_found_in_time(run):
+    world = Scripted(audit=1, step_s=20.0)
+    spoil(world, "result", 1)
+    world.run(20 * run - 5)
+    world.worker(0).diverges = True
+    world.run(20)  # The oracle requires every abort within 10 s.
+    assert len(world.events("abort")) == 4
 
 
 @pytest.mark.parametrize("share", range(2))

@@ -84,6 +84,26 @@ class Checked(msgspec.Struct, frozen=True, tag=True):
     checks: Checks
 
 
+class ExtraRunDone(msgspec.Struct, frozen=True, tag=True):
+    """Reports the end of a first or a third run, which no StepDone does.
+
+    A worker that has diverged may end a run in which the others wait for ever. That stall counts from now, although the
+    worker goes on computing. `step` is the one that the mesh has yet to compute, so after a third run it is the next.
+    """
+
+    generation: int
+    step: int
+
+
+class ExtraRunStall(msgspec.Struct, frozen=True, array_like=True):
+    """A machine's `Stall` in such a run, once some worker there has ended it."""
+
+    lasted_s: float
+    since: float
+    is_over: bool
+    """Whether all its workers have ended it."""
+
+
 def compare(rank: int, runs: Sequence[Run]) -> Checks:
     """Returns what a worker's runs of one step show."""
     *earlier, last = runs

@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 
 from msgspec.structs import replace
 
-from meshcut.runtime.protocol.repeats import Checked, Checks, Repeats, Run, compare, has_self_test
+from meshcut.runtime.protocol.repeats import Checked, Checks, ExtraRunDone, Repeats, Run, compare, has_self_test
 
 T = TypeVar("T")
 
@@ -34,7 +34,7 @@ class Repeater(Generic[T]):
     def __init__(
         self,
         stepper: Stepper[T],
-        tell: Callable[[Checked], None],
+        tell: Callable[[Checked | ExtraRunDone], None],
         generation: int,
         rank: int,
         start: int,
@@ -53,6 +53,7 @@ class Repeater(Generic[T]):
         if step in repeats.steps:
             kept = self._stepper.keep_state(step - 1)
             self._run(step)
+            self._tell(ExtraRunDone(self._generation, step))
             result = self._run(step)
             checks = replace(compare(self._rank, self._runs), decayed=() if expected in (None, kept) else (self._rank,))
         else:
@@ -71,6 +72,7 @@ class Repeater(Generic[T]):
     def run_third(self, step: int) -> None:
         """Runs the disputed step once more, and reports what the three runs show."""
         self._run(step)
+        self._tell(ExtraRunDone(self._generation, step + 1))
         self._tell(Checked(self._generation, step, compare(self._rank, self._runs)))
 
     def _run(self, step: int) -> T:

@@ -12,8 +12,8 @@ REPORT_CALL = "meshcut_report"
 TRAIL_CALL = "meshcut_trail"
 
 for _platform, _handlers in (("cpu", _progress.cpu_handlers()), ("CUDA", _progress.cuda_handlers())):
-    jax.ffi.register_ffi_target(REPORT_CALL, _handlers[REPORT_CALL], platform=_platform)
-jax.ffi.register_ffi_target(TRAIL_CALL, _progress.trail_handler(), platform="cpu")
+    for _name, _handler in _handlers.items():
+        jax.ffi.register_ffi_target(_name, _handler, platform=_platform)
 
 
 def add_to_trail(words: jax.Array, given: jax.Array, received: jax.Array) -> jax.Array:

@@ -55,7 +55,8 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
         processes.silent_link(),
         (processes.traffic, processes.unanswered_link(), processes.feared_traffic(now)),
     )
-    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s)
+    extra_run = processes.extra_run_stall(now, judged)
+    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s, extra_run)
 
 
 def slowdowns(

@@ -262,11 +262,8 @@ class StepWindow:
         return self.run_until > before
 
     def _may_hold_up_repeat(self, step: int) -> bool:
-        """Returns whether a save may be using the snapshot, which a repeat of this step needs, for some other state.
-
-        Quick saves at fixed steps do not count, since the steps wait for those anyway.
-        """
-        is_brief = self._every is not None and 0 < self._interval.duration_s < TIME_AHEAD_S
+        """Returns whether a slow save may be using the snapshot, which a repeat of this step needs, for another state."""
+        is_brief = 0 < self._interval.duration_s < TIME_AHEAD_S
         return not is_brief and step - 1 not in self.saves and any(save < step for save in self.saves)
 
     def _must_save(self, step: int) -> bool:
