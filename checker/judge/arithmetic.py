@@ -10,6 +10,8 @@ from checker.record import Record
 def check_corruption(record: Record, verdict: Verdict) -> None:
     culprits = {(fault.ranks[0], fault.hosts[0]): fault for fault in record.faults if fault.kind.computes_wrongly}
     named = {(event["rank"], event["host"]): event for event in record.events("corruption")}
+    if repeated := sum("repeated" in event for event in record.events("step")):
+        verdict.checked["audit"] += repeated
     for worker, event in named.items():
         verdict.require(worker in culprits, "audit", event["time"], f"a false alarm: {event['reason']}")
     for (rank, host), fault in culprits.items():

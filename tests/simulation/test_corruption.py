@@ -46,11 +46,11 @@ def count_runs(world: Scripted) -> list[int]:
 
 @pytest.mark.parametrize("commit_every", [None, 1, 10])
 @pytest.mark.parametrize(("share", "repeated"), [(0, 0), (0.01, 4), (0.25, 110), (0.9, 396), (1, 440)])
-def test_the_share_of_steps_is_repeated_and_nothing_shows_it(share, repeated, commit_every):
+def test_the_share_of_steps_is_repeated_with_no_abort(share, repeated, commit_every):
     world = Scripted(audit=share, last_step=440, commit_every=commit_every)
     runs = count_runs(world)
     world.run(90)
-    assert len(runs) - 440 == repeated
+    assert len(runs) - 440 == sum("repeated" in event for event in world.events("step")) == repeated
     assert [event["step"] for event in world.events("step")] == list(range(1, 441))
     assert world.outcome(0).committed_step == 440 and not world.events("abort")
 

@@ -97,10 +97,12 @@ class Corruption:
             if repeating.release(step):
                 yield Tell.WORKING
 
-    def judge_step(self, config: CoordinatorConfig, state: GenerationState, done: StepMetrics) -> Iterator[Decision]:
+    def judge_step(
+        self, config: CoordinatorConfig, state: GenerationState, done: StepMetrics, is_repeated: bool
+    ) -> Iterator[Decision]:
         """Compares a step that has just finished with what it gave before a recovery, if it had got that far."""
         step, nans = done.step, state.nan_changes(done.step)
-        if not state.window.repeating.take_repeated(step):
+        if not is_repeated:
             self.bars.last_unrepeated = max(self.bars.last_unrepeated, step)
         if not config.repeated_share:
             return

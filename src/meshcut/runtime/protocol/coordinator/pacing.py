@@ -262,7 +262,7 @@ class StepWindow:
         return self.run_until > before
 
     def _may_hold_up_repeat(self, step: int) -> bool:
-        """Returns whether a slow save may be using the snapshot, which a repeat of this step needs, for another state."""
+        """Returns whether a slow save may be using the snapshot, which this step's repeat needs, for another state."""
         is_brief = 0 < self._interval.duration_s < TIME_AHEAD_S
         return not is_brief and step - 1 not in self.saves and any(save < step for save in self.saves)
 

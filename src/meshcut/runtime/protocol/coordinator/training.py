@@ -86,8 +86,11 @@ class Training:
             self._membership.stepped_in = state.generation
             if config.stops_on_nan and state.unlogged_nans:
                 break  # Workers run a few steps ahead. Those after the NaN are thrown away.
-            yield from self.corruption.judge_step(config, state, done)
-            self._record("step", step=done.step, metrics=to_json(done.metrics))
+            is_repeated = state.window.repeating.take_repeated(done.step)
+            yield from self.corruption.judge_step(config, state, done, is_repeated)
+            self._record(
+                "step", step=done.step, metrics=to_json(done.metrics), **({"repeated": True} if is_repeated else {})
+            )
             if done.evaluation is not None:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
             if nan := state.find_nan(done.step):
