@@ -121,6 +121,8 @@ class Training:
     """The names of machines that were barred for that, and have been mended."""
     origin: Origin | None = None
     """Where the run begins, if not at the job's `init`. The run remembers it."""
+    caller_port: int | None = None
+    """The port at which this process gives orders, if it drives the run (see driven.py)."""
 
     @property
     def job_file(self) -> str | None:
@@ -257,7 +259,7 @@ def check_request(training: Training, cluster: Cluster) -> None:
         raise BadInput(f"--listen {cluster.listen} is not among --coordinators. Write it as it is there.")
     if is_distributed and not (cluster.secret_file and cluster.listen.port):
         raise BadInput("For other machines to join, give --listen HOST:PORT and --secret-file FILE.")
-    if is_distributed and training.job_file is None:
+    if is_distributed and training.job_file is None and not training.caller_port:
         raise BadInput("Other machines cannot build a job that exists only here. Put it in a file, and name that.")
     if training.from_step is not None and cluster.has_standbys:
         raise BadInput("A standby that restarted would go back again. Use --from-step with one coordinator.")
