@@ -48,13 +48,13 @@ def _make(cluster: Cluster, move: Move) -> None:
     with contextlib.ExitStack() as faults:
         since = cluster.mark()
         try:
-            first = faults.enter_context(_recorded(cluster, move[0]))
+            first = faults.enter_context(recorded(cluster, move[0]))
             if len(move) == 1:
                 _hold(cluster, move[0], first, since)
                 return
             _await_recovery(cluster, move[0], since)
             cluster.under_fault = True
-            faults.enter_context(_recorded(cluster, move[1], after=move[0]))
+            faults.enter_context(recorded(cluster, move[1], after=move[0]))
         except Missed:
             cluster.log.write({"saw": "miss", "time": time.time(), "move": move})
         cluster.under_fault = False
@@ -63,17 +63,17 @@ def _make(cluster: Cluster, move: Move) -> None:
 
 
 @contextlib.contextmanager
-def _recorded(cluster: Cluster, name: str, **notes: str) -> Iterator[Strike]:
+def recorded(cluster: Cluster, name: str, **notes: str) -> Iterator[Strike]:
     strike = None
     try:
         with INJECTORS[name][0](cluster) as strike:
             yield strike
     finally:
         if strike:
-            _write(cluster, name, strike, **notes)
+            write_fault(cluster, name, strike, **notes)
 
 
-def _write(cluster: Cluster, name: str, strike: Strike, **notes: str) -> None:
+def write_fault(cluster: Cluster, name: str, strike: Strike, **notes: str) -> None:
     line = {"fault": name, "time": strike.time, "until": time.time(), "ranks": strike.ranks}
     cluster.log.write({**line, "hosts": [host.name for host in strike.hosts], **strike.details, **notes})
 
@@ -127,7 +127,7 @@ def _settle(cluster: Cluster) -> None:
 
 def _finish(cluster: Cluster) -> None:
     """Stop the endless run, and resume it with a last step."""
-    _write(cluster, "stop-command", stop(cluster, cluster.leader()))
+    write_fault(cluster, "stop-command", stop(cluster, cluster.leader()))
     cluster.mark()
     every = cluster.workload.commit_every
     cluster.steps = (max(event["step"] for event in cluster.events("commit")) // every + 3) * every

@@ -37,7 +37,7 @@ class System:
 class Workload:
     mesh: str = "data=3,model=2"
     workers_per_machine: int = 2
-    commit_every: int = 5
+    commit_every: int | str = 5
     settings: dict[str, str] = field(default_factory=dict)
     is_large: bool = False
     """Its state is too large to keep a copy for every step."""

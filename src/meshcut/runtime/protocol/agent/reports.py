@@ -57,7 +57,7 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
         processes.silent_link(),
         (processes.traffic, processes.unanswered_link(), processes.feared_traffic(now)),
     )
-    extra_run = processes.extra_run_stall(now, judged)
+    extra_run = None if call else processes.extra_run_stall(now, judged, offset_s)
     return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s, extra_run)
 
 

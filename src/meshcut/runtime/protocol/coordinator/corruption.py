@@ -113,7 +113,9 @@ class Corruption:
         results = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((done.metrics, sorted(nans.items()))))
         before, now = self._seen.get(step), _Seen(self._commits.batches.chain_at(step), results)
         self._seen[step] = now
-        if before and before.batches == now.batches and before.results != now.results:
+        if now.batches is None:  # A caller gave it, and may have given another before. That changes all later steps.
+            self._seen = {}
+        elif before and before.batches == now.batches and before.results != now.results:
             self._seen = {}
             reason = f"step {step} gave other metrics or NaNs when a recovery ran it again"
             yield from self._act(config, state, step, Verdict((), reason))
