@@ -109,7 +109,7 @@ class BatchHistory:
     def chain_at(self, step: int) -> Chain | None:
         """Returns the hash of all batches up to this step's, or None if this step's batch has no hash."""
         chain = self._chains[step][0] if step in self._chains else None
-        return chain if chain and chain.first <= step else None
+        return chain if chain and not chain.is_empty else None
 
     def to_commit(self, step: int) -> DataRecord | None:
         """Returns what a commit of this step records, or None if it has had no batch."""
