@@ -26,6 +26,7 @@ class Reporter:
         self._tail: EventTail | None = None
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
+        self._evaluation: dict[str, object] | None = None
         self._failures = 0
 
     @property
@@ -82,6 +83,7 @@ class Reporter:
             measured_process_bytes=outcome.measured_process_bytes,
             failures=self._failures,
             stopped_by=stopped_by,
+            evaluation=self._evaluation,
         )
 
     def _count(self, event: Event) -> None:
@@ -90,6 +92,8 @@ class Reporter:
             self._metrics = event["metrics"]
         elif event["event"] == "commit":
             self.until_commit.close()
+        elif event["event"] == "eval":
+            self._evaluation = event["metrics"]
         elif event["event"] == "failure":
             self._failures += 1
             self.saw_damage = event["cause"] == "damage"
