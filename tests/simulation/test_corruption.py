@@ -170,6 +170,20 @@ def test_a_step_that_a_recovery_runs_differently_is_reported_and_then_every_step
     assert [runs.count(step) for step in (1, 12 + WARY_STEPS, 13 + WARY_STEPS)] == [4, 2, 1]
 
 
+@pytest.mark.parametrize("recurs", [False, True])
+def test_a_step_with_a_nan_is_repeated_and_only_a_nan_that_recurs_ends_the_run(recurs):
+    world = Scripted(last_step=40)
+    runs, world.nan_changes = count_runs(world), {(15, 3): {"w": 1}}
+    while not any("NaN" in event["reason"] for event in world.events("waiting")):
+        world.run(0.01)
+    if not recurs:
+        world.nan_changes = {}
+        world.oracle.flipped(0, 3, world.machines["host1"])
+    world.run(20)
+    assert runs.count(15) >= 3 and bool(world.events("nan")) == recurs
+    assert (blamed(world), world.commits[-1]) == (([], 14) if recurs else ([(15, None, None)], 40))
+
+
 def test_on_accelerators_it_is_only_reported():
     world = Scripted(audit=1, hosts=3, last_step=40)
     configure(world, is_on_accelerators=True)

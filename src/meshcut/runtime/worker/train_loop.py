@@ -32,25 +32,17 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
-<<<<<<< HEAD
-from meshcut.runtime.protocol.metrics import Metrics, to_message
 from meshcut.runtime.protocol.repeats import Run
-=======
->>>>>>> main
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of, open_device
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.orders import WorkerOrders
-<<<<<<< HEAD
 from meshcut.runtime.worker.repeater import Repeater, Stepper
-from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
-=======
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import SetBatches
-from meshcut.runtime.worker.snapshot import Snapshot
->>>>>>> main
+from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -218,13 +210,11 @@ class Worker:
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
-        results = self._repeater.step(step, self._agent_link.lease.repeats)
-        metrics, evaluation = self._metrics(rank, self._bundle.metrics, results), None
-        del results
+        report = StepReport(self._bundle, self._device, rank)
+        report.add_step(self._repeater.step(step, self._agent_link.lease.repeats))
         if self._program.evaluates_after(step):
-            values = self._call("evaluate", step, batches)
-            evaluation = self._metrics(rank, self._bundle.functions["evaluate"].outputs, values)
-        return m.StepMetrics(step, metrics, evaluation) if rank == 0 else None
+            self._evaluate(step, batches, report)
+        return report.message(step)
 
     def _run_step(self, step: int, batches: BatchReader) -> list[Block]:
         """Runs a step once, which replaces the state, and returns its other results."""
@@ -237,15 +227,7 @@ class Worker:
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-<<<<<<< HEAD
         return results[count:]
-=======
-        report = StepReport(self._bundle, device, rank)
-        report.add_step(results[count:])
-        del results
-        if self._program.evaluates_after(step):
-            self._evaluate(step, batches, report)
-        return report.message(step)
 
     def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
@@ -257,7 +239,6 @@ class Worker:
         if "evaluate" in self._bundle.functions:
             report.add_evaluation(self._call("evaluate", step, batches))
         report.evaluate_sets(self._program.set_lengths, call)
->>>>>>> main
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""

@@ -39,7 +39,7 @@ class _Seen(NamedTuple):
     batches: object
     """The hash of all batches up to this step's."""
     results: int
-    """A hash of its metrics, and of the NaNs that it made."""
+    """A hash of its metrics, its failed check and its NaNs."""
 
 
 class Corruption:
@@ -53,7 +53,6 @@ class Corruption:
         self._wary_until = self._generation = self._committed = 0
         self._plan: object = None
         self._seen: dict[int, _Seen] = {}
-        self._nan_step: int | None = None
         self._slow: set[str] = set()
 
     def adopt(self, log: s.LogState, config: CoordinatorConfig) -> None:
@@ -65,7 +64,7 @@ class Corruption:
         """Has later generations repeat every step up to well beyond this one."""
         self._wary_until = step + WARY_STEPS
 
-    def begin(self, config: CoordinatorConfig, state: GenerationState) -> None:
+    def begin(self, config: CoordinatorConfig, state: GenerationState, doubted: frozenset[int]) -> None:
         """Says which steps a new generation repeats. Only steps of one plan, under one leader, are compared."""
         plan, has_led = (config.program, len(state.start.endpoints)), state.generation == self._generation + 1
         if plan != self._plan or not has_led:
@@ -73,7 +72,7 @@ class Corruption:
         self._plan, self._generation = plan, state.generation
         self.bars.note_work(state.start.step, has_missed_steps=not has_led and state.start.step > 0)
         if config.repeated_share:
-            state.window.repeating.choose(config.repeated_share, self._wary_until, self._nan_step)
+            state.window.repeating.choose(config.repeated_share, self._wary_until, doubted)
 
     def judge_checks(self, config: CoordinatorConfig, state: GenerationState) -> Iterator[Decision]:
         """Passes the steps whose checks are all in, up to the first that needs a third run or ends the generation."""
@@ -108,9 +107,9 @@ class Corruption:
             return
         if self._committed != (committed := self._commits.step or 0):
             self._committed, self._seen = committed, {at: seen for at, seen in self._seen.items() if at > committed}
-        if any(change > 0 for change in nans.values()) and (self._nan_step or 0) <= committed:
-            self._nan_step = step
-        results = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((done.metrics, sorted(nans.items()))))
+        results = xxhash.xxh3_64_intdigest(
+            msgspec.msgpack.encode((done.metrics, done.failed_check, sorted(nans.items())))
+        )
         before, now = self._seen.get(step), _Seen(self._commits.batches.chain_at(step), results)
         self._seen[step] = now
         if now.batches is None:  # A caller gave it, and may have given another before. That changes all later steps.

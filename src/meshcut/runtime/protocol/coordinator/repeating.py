@@ -12,7 +12,7 @@ class Repeating:
         self.steps: list[int] = []
         self._released: set[int] = set()
         self._share, self._all_until = 0.0, 0
-        self._also: int | None = None
+        self._also = frozenset[int]()
         self._is_owed = False
 
     @property
@@ -20,8 +20,8 @@ class Repeating:
         """What the workers are told."""
         return Repeats(tuple(self.steps), self.disputed)
 
-    def choose(self, share: float, all_until: int, also: int | None) -> None:
-        """Repeats this share of the steps, besides all up to the step `all_until`, and the step `also`."""
+    def choose(self, share: float, all_until: int, also: frozenset[int]) -> None:
+        """Repeats this share of the steps, besides all up to the step `all_until`, and those in `also`."""
         self._share, self._all_until, self._also = share, all_until, also
 
     def grant(self, step: int, would_wait: bool) -> None:
@@ -32,7 +32,7 @@ class Repeating:
         """
         self._is_owed |= is_due(step, self._share)
         may_go = self._share > DEFAULT_SHARE or not would_wait
-        if step <= self._all_until or step == self._also or (self._is_owed and may_go):
+        if step <= self._all_until or step in self._also or (self._is_owed and may_go):
             self._is_owed = False
             self.steps.append(step)
 

@@ -77,7 +77,7 @@ class Training:
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
         state.pair_machines([member.ranks for member in working])
         self._slow_machines.begin_generation()
-        self.corruption.begin(config, state)
+        self.corruption.begin(config, state, frozenset(self.doubts.steps))
         return state
 
     def follow(
@@ -88,30 +88,19 @@ class Training:
         yield from self.corruption.judge_checks(config, state)
         for done in state.take_finished(now):
             self._membership.stepped_in = state.generation
-<<<<<<< HEAD
-            if config.stops_on_nan and state.unlogged_nans:
-                break  # Workers run a few steps ahead. Those after the NaN are thrown away.
-            is_repeated = state.window.repeating.take_repeated(done.step)
-            yield from self.corruption.judge_step(config, state, done, is_repeated)
-            self._record(
-                "step", step=done.step, metrics=to_json(done.metrics), **({"repeated": True} if is_repeated else {})
-            )
-            if done.evaluation is not None:
-                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
-            if nan := state.find_nan(done.step):
-                self._record("nan", step=nan.step, leaf=nan.leaf)
-            if not (nan and config.stops_on_nan):
-=======
             if state.bad_step or (config.stops_on_nan and state.unlogged_nans):
                 break  # Workers run a few steps ahead. Those after a bad one are thrown away.
-            self._take_step(now, config, state, done)
+            is_repeated = state.window.repeating.take_repeated(done.step)
+            yield from self.corruption.judge_step(config, state, done, is_repeated)
+            self._take_step(now, config, state, done, is_repeated)
             if not (state.bad_step or (config.stops_on_nan and state.unlogged_nans)):
->>>>>>> main
                 state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
 
-    def _take_step(self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics) -> None:
+    def _take_step(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics, is_repeated: bool
+    ) -> None:
         """Records a step that every worker has finished, unless it is bad and has to be run again first."""
         step, nan = done.step, state.find_nan(done.step)
         if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
@@ -127,7 +116,7 @@ class Training:
             self._record("check_failed", step=step, text=done.failed_check)
             state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
             return
-        self._record("step", step=step, metrics=to_json(done.metrics))
+        self._record("step", step=step, metrics=to_json(done.metrics), **({"repeated": True} if is_repeated else {}))
         if done.evaluation is not None:
             self._record("eval", step=step, metrics=to_json(done.evaluation))
         if nan:
