@@ -270,6 +270,8 @@ class WorkerProcess(ChildProcess):
             spent_s = self._repeater.step(step, self.lease.repeats)
             self.world.oracle.stepped(generation, rank, step, self._state)
             nan_changes = self.world.nan_changes.get((step, rank), {})
+            if self.world.oracle.made_nans.setdefault((step, rank), nan_changes) != nan_changes:
+                self.world.oracle.flipped(0, rank, self.machine)  # The NaNs of one run or the other were a fault.
             metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
             self.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
 

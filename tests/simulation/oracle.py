@@ -45,6 +45,7 @@ class Oracle:
         self.world = world
         self.reported_step = -1
         self.disks_lost = 0
+        self.made_nans: dict[tuple[int, int], m.NanChanges] = {}
         self.slowest_abort_s = 0.0
         self._reported_before: dict[int, int] = {}
         """The latest step that had been reported when each generation began."""

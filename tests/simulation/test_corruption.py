@@ -163,7 +163,6 @@ def test_a_step_that_a_recovery_runs_differently_is_reported_and_then_every_step
     runs, world.nan_changes = count_runs(world), {(12, 3): {"placeholders": -1}}
     world.run(1.5)
     world.nan_changes = {}
-    world.oracle.flipped(world.worker(3).generation, 3, world.worker(3).machine)
     world.worker(3).kill()
     world.run(20)
     assert blamed(world) == [(12, None, None)] and not world.open_log().bars
@@ -178,7 +177,6 @@ def test_a_step_with_a_nan_is_repeated_and_only_a_nan_that_recurs_ends_the_run(r
         world.run(0.01)
     if not recurs:
         world.nan_changes = {}
-        world.oracle.flipped(0, 3, world.machines["host1"])
     world.run(20)
     assert runs.count(15) >= 3 and bool(world.events("nan")) == recurs
     assert (blamed(world), world.commits[-1]) == (([], 14) if recurs else ([(15, None, None)], 40))

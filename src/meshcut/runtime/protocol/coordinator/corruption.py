@@ -53,6 +53,7 @@ class Corruption:
         self._wary_until = self._generation = self._committed = 0
         self._plan: object = None
         self._seen: dict[int, _Seen] = {}
+        self._doubted = frozenset[int]()
         self._slow: set[str] = set()
 
     def adopt(self, log: s.LogState, config: CoordinatorConfig) -> None:
@@ -69,7 +70,7 @@ class Corruption:
         plan, has_led = (config.program, len(state.start.endpoints)), state.generation == self._generation + 1
         if plan != self._plan or not has_led:
             self._seen = {}
-        self._plan, self._generation = plan, state.generation
+        self._plan, self._generation, self._doubted = plan, state.generation, doubted
         self.bars.note_work(state.start.step, has_missed_steps=not has_led and state.start.step > 0)
         if config.repeated_share:
             state.window.repeating.choose(config.repeated_share, self._wary_until, doubted)
@@ -117,7 +118,14 @@ class Corruption:
         elif before and before.batches == now.batches and before.results != now.results:
             self._seen = {}
             reason = f"step {step} gave other metrics or NaNs when a recovery ran it again"
-            yield from self._act(config, state, step, Verdict((), reason))
+            if (
+                step in self._doubted
+            ):  # It was bad then, and its two runs now agree. So this generation is the sound one.
+                self._record("corruption", step=step, rank=None, host=None, reason=reason)
+                self.be_wary(step)
+                state.window.repeating.choose(config.repeated_share, self._wary_until, self._doubted)
+            else:
+                yield from self._act(config, state, step, Verdict((), reason))
 
     def judge_save(self, config: CoordinatorConfig, state: GenerationState, report: SaveReport) -> Iterator[Decision]:
         """Ends the generation if some worker has saved other bits than its repeated step made."""
