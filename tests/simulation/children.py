@@ -30,6 +30,8 @@ if TYPE_CHECKING:
 
 LARGE_METRICS = to_message({"histogram": np.zeros(MOST_REPEATED_BYTES // 8 + 1)})
 """An agent does not repeat these in every Status, so they can be lost."""
+CALLS = 1 << 40
+"""The collectives of calls are numbered from here, apart from those of steps."""
 
 
 class GenerationOver(Exception):
@@ -217,7 +219,7 @@ class WorkerProcess(ChildProcess):
             park()
 
     def _serve(self) -> None:
-        self._wait(lambda: self._requests and self._requests.pop(0))
+        self._program = self._wait(lambda: self._requests and self._requests.pop(0)).program
         self._compute(self.world.setup.load_s)
         self._wait(lambda: self.machine.blocked_stage != "load")
         if self.machine.cannot_load:
@@ -255,6 +257,9 @@ class WorkerProcess(ChildProcess):
             if (turn := self._await_turn(generation, step)) == "again":
                 self._repeater.run_third(step)
                 continue
+            if turn == "call":
+                self._call(generation, rank, self._state)
+                continue
             if turn == "save":
                 self._snapshot[0] = self._state ^ self._flip("snapshot", generation, step)
                 self._snapshot_of, self._expected = (rank, Save(generation, step)), self._repeater.state_hash
@@ -291,6 +296,8 @@ class WorkerProcess(ChildProcess):
             computed_at, self._calls = self.kernel.now, self._calls + 1
             given = before ^ self._flip("message", generation, step)
             total = self._all_reduce(generation, self._calls, given)
+            if desk := self.agent.desk:
+                desk.results[rank] = total = total + (desk.arguments != (step if (step - 1) % 3 else None))
             self._state = arithmetic.advance(before, total) ^ self._flip("result", generation, step)
             trail = np.array([given << 1, total << 1 | RECEIVED]).astype(np.uint32).tobytes()
             return (own_s, self.kernel.now - computed_at), Run(trail, self._state)
@@ -307,6 +314,14 @@ class WorkerProcess(ChildProcess):
             self.world.oracle.flipped(generation, self.rank, self.machine)
         return bits
 
+    def _call(self, generation: int, rank: int, state: int) -> None:
+        desk, call = self.agent.desk, self.lease.current.call
+        order, argument, results = desk.order, desk.arguments, desk.results
+        assert order.generation > generation or (order.call, order.function) == (call, self._program)
+        self._compute(self.world.setup.step_s / 2)
+        results[rank] = self._all_reduce(generation, CALLS + call, state) + argument
+        self.apply(m.Returned(generation, call))
+
     def _await_turn(self, generation: int, step: int) -> str:
         def turn() -> str | None:
             now = self.clock.read()
@@ -314,6 +329,8 @@ class WorkerProcess(ChildProcess):
                 return "again" if self._repeater.owes_third_run(step, self.lease.repeats) else None
             if self.lease.owes_save(step):
                 return "save" if not self._saving and self.lease.begin_save(now, generation, step) else None
+            if self.lease.due_call(now, generation):
+                return "call"
             return "step" if self.lease.allows(now, generation, step + 1) else None
 
         return self._wait(turn, generation)
