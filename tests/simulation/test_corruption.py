@@ -1,6 +1,7 @@
 """Machines that compute wrongly, in the simulator. Its oracle checks every commit's bits, and whoever is blamed."""
 
 import itertools
+from dataclasses import replace
 from random import Random
 
 import msgspec
@@ -9,7 +10,7 @@ import pytest
 from meshcut.runtime.protocol import repeats
 from meshcut.runtime.protocol.coordinator.corruption import WARY_STEPS
 from tests.simulation.oracle import Violation
-from tests.simulation.schedules import play_audited_seed
+from tests.simulation.schedules import draw_audited, draw_driven, play, play_audited_seed
 from tests.simulation.test_scripted_faults import Scripted
 
 
@@ -214,3 +215,12 @@ def test_a_worker_that_diverges_in_any_run_of_a_long_step_is_found_in_time(run):
 def test_no_second_fault_during_an_audit_breaks_a_promise(share):
     reports = [play_audited_seed(seed) for seed in range(share * 100, (share + 1) * 100)]
     assert sum(any(event["event"] == "barred" for event in report.history) for report in reports) > 30
+
+
+def test_a_run_that_a_caller_drives_is_audited_like_any_other():
+    barred = 0
+    for seed in range(40):
+        (setup, _), (_, schedule) = draw_driven(seed), draw_audited(seed)
+        report = play(replace(setup, audit=1, hosts=setup.hosts + 1), schedule[:1], seed)
+        barred += any(event["event"] == "barred" for event in report.history)
+    assert barred > 10
