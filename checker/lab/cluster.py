@@ -15,6 +15,7 @@ from checker.lab import network, shim
 from checker.lab.disks import Disk
 from checker.lab.machines import Machine
 from checker.lab.store import RUN_URL, Store
+from checker.lab.wrong_bits import WrongBits
 from checker.record import Line, Log
 from checker.recorder import Command, Recorder, record_export
 from checker.system import System, Workload
@@ -47,6 +48,8 @@ class Layout:
     """A letter for each machine's failure domain. Such a run is no rehearsal, and keeps all its commits for good."""
     bucket: bool = False
     """Whether the run is in a bucket. A machine's disk then holds only its temporary files."""
+    is_audited: bool = False
+    """Whether every step is repeated, and workers can be made to compute wrongly."""
     min_workers: int | None = None
     """The size down to which the run may shrink."""
 
@@ -70,6 +73,9 @@ class Cluster:
         self._environment = {**system.environment(), "LD_PRELOAD": str(shim.build(scratch))}
         if layout.racks:
             del self._environment["MESHCUT_REHEARSAL"]
+        self.wrong_bits = WrongBits(scratch / "wrong-bits")
+        if layout.is_audited:
+            self._environment |= self.wrong_bits.environment(self._environment.get("PYTHONPATH"))
         self._secret = scratch / "secret"
         self._secret.touch(0o600)
         self._secret.write_text(secrets.token_hex(32))
@@ -190,6 +196,9 @@ class Cluster:
         train += [f"--steps={self.steps}", f"--commit-every={self.workload.commit_every}"]
         if self.layout.stall_limit_s:
             train.append(f"--stall-limit={self.layout.stall_limit_s}")
+        if self.layout.is_audited:
+            mended = self.machines if self.steps < ENDLESS else []  # The last steps have no spares.
+            train += ["--audit=1", f"--readmit={','.join(each.name for each in mended)}"]
         if self.layout.min_workers:
             train += [f"--min-workers={self.layout.min_workers}", f"--shrink-after={SHRINK_AFTER_S}"]
         if self.layout.racks:

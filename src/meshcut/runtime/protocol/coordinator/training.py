@@ -11,6 +11,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.bad_steps import BadStep, Doubts, explain_failed_check
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.corruption import Corruption
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
@@ -38,6 +39,7 @@ class Training:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
         self.doubts = Doubts()
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
+        self.corruption = Corruption(membership, commits, log_queue, effects)
         self.resizing = Resizing(now, config, membership, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
@@ -79,23 +81,30 @@ class Training:
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
         state.pair_machines([member.ranks for member in working])
         self._slow_machines.begin_generation()
+        self.corruption.begin(config, state, frozenset(self.doubts.steps))
         return state
 
     def follow(
         self, now: float, config: CoordinatorConfig, state: GenerationState, member: Member
     ) -> Iterator[Decision]:
         """Records the steps that a working machine's status completes."""
-        for done in state.hear(now, member.status):
+        state.hear(now, member.status)
+        yield from self.corruption.judge_checks(config, state)
+        for done in state.take_finished(now):
             self._membership.stepped_in = state.generation
             if state.bad_step or (config.stops_on_nan and state.unlogged_nans):
                 break  # Workers run a few steps ahead. Those after a bad one are thrown away.
-            self._take_step(now, config, state, done)
+            is_repeated = state.window.repeating.take_repeated(done.step)
+            yield from self.corruption.judge_step(config, state, done, is_repeated)
+            self._take_step(now, config, state, done, is_repeated)
             if not (state.bad_step or (config.stops_on_nan and state.unlogged_nans)):
                 state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
 
-    def _take_step(self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics) -> None:
+    def _take_step(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics, is_repeated: bool
+    ) -> None:
         """Records a step that every worker has finished, unless it is bad and has to be run again first."""
         step, nan = done.step, state.find_nan(done.step)
         if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
@@ -111,7 +120,7 @@ class Training:
             self._record("check_failed", step=step, text=done.failed_check)
             state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
             return
-        self._record("step", step=step, metrics=to_json(done.metrics))
+        self._record("step", step=step, metrics=to_json(done.metrics), **({"repeated": True} if is_repeated else {}))
         if done.evaluation is not None:
             self._record("eval", step=step, metrics=to_json(done.evaluation))
         if nan:
@@ -218,7 +227,9 @@ class Training:
         self, now: float, config: CoordinatorConfig, state: GenerationState, report: m.SaveReport, is_stopping: bool
     ) -> Iterator[Decision]:
         """Commits a save that succeeded. One that failed is skipped, unless nothing later can be saved instead."""
+        yield from self.corruption.judge_save(config, state, report)
         if differing := replicas.find_disagreement(report.replicas, report.step):
+            self.corruption.be_wary(report.step)
             yield Abort(Fault(Cause.DIVERGENCE, differing.reason, differing.suspect, report.step))
             return
         if not report.error:
