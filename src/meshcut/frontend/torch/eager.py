@@ -48,7 +48,7 @@ class EagerRun:
         self._session, self._dtypes, self._batches, self._evaluations = session, dtypes, batches, evaluations
         self._scheduler = session.code.schedule(session.optimizer) if session.code.schedule else None
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns of a scheduler that steps before its optimizer.
-            for _ in range(batches["step"].number):
+            for _ in range(batches.number):
                 if self._scheduler:
                     self._scheduler.step()
 
