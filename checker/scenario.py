@@ -17,6 +17,9 @@ from checker.faults.processes import stop
 from checker.kinds import KINDS, Abort, Victims
 from checker.lab.cluster import PATIENCE_S, Cluster, Stuck
 from checker.lab.shell import run
+from checker.lab.store import RUN_URL
+from checker.oracle import record_undisturbed
+from checker.record import Record
 from checker.recorder import record_history, record_lines
 from checker.schedule import LAYOUTS, Move, Scenario
 from checker.system import System
@@ -48,13 +51,13 @@ def _make(cluster: Cluster, move: Move) -> None:
     with contextlib.ExitStack() as faults:
         since = cluster.mark()
         try:
-            first = faults.enter_context(_recorded(cluster, move[0]))
+            first = faults.enter_context(recorded(cluster, move[0]))
             if len(move) == 1:
                 _hold(cluster, move[0], first, since)
                 return
             _await_recovery(cluster, move[0], since)
             cluster.under_fault = True
-            faults.enter_context(_recorded(cluster, move[1], after=move[0]))
+            faults.enter_context(recorded(cluster, move[1], after=move[0]))
         except Missed:
             cluster.log.write({"saw": "miss", "time": time.time(), "move": move})
         cluster.under_fault = False
@@ -63,17 +66,17 @@ def _make(cluster: Cluster, move: Move) -> None:
 
 
 @contextlib.contextmanager
-def _recorded(cluster: Cluster, name: str, **notes: str) -> Iterator[Strike]:
+def recorded(cluster: Cluster, name: str, **notes: str) -> Iterator[Strike]:
     strike = None
     try:
         with INJECTORS[name][0](cluster) as strike:
             yield strike
     finally:
         if strike:
-            _write(cluster, name, strike, **notes)
+            write_fault(cluster, name, strike, **notes)
 
 
-def _write(cluster: Cluster, name: str, strike: Strike, **notes: str) -> None:
+def write_fault(cluster: Cluster, name: str, strike: Strike, **notes: str) -> None:
     line = {"fault": name, "time": strike.time, "until": time.time(), "ranks": strike.ranks}
     cluster.log.write({**line, "hosts": [host.name for host in strike.hosts], **strike.details, **notes})
 
@@ -105,7 +108,13 @@ def _all_reported(cluster: Cluster, name: str, strike: Strike, since: int) -> bo
 
 def _await_recovery(cluster: Cluster, first: str, since: int) -> None:
     """Until the run is somewhere between the first abort and the first steps after it."""
-    if KINDS[first].abort is Abort.MUST:
+    if KINDS[first].resizes:  # The run has just shrunk. Half of the second faults wait until it grows again.
+        if cluster.random.random() < 0.5:
+            cluster.await_commits(1)
+            cluster.start_what_is_down()
+            cluster.await_mesh(shrunk=False)
+        time.sleep(cluster.random.choice([0, 0, 0.02, 0.2]))
+    elif KINDS[first].abort is Abort.MUST:
         cluster.wait(lambda: cluster.mark() and cluster.events("abort", since), ABORT_WAIT_S)
         time.sleep(cluster.random.choice([0, 0, 0.02, 0.2, 1.0]))
     elif KINDS[first].moves:
@@ -122,12 +131,15 @@ def _settle(cluster: Cluster) -> None:
         roles = ["agent", "coordinator"] if machine in cluster.coordinators else ["agent"]
         if not cluster.wait(lambda m=machine, r=roles: all(cluster.has(role, m) for role in r), PATIENCE_S):
             raise Stuck(f"{machine.name} to come back")
+    if cluster.layout.min_workers:
+        cluster.await_mesh(shrunk=False)
+        cluster.await_commits(2)
     time.sleep(max(0, calm_at - time.monotonic()))
 
 
 def _finish(cluster: Cluster) -> None:
     """Stop the endless run, and resume it with a last step."""
-    _write(cluster, "stop-command", stop(cluster, cluster.leader()))
+    write_fault(cluster, "stop-command", stop(cluster, cluster.leader()))
     cluster.mark()
     every = cluster.workload.commit_every
     cluster.steps = (max(event["step"] for event in cluster.events("commit")) // every + 3) * every
@@ -175,7 +187,11 @@ def main(out: Path) -> None:
     (scratch := out / "lab").mkdir()
     run("mount", "-t", "tmpfs", "lab", scratch)
     layout = dataclasses.replace(LAYOUTS[scenario.layout], bucket=scenario.in_bucket)
-    play(Cluster(system, scenario.workload, layout, scratch, out, scenario.name), scenario.moves)
+    play(cluster := Cluster(system, scenario.workload, layout, scratch, out, scenario.name), scenario.moves)
+    if layout.min_workers:  # What it must equal is a run without faults that takes the same meshes.
+        flag = f"--meshes-from={RUN_URL if cluster.store else cluster.machines[0].run_dir}"
+        replay = dataclasses.replace(scenario.workload, flags=(flag,))
+        record_undisturbed(system, replay, [Record.read(out)], out.with_name(f"undisturbed-{out.name}"), lanes=2)
 
 
 if __name__ == "__main__":

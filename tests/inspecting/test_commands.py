@@ -29,7 +29,7 @@ def state_after(steps: int, job):
 def assert_equals_one_large_batch(metrics: dict, steps: int) -> None:
     job = jax_job.build({"data": 1})
     state, valid = state_after(steps, job), job.evaluations["valid"]
-    whole = jax.jit(valid.evaluate)(state, valid.data)
+    whole = jax.device_get(jax.jit(valid.evaluate)(state, valid.data))
     assert metrics["valid/tokens"] == whole["tokens"]["#sum"]
     assert metrics["valid/loss"] == pytest.approx(whole["loss"]["#mean"], rel=1e-5)
     assert metrics["valid/worst"] == pytest.approx(whole["worst"]["#max"], rel=1e-5)

@@ -23,15 +23,15 @@ from meshcut.runtime.launch.inspecting.diagnosis import Diagnosis, diagnose
 from meshcut.runtime.worker.nan_search import find_first_nan
 from meshcut.sharding import Mesh
 from meshcut.spmd import PipelinedScan
-from meshcut.target import Target
+from meshcut.target import Link, Target
 from tests.inspecting import jax_job
 from tests.inspecting.support import line_of
 
 MESH = {"data": 2, "model": 2}
 
 
-def as_written(job):
-    return Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), Target()).candidate(None)
+def as_written(job, target=Target()):
+    return Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), target).candidate(None)
 
 
 def search(job, step, number: int = 0) -> Diagnosis:
@@ -50,6 +50,7 @@ def search(job, step, number: int = 0) -> Diagnosis:
         return any(np.isnan(new).sum() > np.isnan(old).sum() for old, new in zip(state, joined, strict=False))
 
     with own_settings():
+        assert spoils((0, 2**30, mesh.size, 2**30))
         return diagnose(find_first_nan(spoils, probe.timetable.whole.length, mesh.size), probe.timetable, mesh)
 
 
@@ -73,7 +74,7 @@ def test_a_planted_nan_is_traced_to_its_line(plant, operation, options):
 
 def test_the_layer_is_found_in_a_loop_that_fetches_its_weights_ahead():
     job = replace(jax_job.build({"data": 3}, "backward", rows="512"), state_rules={"weights": P(None, None, "data")})
-    step = replace(as_written(job), overlaps=True).lower()
+    step = as_written(job, Target(1, Link(1e9, 1e-9), Link(1e6, 1e-7), flops_per_s=1e6)).lower()
     assert any(isinstance(each, PipelinedScan) for each in step.program.main.walk())
     found = search(job, step, jax_job.BAD_STEP - 1)
     assert (found.made_at.line, found.made_at.rows, found.device) == (line_of("backward"), (jax_job.BAD_LAYER,), 2)
@@ -110,7 +111,7 @@ def masked_row(x):
 
 
 def narrowed(x):
-    return ((x * 2e4).astype(jnp.float16) * (x < 0)).sum()
+    return ((x * 2e4).astype(jnp.float16) * (4 - x).astype(jnp.float16)).max()
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.calls import NO_LAST_STEP
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 from meshcut.runtime.telemetry.events import encode_event
 from meshcut.runtime.telemetry.known_lines import key_of
 from tests.checkpoint.support import Node, run_of
@@ -50,6 +51,7 @@ class Setup:
     keep: int | str | None = 2
     keep_every: int | None = None
     stops_on_nan: bool = True
+    audit: float = DEFAULT_SHARE
     survives_abort: bool = True
     step_s: float = 0.05
     slowness: float = 1.0
@@ -115,6 +117,8 @@ class Machine:
         """The hash of this machine's corpus."""
         self.wrong_batches: dict[int, int] = {}
         """For some steps, how many more times this machine is to make another batch than the others."""
+        self.flips: Callable[[str, int, int], int] = lambda where, rank, step: 0
+        """Returns the bits that a worker gets wrong in a "message", "result", "memory", "snapshot" or "self-test"."""
         self._set_clock()
 
     def batch_hashes(self, step: int) -> BatchHashes:
@@ -143,7 +147,7 @@ class Machine:
         if self.coordinator_index == 0 and world.setup.has_caller and not (world.caller and world.caller.alive):
             world.caller = CallerProcess(self)
         if self.coordinator_index is not None and not (self.coordinator and self.coordinator.alive):
-            self.coordinator = CoordinatorProcess(self, self.coordinator_index)
+            self.coordinator = self.world.coordinator_type(self, self.coordinator_index)
         if self.slots and not (self.agent and self.agent.alive):
             self.agent = AgentProcess(self)
 
@@ -173,6 +177,7 @@ class World:
     PROGRAM = "program"
     run_dir = RUN_DIR
     timing = Timing()
+    worker_type, oracle_type, coordinator_type = WorkerProcess, Oracle, CoordinatorProcess
 
     def __init__(self, setup: Setup, seed: int = 0) -> None:
         self.setup, self.random = setup, Random(seed)
@@ -183,7 +188,7 @@ class World:
         self.network = Network(self.random, setup.latency_s)
         self.data_plane = arithmetic.DataPlane(setup.ranks)
         self.schema = arithmetic.schema(setup.ranks, setup.periods)
-        self.oracle = Oracle(self)
+        self.oracle = self.oracle_type(self)
         self.caller: CallerProcess | None = None
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()
@@ -255,6 +260,10 @@ class World:
             machine=self.coordinator_hosts[index].name,
         )
 
+    def program_of(self, index: int) -> tuple[str, int]:
+        """Returns the id and the last step of the program that a coordinator hands out."""
+        return self.PROGRAM, self.setup.last_step
+
     def run_record(self) -> checkpoint.Run:
         """Returns the record that a command which started now would write, with the policy of its flags."""
         config = self.coordinator_config(0)
@@ -266,6 +275,9 @@ class World:
             stall_limit_s=config.stall_limit_s,
             longest_operation_s=config.longest_operation_s,
             copies=config.copies or 1,
+            audit=self.setup.audit,
+            min_workers=config.min_workers,
+            shrink_after_s=config.shrink_after_s,
         )
         invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
@@ -299,6 +311,8 @@ class World:
         self.history.append({"time": self.kernel.now, "event": event, **fields})
         if event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])
+        elif event == "corruption":
+            self.oracle.blamed(fields["rank"], fields["host"])
         elif event == "left" and not fields["keep_disk"]:
             self.oracle.left(self.machines[fields["host"]])
         if self.on_event:

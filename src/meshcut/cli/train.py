@@ -30,6 +30,8 @@ from meshcut.runtime.launch.result import advise_after_going_back
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
+from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 
 T = TypeVar("T")
 
@@ -59,6 +61,10 @@ def train(
     eval_every: Annotated[str | None, _remembered("Run the job's `evaluate` this often.", "K|never", "never")] = None,
     on_nan: Annotated[
         str | None, _remembered("What to do when the state gains a NaN.", "stop|continue", "stop")
+    ] = None,
+    audit: Annotated[
+        float | None,
+        _remembered("Repeat this share of the steps, and compare the bits.", "FRACTION", f"{DEFAULT_SHARE:g}"),
     ] = None,
     step_deadline: Annotated[
         float | None, _remembered("A step that stays busy for longer is a fault.", "SECONDS", f"{STEP_DEADLINE_S:g}")
@@ -103,11 +109,19 @@ def train(
     machine: machines.MachineName = "",
     host: machines.Host = None,
     ports: machines.Ports = None,
+    readmit: Annotated[str, _cluster("Lift the bar on machines that computed wrongly.", metavar="NAME,...")] = "",
     failure_domain: machines.FailureDomain = None,
     drain_wait: machines.DrainWait = Timing().drain_s,
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
+    min_workers: Annotated[
+        str | None, _remembered("With no spare left, go on with a smaller mesh, down to this.", "N|all", "all")
+    ] = None,
+    shrink_after: Annotated[
+        float | None, _remembered("With --min-workers: first wait this long.", "SECONDS", f"{SHRINK_AFTER_S:g}")
+    ] = None,
+    meshes_from: Annotated[str | None, _saving("Resize just as this other run did.", metavar="DIR")] = None,
     copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
@@ -129,12 +143,17 @@ def train(
         keep_every=_interval("--keep-every", keep_every, "never"),
         eval_every=_interval("--eval-every", eval_every, "never"),
         on_nan=_if_given(on_nan),
+        audit=_if_given(audit),
+        readmit=frozenset(filter(None, readmit.split(","))),
         init_from=given.weights() or (None if given.init_from else UNSET),
         from_step=from_step,
         origin=None if fork_from is None else Origin.parse(fork_from),
         allow_changes=frozenset(filter(None, allow_change.split(","))),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),
+        min_workers=_interval("--min-workers", min_workers, "all", "workers"),
+        shrink_after_s=_if_given(shrink_after),
+        meshes_from=meshes_from,
         longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()
@@ -173,14 +192,14 @@ def _if_given(value: T | None) -> T | UnsetType:
     return UNSET if value is None else value
 
 
-def _interval(flag: str, text: str | None, word_for_none: str) -> int | UnsetType | None:
+def _interval(flag: str, text: str | None, word_for_none: str, unit: str = "steps") -> int | UnsetType | None:
     """Parses a flag that takes a number of steps, or a word in place of one."""
     if text is None:
         return UNSET
     try:
         return None if text == word_for_none else int(text)
     except ValueError:
-        raise BadInput(f"{flag} is {text!r}. Give a number of steps, or `{word_for_none}`.") from None
+        raise BadInput(f"{flag} is {text!r}. Give a number of {unit}, or `{word_for_none}`.") from None
 
 
 def _keep(text: str | None) -> int | Literal["auto"] | UnsetType | None:

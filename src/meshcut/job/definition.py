@@ -1,9 +1,9 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field, fields
-from numbers import Real
+from dataclasses import dataclass, field, fields, replace
+from numbers import Integral, Real
 from typing import Any, Protocol
 
 import jax
@@ -12,6 +12,7 @@ from jax.sharding import PartitionSpec
 from meshcut.errors import BadInput
 from meshcut.job.calls import Dialect
 from meshcut.job.evaluation import Evaluation
+from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -81,6 +82,10 @@ class Job:
     """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
     evaluations: Mapping[str, Evaluation] = field(default_factory=dict)
     """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
+    shape_changes: Sequence[int] = ()
+    """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
+    for_shapes: Callable[[int], "Job"] | None = None
+    """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -97,6 +102,20 @@ class Job:
         require_evaluations(self.evaluations)
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
+        changes = self.shape_changes if _has_items(self.shape_changes) else getattr(self.batch, "shape_changes", ())
+        if not (
+            isinstance(changes, Collection) and all(isinstance(each, Integral) and int(each) >= 0 for each in changes)
+        ):
+            raise BadInput(f"The job's `shape_changes` are {changes!r}. List numbers of batches, such as [1000, 5000].")
+        object.__setattr__(self, "shape_changes", tuple(sorted({int(each) for each in changes} - {0})))
+
+    def with_shapes_of(self, number: int) -> "Job":
+        """Returns the job as it is compiled for the batches from this one on, which is 0 or among `shape_changes`."""
+        if not number:
+            return self
+        with user_code(f"calling batch({number})"):
+            batch = self.batch(number)
+        return replace(self.for_shapes(number) if self.for_shapes else self, batch_shapes=batch)
 
     def function(self, name: str) -> Callable[..., Any]:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
@@ -128,6 +147,10 @@ def require_evaluations(given: Any) -> None:
     for name in given:
         if not (isinstance(name, str) and name and "/" not in name):
             raise BadInput(f'The job has an evaluation named {name!r}. Use a word with no slash, such as "valid".')
+
+
+def _has_items(value: Any) -> bool:
+    return not isinstance(value, Collection) or len(value) > 0
 
 
 def _is_pair(rule: Any) -> bool:

@@ -86,11 +86,11 @@ class Subject:
     def scratch_run(self, observe: Observer, **fields: Any) -> Iterator["ScratchRun"]:
         """Trains with these fields of `Training`, and yields the finished run. A temporary one is then deleted."""
         options = {**fields.get("compiler_options", {}), **self.choices.get("compiler_options", {})}
-        fields |= {**self.choices, "compiler_options": options, "on_nan": "continue", "commit_every": NEVER}
+        fields |= {**self.choices, "compiler_options": options}
         events: list[Event] = []
         with contextlib.ExitStack() as stack:
             run_dir = self.scratch_dir or stack.enter_context(tempfile.TemporaryDirectory(prefix="meshcut-"))
-            training = Training(self.job, run_dir=run_dir, **fields)
+            training = Training(self.job, run_dir=run_dir, on_nan="continue", commit_every=NEVER, audit=0, **fields)
             self._check_scratch_dir(training)
             result = train(training, dataclasses.replace(self.cluster, rehearsal=True), [events.append, observe])
             if result.stopped_by and not any(event["event"] == "inspected" for event in events):
