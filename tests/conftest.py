@@ -10,6 +10,7 @@ VIRTUAL_DEVICES = 24
 IN_REAL_TIME = (
     "tests/backends/transport/",
     "tests/checkpoint/",
+    "tests/deploy/",
     "tests/known_issues/",
     "tests/rpc/",
     "tests/runtime/",

@@ -10,7 +10,7 @@ import pytest
 import meshcut
 from meshcut import storage
 from meshcut.checkpoint.replication.sites import default_failure_domain
-from meshcut.deploy.slurm.node import _with_own_domain
+from meshcut.deploy.roles import with_own_domain
 from meshcut.errors import BadInput
 from tests.checkpoint.support import meshcut as command
 from tests.runtime.commands import JOB
@@ -45,7 +45,7 @@ def test_a_path_with_a_colon_is_no_url(path):
         (*TRAIN, "--run-dir", "hdfs://lab/run"),
         (*TRAIN, "--run-dir", "run", "--tensorboard", "gs://lab/board"),
         (*AGENT, "--run-dir", "hdfs://lab/run"),
-        ("submit", JOB, "--run-dir", "s3://lab/run"),
+        ("submit", JOB, "--run-dir", "hdfs://lab/run"),
         ("export", "run", "https://lab/weights"),
         ("status", "file:///run"),
         (*TRAIN, "--run-dir", "run", "--secret-file", "s3://lab/secret"),
@@ -89,4 +89,4 @@ def test_the_default_domain_is_the_host_only_on_a_local_disk(monkeypatch):
 def test_under_slurm_each_node_expands_its_domain(monkeypatch):
     monkeypatch.setenv("SLURM_TOPOLOGY_ADDR", "core.rack 7.node3")
     flags = ["--failure-domain", "${SLURM_TOPOLOGY_ADDR%.*}", "--machine", "$n"]
-    assert _with_own_domain(flags) == ["--failure-domain", "core.rack 7", "--machine", "$n"]
+    assert with_own_domain(flags) == ["--failure-domain", "core.rack 7", "--machine", "$n"]

@@ -9,6 +9,9 @@ the directory's owner has chosen who may write, which is how a colleague's home 
 
 The job's folder, the secret, the run directory, etcd's directory, the compile cache and the files that a command is
 given to read are all held to this.
+
+A pod's volumes are the exception. Kubernetes opens them to every user because it does not know which one the container
+runs as, and who may mount them is decided by the cluster, not by their modes.
 """
 
 import contextlib
@@ -21,12 +24,15 @@ import stat
 from pathlib import Path
 
 from meshcut.errors import BadInput
+from meshcut.storage import Medium, medium_of
 
 # It opens colleagues' files in public directories, and has no gain to measure. It is empty by default because their
 # owner could run code as the user. Name only those who may (journal/bugs/run_adopts_a_strangers_directory.md).
 TRUSTED_VARIABLE = "MESHCUT_TRUSTED_USERS"
 """Names those whose files are as good as the user's own, as in "alice,@lab". "*" is for a disk that has no modes."""
 
+_POD_VARIABLE = "KUBERNETES_SERVICE_HOST"
+"""A kubelet sets this in every container."""
 _MOST_LINKS = 40
 _UNMAPPED_UID = 65534
 """The owner that NFS and user namespaces show for everyone whom they cannot name."""
@@ -89,6 +95,11 @@ def may_write_to(directory: Path, uid: int) -> bool:
         if found.st_mode & stat.S_IWGRP and found.st_gid in os.getgrouplist(user.pw_name, user.pw_gid):
             return True
     return is_trusted(uid)
+
+
+def is_pods_secret(path: str | Path) -> bool:
+    """Returns whether a file is in one of this pod's secret volumes, which are in memory and mounted read-only."""
+    return _POD_VARIABLE in os.environ and medium_of(path) is Medium.MEMORY and _is_read_only(path)
 
 
 def refuse_if_exposed(path: str | Path, may_be_missing: bool = False) -> None:
@@ -185,6 +196,8 @@ def _follow(path: str | Path, most_missing: float) -> Path:
 def _is_public(path: Path) -> bool:
     """Returns whether users who do not trust each other can write to it. A group's sticky bit says that they do not."""
     mode = path.stat().st_mode
+    if mode & stat.S_IWOTH and _is_pods_volume(path) and (not mode & stat.S_ISVTX or _is_read_only(path)):
+        return False
     if mode & stat.S_ISVTX and mode & stat.S_IWGRP:
         may_enter = stat.S_IXGRP | stat.S_IXOTH
     elif mode & stat.S_IWOTH:
@@ -192,6 +205,17 @@ def _is_public(path: Path) -> bool:
     else:
         return False
     return all(parent.stat().st_mode & may_enter for parent in path.parents)
+
+
+def _is_pods_volume(path: Path) -> bool:
+    if _POD_VARIABLE not in os.environ:
+        return False
+    mount_points = (line.split(b" ")[4] for line in Path("/proc/self/mountinfo").read_bytes().splitlines())
+    return os.fsencode(path).replace(b" ", rb"\040") in mount_points
+
+
+def _is_read_only(path: str | Path) -> bool:
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY)
 
 
 def _trusted_names() -> list[str]:

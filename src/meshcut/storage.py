@@ -16,7 +16,8 @@ from meshcut.errors import BadInput
 # could then take every commit. Turn it on only for a run that may be lost (journal/failure-domains.md).
 REHEARSAL_VARIABLE = "MESHCUT_REHEARSAL"
 HOW_TO_REHEARSE = f"give --rehearsal, or set {REHEARSAL_VARIABLE}=1"
-BUCKET_SCHEMES = ("s3", "gs", "az")
+STORE_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
+"""The scheme of each kind of bucket, and the prefix of the variables that configure its client."""
 
 _URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
 """One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""
@@ -67,7 +68,7 @@ def bucket_url(path: str | os.PathLike[str]) -> str | None:
     if re.search(r"^/*[^/]*(@|:.*@)|\?.*(sig|token|key|credential)\w*=", rest, re.IGNORECASE):
         raise BadInput(f"That {scheme}:// URL holds credentials. Give them in the store's usual variables instead.")
     url = f"{scheme.lower()}://{'/'.join(names)}"
-    if scheme.lower() not in BUCKET_SCHEMES:
+    if scheme.lower() not in STORE_VARIABLES:
         raise BadInput(
             f"{url} is a URL, and Meshcut knows only s3://, gs:// and az://. For a local folder of that name, give "
             "its absolute path."

@@ -31,7 +31,7 @@ from meshcut.runtime.config import (
 )
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
-from meshcut.runtime.os.supervisor import Done, Signals, Supervised, supervise
+from meshcut.runtime.os.supervisor import Done, Signals, StopRequest, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, StandingBy, Status, Timing
@@ -104,7 +104,7 @@ def test_the_agent_of_a_command_that_may_yet_be_refused_works_only_for_the_same_
 
         server = await rpc.listen(rpc.Address(), secret, Hello | Status, lead)
         service = AgentService(AgentSetup((server.address,), secret, "here", 1, str(run_dir), request="same"))
-        running = asyncio.create_task(service.run(asyncio.Event()))
+        running = asyncio.create_task(service.run(StopRequest()))
         try:
             assert await asyncio.wait_for(joined, 120) == [False, False, False]
         finally:
@@ -140,7 +140,7 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
         service = AgentService(
             AgentSetup(tuple(server.address for server in servers), secret, "here", 1, str(tmp_path))
         )
-        running = asyncio.create_task(service.run(asyncio.Event()))
+        running = asyncio.create_task(service.run(StopRequest()))
         try:
             await asyncio.wait_for(asked[1].wait(), 30)
         finally:
@@ -347,7 +347,7 @@ def test_an_inherited_commit_is_not_dated_after_a_successors_later_one(tmp_path)
         with open_listener(rpc.Address()) as listener:
             service = CoordinatorService(setup, listener)
             service.perform = sleep_before_reporting
-            await asyncio.wait_for(service.run(asyncio.Event()), 60)
+            await asyncio.wait_for(service.run(StopRequest()), 60)
             await service.close()
 
     here.mkdir()

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PACKAGES = {
@@ -32,8 +33,14 @@ PACKAGES = {
 }
 """The Debian package that provides each program which a test runs."""
 
-CONDA_PACKAGES = {"minio": "minio-server"}
-"""The same for the programs that Debian lacks. They come from conda-forge, and go into `CONDA_PREFIX`."""
+CONDA_PACKAGES = {
+    "kube-apiserver": "kubernetes-server",
+    "kubectl": "kubernetes-client",
+    "minio": "minio-server",
+    "sshd": "openssh",
+}
+"""The same for the programs that Debian lacks, or would open to the network. They come from conda-forge, and go into
+`CONDA_PREFIX`."""
 CONDA_PREFIX = Path(__file__).parents[2] / ".venv" / "servers"
 
 SERVICES = {"etcd-server": "etcd", "munge": "munge", "slurmctld": "slurmctld", "slurmd": "slurmd"}
@@ -144,7 +151,7 @@ def usable_cores_and_memory(cgroups: Path = Path("/sys/fs/cgroup")) -> tuple[int
 
 if __name__ == "__main__":
     if sys.argv[1:] == ["install"]:
-        install()
-        install_from_conda()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda work: work(), (install, install_from_conda)))
     else:
         print(*jobs(*usable_cores_and_memory()))

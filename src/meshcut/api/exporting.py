@@ -1,5 +1,6 @@
 """`meshcut.export` writes out a committed step, as the command of the same name does."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -8,6 +9,7 @@ from meshcut.checkpoint.formats.export import export_destination, export_safeten
 from meshcut.checkpoint.formats.huggingface import export_huggingface, read_model_folder
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
+from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import BadInput
 from meshcut.model_folder import ModelFolder
 from meshcut.storage import bucket_url
@@ -50,7 +52,10 @@ def export(
     if dtype and dtype not in FLOAT_DTYPES:
         raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
     destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
-    with checkpoint.read_saved(run_dir, step, **access) as reader:
+    with contextlib.ExitStack() as stack:
+        if hosted := None if access.get("servers") else HostedRun.find(run_dir):
+            access = stack.enter_context(hosted.reached())
+        reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **access))
         if huggingface:
             folder = read_model_folder(checkpoint.find_storage(run_dir, access.get("etcd")))
             destination.huggingface(reader, folder, dtype)

@@ -9,6 +9,7 @@ import typer
 
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import JsonOption
+from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import MeshcutError
 from meshcut.report.status import RunStatus, run_status
 from meshcut.sharding import Mesh
@@ -26,7 +27,10 @@ def status(
     etcd_tls: EtcdTls = None,
 ) -> None:
     """Show a run's step, last commit, goodput, failures and slowest worker."""
-    found = run_status(run_dir, etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
+    if hosted := None if etcd else HostedRun.find(run_dir):
+        found = msgspec.json.decode(hosted.status(), type=RunStatus)
+    else:
+        found = run_status(run_dir, etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
     if as_json:
         print(msgspec.json.encode(found).decode())
     else:

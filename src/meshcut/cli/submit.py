@@ -1,188 +1,236 @@
-"""The `meshcut submit` command, which checks that a job can run and then queues it with Slurm."""
+"""The `meshcut submit` command, which checks that a job can run, and starts it under Slurm, SSH or Kubernetes."""
 
-import dataclasses
 import json
-import shutil
+import os
 import subprocess
 import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from meshcut import rpc
 from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import default_etcd_name
-from meshcut.cli import options as flags
-from meshcut.deploy.slurm import commands as slurm
-from meshcut.deploy.slurm.allocation import SubmittedRun
-from meshcut.deploy.slurm.holders import Holders, describe_wait
-from meshcut.deploy.slurm.watcher import Watcher
-from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
+from meshcut.cli import options
+from meshcut.cli.flag_groups import with_flag_group
+from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, make_run_directory, say
+from meshcut.deploy.slurm import queueing
+from meshcut.deploy.slurm.commands import batch_script
+from meshcut.deploy.ssh import launch
+from meshcut.deploy.ssh.hosts import parse_hosts
+from meshcut.deploy.variables import forwarded
+from meshcut.errors import BadInput, DoesNotFit
 from meshcut.hardware import find_target
-from meshcut.permissions import is_open_to_strangers, make_own_directory, no_follow
+from meshcut.rpc import Secret
+from meshcut.runtime.launch.result import TrainResult, describe_result
+from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
+from meshcut.storage import locate
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
 CPUS_PER_GPU = 4
 """The cores for a GPU's worker, which compiles its program and saves its snapshots."""
 
-_SET_BY_SLURM = "Slurm decides where the job runs. Leave it out."
+_SLURM, _SSH, _KUBERNETES = "Slurm", "SSH", "Kubernetes"
+_SET_BY_LAUNCHER = "{launcher} decides where the job runs. Leave it out."
 _REFUSED = {
-    **dict.fromkeys(("--listen", "--coordinators", "--workers", "--machine", "--host"), _SET_BY_SLURM),
-    "--drain-wait": "No node joins an allocation, so there is none to wait for. Leave it out.",
+    **dict.fromkeys(("--listen", "--coordinators", "--workers", "--machine", "--host"), _SET_BY_LAUNCHER),
+    "--drain-wait": "No new machine joins a submitted job, so there is none to wait for. Leave it out.",
+    "--on-sigterm": "It sets that as {launcher} needs it. Leave it out.",
     "--from-step": "A requeued job would go back again. Go back first: meshcut train ... --from-step N --steps N",
+}
+_ONLY_FOR = {
+    "sbatch": [_SLURM],
+    "cpus_per_worker": [_SLURM, _KUBERNETES],
+    **{name: [_SSH] for name in ("hosts", "ssh", "python")},
+    **{name: [_SSH, _KUBERNETES] for name in ("env", "own_credentials")},
+    **{name: [_KUBERNETES] for name in ("image", "namespace", "volume", "patch")},
 }
 
 
-def submit(
-    arguments: Annotated[list[str], typer.Argument(metavar="JOB ...", help="Everything that `meshcut train` takes.")],
-    run_dir: Annotated[Path, typer.Option(metavar="DIR", help="For commits, events, the script and its output.")],
-    workers_per_machine: Annotated[int, typer.Option(min=1)] = 8,
-    spares: Annotated[int | None, typer.Option(min=0, help="Idle machines. By default one for every 32.")] = None,
-    cpus_per_worker: Annotated[int | None, typer.Option(min=1, help="By default 1, or 4 for a GPU.")] = None,
-    warning: Annotated[int, typer.Option(min=1, metavar="SECONDS", help="Commit this long before a time limit.")] = 120,
-    sbatch: Annotated[
-        list[str] | None, typer.Option(metavar="OPTION", help="One more line, such as --sbatch=--partition=cpu.")
-    ] = None,
-    secret_file: Annotated[Path | None, typer.Option(help="Made if it is missing. By default DIR/secret.")] = None,
+def _option(panel: str, help: str, *names: str, **more: Any) -> Any:
+    return typer.Option(*names, help=help, rich_help_panel=panel, **more)
+
+
+@dataclass
+class SubmitFlags:
+    """The flags of `meshcut submit`."""
+
+    arguments: Annotated[list[str], typer.Argument(metavar="JOB ...", help="Everything that `meshcut train` takes.")]
+    run_dir: Annotated[str, typer.Option(metavar="DIR", help="A directory or URL, for commits and events.")]
+    workers_per_machine: Annotated[int, typer.Option(min=1)] = 8
+    spares: Annotated[int | None, typer.Option(min=0, help="Idle machines. By default one for every 32.")] = None
+    cpus_per_worker: Annotated[int | None, typer.Option(min=1, help="By default 1, or 4 for a GPU.")] = None
+    warning: Annotated[int, typer.Option(min=1, metavar="SECONDS", help="The time to commit before a stop.")] = 120
+    secret_file: Annotated[Path | None, typer.Option(help="Made if it is missing. By default the run's own.")] = None
     failure_domain: Annotated[
-        str | None, typer.Option(metavar="WORD", help="With --etcd. Each node's shell expands it: '$(cat /etc/rack)'.")
-    ] = None,
-    engine: flags.EngineOption = None,
-    target: Annotated[str, typer.Option(metavar="NAME|FILE", help="The hardware, as for `meshcut train`.")] = "cpu",
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Print the batch script, and submit nothing.")] = False,
-    as_json: flags.JsonOption = False,
-) -> None:
-    """Check that a job fits, and queue it with Slurm. It resumes by itself after preemption or a time limit."""
-    given = {argument.partition("=")[0] for argument in arguments}
-    if refused := sorted(given & _REFUSED.keys()):
-        raise BadInput(f"`meshcut submit` does not take {refused[0]}. {_REFUSED[refused[0]]}")
-    if "--etcd" in given and secret_file is None:
-        raise BadInput("With --etcd, machines do not share DIR. Name a --secret-file that all of them can read.")
-    names_output = any(option.startswith(("--output", "-o")) for option in sbatch or ())
-    if "--etcd" in given and not names_output and is_open_to_strangers(Path.cwd()):
-        raise BadInput(
-            f"With --etcd, Slurm writes its output in {Path.cwd()}, where another user could put a link to any file of "
-            "yours. Submit from a directory of your own, or name a file in one with --sbatch=--output=FILE."
-        )
-    run_dir = run_dir.absolute()
-    if not dry_run:
-        _refuse_if_queued(run_dir)
-    arguments = [*arguments, "--workers-per-machine", str(workers_per_machine)]
-    if target != "cpu":
-        arguments += ["--target", target]
-    engine = engine_of({"engine": engine, "target": target})
-    uses_gpus = find_target(target).platform == "cuda" and "--stand-in" not in given
-    if "--etcd" in given and "--etcd-name" not in given:  # DIR has one path on all nodes, so that can name the run.
-        arguments += ["--etcd-name", default_etcd_name(run_dir)]
-    access = ["--secret-file", str(secret_file)] if "--etcd" in given else []  # The dry run reads the log.
-    plan = _plan([*arguments, *access, "--run-dir", str(run_dir), "--engine", engine])
-    workers = Mesh.of(plan["mesh"]).size
-    secret_file = (secret_file or run_dir / "secret").absolute()
-    run = SubmittedRun.of(arguments, run_dir, secret_file)
-    request = slurm.Request(
-        run_dir=run_dir,
-        train_arguments=arguments,
-        engine=engine,
-        workers=workers,
-        workers_per_machine=min(workers_per_machine, workers),
-        process_bytes=plan["process_bytes"],
-        secret_file=secret_file,
-        spares=spares,
-        cpus_per_worker=cpus_per_worker or (CPUS_PER_GPU if uses_gpus else 1),
-        uses_gpus=uses_gpus,
-        warning_s=warning,
-        has_shared_directory="--etcd" not in given,
-        copies=run.copies(),
-        failure_domain=failure_domain,
-        sbatch_options=sbatch or (),
-    )
-    _check_size(request)
-    if run.etcd and shutil.which("sinfo"):
-        request = _with_holders(request, run, dry_run)
-    script = slurm.batch_script(request)
-    if dry_run:
-        print(script, end="")
+        str | None,
+        typer.Option(metavar="WORD", help="Each machine's shell expands it: '$(cat /etc/rack)'. Or a nodes' label."),
+    ] = None
+    engine: options.EngineOption = None
+    target: Annotated[str, typer.Option(metavar="NAME|FILE", help="The hardware, as for `meshcut train`.")] = "cpu"
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Print what would be submitted, and stop.")] = False
+    as_json: options.JsonOption = False
+    sbatch: Annotated[
+        list[str] | None, _option(_SLURM, "One more line, such as --sbatch=--partition=cpu.", metavar="OPTION")
+    ] = None
+    hosts: Annotated[str | None, _option(_SSH, "Run on these, and wait for the end.", metavar="A,B,C|@FILE")] = None
+    ssh: Annotated[str | None, _option(_SSH, "In place of `ssh`, such as 'ssh -i KEY'.", metavar="COMMAND")] = None
+    python: Annotated[str | None, _option(_SSH, "The hosts' Python. By default this path.", metavar="PATH")] = None
+    kubernetes: Annotated[bool, _option(_KUBERNETES, "Create a Job, with kubectl.", "--kubernetes")] = False
+    image: Annotated[str | None, _option(_KUBERNETES, "The image that has Meshcut and the job.")] = None
+    namespace: Annotated[str | None, _option(_KUBERNETES, "By default that of kubectl's context.")] = None
+    volume: Annotated[
+        list[str] | None, _option(_KUBERNETES, "Mount a claim, or the nodes' directory.", metavar="[CLAIM:]PATH")
+    ] = None
+    patch: Annotated[Path | None, _option(_KUBERNETES, "A strategic merge patch for the Job.", metavar="FILE")] = None
+    env: Annotated[
+        list[str] | None, _option("SSH and Kubernetes", "Pass on this variable too, in secret.", metavar="NAME")
+    ] = None
+    # It keeps the user's keys on this machine, and has no gain to measure. It is off because machines without a role
+    # could not reach the bucket. Turn it on if they have one, or if the keys would expire (journal/launchers.md).
+    own_credentials: Annotated[
+        bool, _option("SSH and Kubernetes", "Send no keys: the machines have a role.", "--own-credentials")
+    ] = False
+
+    @property
+    def launcher(self) -> str:
+        """What starts the machines."""
+        return _KUBERNETES if self.kubernetes else _SLURM if self.hosts is None else _SSH
+
+    @property
+    def variables(self) -> dict[str, str]:
+        """The environment variables that go along to hosts or pods."""
+        return forwarded([self.run_dir, *self.arguments], self.env or (), self.own_credentials)
+
+    def has(self, flag: str) -> bool:
+        """Returns whether this flag of `meshcut train` was given."""
+        return any(argument.partition("=")[0] == flag for argument in self.arguments)
+
+    def __post_init__(self) -> None:
+        self.run_dir = locate(self.run_dir)
+        for flag in filter(self.has, _REFUSED):
+            raise BadInput(f"`meshcut submit` does not take {flag}. {_REFUSED[flag].format(launcher=self.launcher)}")
+        for name, launchers in _ONLY_FOR.items():
+            if getattr(self, name) and self.launcher not in launchers:
+                flag, others = name.replace("_", "-"), " or ".join(launchers)
+                raise BadInput(f"--{flag} is for {others}, and this job is for {self.launcher}. Leave it out.")
+
+
+@with_flag_group(SubmitFlags)
+def submit(flags: SubmitFlags) -> None:
+    """Check that a job fits, and start it on a cluster: with Slurm, on --hosts by SSH, or on --kubernetes."""
+    {_SLURM: _with_slurm, _SSH: _on_hosts, _KUBERNETES: _on_kubernetes}[flags.launcher](flags)
+
+
+def _with_slurm(flags: SubmitFlags) -> None:
+    if flags.has("--etcd"):
+        queueing.check_for_local_disks(flags.secret_file, flags.sbatch or ())
+    if not flags.dry_run:
+        queueing.refuse_if_queued(flags.run_dir)
+    run, figures = _plan(flags)
+    request = queueing.request_for(run, flags.secret_file, flags.sbatch or (), flags.dry_run)
+    if flags.dry_run:
+        print(batch_script(request), end="")
         return
-    _refuse_if_queued(run_dir)  # Planning may have taken minutes.
-    if other := run.job_elsewhere():
-        raise BadInput(f"This run's log is in use by Slurm job {other}. Cancel it, or choose another --etcd-name.")
-    if request.secret_file.exists():
-        rpc.Secret.read(request.secret_file)
-    try:
-        make_own_directory(run_dir)
-    except OSError as error:
-        raise BadInput(f"Cannot create {run_dir}: {error.strerror}. Choose another --run-dir.") from None
-    with no_refusals():
-        job = slurm.submit(_write_files(request, script))
-    Watcher(run, job, request.nodes, follows_shards=bool(run.etcd) and not request.named_nodes).start()
-    text = f"Submitted Slurm job {job}. Follow it with: meshcut status {run_dir}"
-    print(json.dumps(plan | {"job": job}) if as_json else text)
+    job = queueing.queue(request)
+    text = f"Submitted Slurm job {job}. Follow it with: meshcut status {flags.run_dir}"
+    print(json.dumps(figures | {"job": job}) if flags.as_json else text)
 
 
-def _refuse_if_queued(run_dir: Path) -> None:
-    if queued := slurm.queued_jobs(run_dir):
-        raise BadInput(f"{run_dir} is in use by Slurm job {queued[0]}. Cancel it, or choose another --run-dir.")
+def _on_hosts(flags: SubmitFlags) -> None:
+    hosts = parse_hosts(flags.hosts or "", flags.ssh or "ssh", flags.python or sys.executable)
+    variables = flags.variables | {name: os.environ[name] for name in ["PYTHONPATH"] if name in os.environ}
+    if flags.has("--etcd") and flags.secret_file is None:
+        raise BadInput("With --etcd, name the run's --secret-file. Or leave it out, and the hosts run their own etcd.")
+    if flags.dry_run:
+        print(launch.describe(_plan(flags)[0], hosts, variables))
+        return
+    has_domains = flags.failure_domain is not None
+    hosted = launch.Launch(
+        hosts, flags.run_dir, flags.arguments, variables, flags.secret_file, has_domains, flags.warning
+    )
+    end = hosted.run(lambda more, in_trial: _plan(flags, more, in_trial)[0])
+    if end.result:
+        result = TrainResult(**json.loads(end.result))
+        print(end.result if flags.as_json else describe_result(result, flags.run_dir, None))
+    raise typer.Exit(end.exit_code or 0)
 
 
-def _check_size(request: slurm.Request) -> None:
-    """Refuses a job that would hold its nodes and never run a step."""
-    if request.copies > 1 and request.failure_domain is not None and not set("$`") & set(request.failure_domain):
-        raise BadInput(
-            f"--failure-domain {request.failure_domain} would put every node in one domain, and the copies need "
-            f"{request.copies}. Give a word that each node's shell expands, in single quotes: '$(cat /etc/rack)'."
-        )
-    if request.copies > request.workers:
-        raise BadInput(
-            f"Only machines with workers keep shards, and the mesh has {request.workers}, too few for "
-            f"{request.copies} copies. Give --copies {request.workers}."
-        )
-    if request.nodes < request.machines:
-        raise BadInput(f"The job needs {request.machines} nodes, and --nodes is {request.nodes}. Leave that out.")
+def _on_kubernetes(flags: SubmitFlags) -> None:
+    from meshcut.deploy.kubernetes import kubectl, manifests
+
+    if not flags.image:
+        raise BadInput("--kubernetes needs an --image that has Meshcut and the job. docs/kubernetes.md builds one.")
+    if flags.has("--etcd"):
+        raise BadInput("A pod's own disk goes with it, so --etcd cannot keep the run. Use a bucket, or a --volume.")
+    options.read_file(flags.patch, "--patch")
+    volumes = [manifests.Volume.parse(text) for text in flags.volume or ()]
+    # A variable that names one of this machine's files would lead nowhere in a pod.
+    named = flags.env or ()
+    variables = {name: value for name, value in flags.variables.items() if name in named or not value.startswith("/")}
+    run, figures = _plan(flags)
+    workload = manifests.Workload(run, flags.image, volumes, variables, flags.namespace)
+    job = kubectl.job_of(workload, flags.patch)
+    if workload.uses_nodes_directory:
+        say(f"no --volume holds {run.run_dir}, so this machine and every node must have it on a shared file system.")
+    if flags.dry_run:
+        print(kubectl.describe(workload, job), end="")
+        return
+    options.exit_by_exception_on_signals()
+    secret = Secret.read_or_create(flags.secret_file) if flags.secret_file else Secret.generate()
+    kubectl.clear_ended_job(workload)
+    if workload.uses_nodes_directory:
+        make_run_directory(flags.run_dir)
+    kubectl.submit(workload, job, secret)
+    text = (
+        f"Created the Job {workload.name}, with {workload.pods} pods. Follow it with: meshcut status {run.run_dir}\n"
+        f"To commit and stop: kubectl delete job {workload.name}{f' -n {flags.namespace}' * bool(flags.namespace)}"
+    )
+    print(json.dumps(figures | {"job": workload.name}) if flags.as_json else text)
 
 
-def _with_holders(request: slurm.Request, run: SubmittedRun, dry_run: bool) -> slurm.Request:
-    """Adds the nodes whose disks hold the latest commit, or refuses a job that could never have its copies."""
-    try:
-        cluster = slurm.cluster_nodes()
-    except MeshcutError as error:
-        if not dry_run:
-            raise
-        print(f"{error}\nSo this script does not name any nodes that hold the run's shards.", file=sys.stderr)
-        return request
-    if len(cluster) < request.machines:
-        raise BadInput(
-            f"The job needs {request.machines} nodes, to run its mesh with {request.copies} copies of each shard, and "
-            f"the cluster has {len(cluster)}. Lower --copies, or raise --workers-per-machine."
-        )
-    if request.named_nodes:
-        return request
-    holders = Holders(run.open_log(), cluster).choose(request.nodes)
-    if holders:
-        print(describe_wait(holders, cluster), file=sys.stderr)
-    return dataclasses.replace(request, holders=holders)
+def _plan(
+    flags: SubmitFlags, more: Sequence[str] = (), in_trial: Sequence[str] = ()
+) -> tuple[Submission, dict[str, Any]]:
+    """Returns the run and its plan's figures, from a trial that refuses here whatever the machines would refuse later.
 
-
-def _plan(train_arguments: list[str]) -> dict[str, Any]:
-    """Returns the plan's figures from `train --dry-run`, which refuses here whatever the nodes would refuse later."""
-    command = [*slurm.MESHCUT, "train", *train_arguments, "--dry-run", "--json"]
-    answer = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    The machines' commands get `more` arguments, and the trial gets those `in_trial`.
+    """
+    arguments = [*flags.arguments, "--workers-per-machine", str(flags.workers_per_machine)]
+    if flags.target != "cpu":
+        arguments += ["--target", flags.target]
+    if flags.has("--etcd") and not flags.has("--etcd-name"):  # DIR has one path everywhere, so that can name the run.
+        arguments += ["--etcd-name", default_etcd_name(flags.run_dir)]
+    if flags.launcher != _SLURM:
+        arguments += HAND_OVER
+    engine = engine_of({"engine": flags.engine, "target": flags.target})
+    uses_gpus = find_target(flags.target).platform == "cuda" and not flags.has("--stand-in")
+    access = ["--secret-file", str(flags.secret_file)] if flags.has("--etcd") else []  # The trial reads the log.
+    trial = [*arguments, *access, "--run-dir", flags.run_dir, "--engine", engine, *in_trial, "--dry-run", "--json"]
+    answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True)
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")
     if answer.returncode:
         raise typer.Exit(answer.returncode)
-    return json.loads(answer.stdout.splitlines()[-1])
-
-
-def _write_files(request: slurm.Request, text: str) -> Path:
-    """Writes the secret and the batch script, and returns the script's path."""
-    script = request.run_dir / slurm.SCRIPT_NAME
-    try:
-        rpc.Secret.read_or_create(request.secret_file)
-        with open(script, "w", opener=no_follow) as file:
-            file.write(text)
-    except OSError as error:
-        raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None
-    return script
+    figures = json.loads(answer.stdout.splitlines()[-1])
+    workers, arguments = Mesh.of(figures["mesh"]).size, [*arguments, *more]
+    copies = int(flag_value(arguments, "--copies") or Policy().copies) if flag_value(arguments, "--etcd") else 1
+    run = Submission(
+        flags.run_dir,
+        arguments,
+        engine,
+        workers,
+        min(flags.workers_per_machine, workers),
+        figures["process_bytes"],
+        spares=flags.spares,
+        cpus_per_worker=flags.cpus_per_worker or (CPUS_PER_GPU if uses_gpus else 1),
+        uses_gpus=uses_gpus,
+        warning_s=flags.warning,
+        copies=copies,
+        failure_domain=flags.failure_domain,
+    )
+    return run, figures

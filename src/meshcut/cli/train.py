@@ -26,7 +26,7 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
 from meshcut.runtime.launch.request import CHANGES
-from meshcut.runtime.launch.result import advise_after_going_back
+from meshcut.runtime.launch.result import describe_result
 from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
@@ -102,6 +102,9 @@ def train(
     ports: machines.Ports = None,
     failure_domain: machines.FailureDomain = None,
     drain_wait: machines.DrainWait = Timing().drain_s,
+    on_sigterm: Annotated[
+        str, _cluster("Whether SIGTERM ends the whole run, or leaves it to a standby.", metavar="stop|hand-over")
+    ] = "stop",
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",
     etcd_tls: disks.EtcdTls = None,
@@ -148,6 +151,7 @@ def train(
         ports=parse_ports(ports),
         failure_domain=failure_domain,
         drain_wait_s=drain_wait,
+        on_sigterm=on_sigterm,
         etcd=log_in_etcd,
         has_default_etcd_name=bool(etcd) and not etcd_name,
         copies=_if_given(copies),
@@ -160,7 +164,9 @@ def train(
     with Monitor(run, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
-    print(json.dumps(dataclasses.asdict(result)) if as_json else _summary(result, run_dir, from_step), flush=True)
+    print(
+        json.dumps(dataclasses.asdict(result)) if as_json else describe_result(result, run_dir, from_step), flush=True
+    )
     if result.stopped_by:
         raise typer.Exit(128 + result.stopped_by)
 
@@ -195,14 +201,3 @@ def _step_range(text: str | None) -> tuple[int, int] | None:
     if not (first.isdecimal() and last.isdecimal() and int(first) <= int(last)):
         raise BadInput(f"--trace-steps {text} is not a range of steps. Write it as FIRST-LAST, such as 100-104.")
     return int(first), int(last)
-
-
-def _summary(result: runtime.TrainResult, run_dir: str, from_step: int | None) -> str:
-    if result.committed_step is None:
-        return "Stopped before any step was committed."
-    digest = f", with digest {result.state_digest}" if result.state_digest else ""
-    text = f"Step {result.committed_step} is committed in {run_dir}{digest}."
-    if not result.stopped_by:
-        return text
-    text = f"Stopped. {text} Run the same command again to resume."
-    return text if from_step is None or result.first_step_s is None else advise_after_going_back(text)

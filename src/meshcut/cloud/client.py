@@ -16,13 +16,13 @@ from obstore import exceptions
 from obstore.store import ObjectStore, from_url
 
 from meshcut.errors import BadInput
+from meshcut.storage import STORE_VARIABLES
 
 THREADS = 4
 """How many threads carry a process's requests. By default obstore would start one for each core, in every worker."""
 RETRIES = 10
 """How often obstore itself repeats a request, which spares an upload a new start after a brief fault."""
 
-_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
 _ADVICE = {
     "s3": "AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
     "gs": "GOOGLE_APPLICATION_CREDENTIALS",
@@ -61,7 +61,7 @@ def advice(url: str) -> str:
 
 def client(root: str, timeout_s: float) -> ObjectStore:
     """Returns this process's client for a bucket such as "s3://lab", which gives up on a request after this silence."""
-    prefix = _VARIABLES[root.partition(":")[0]]
+    prefix = STORE_VARIABLES[root.partition(":")[0]]
     return _client(root, timeout_s, RETRIES, tuple(each for each in os.environ.items() if each[0].startswith(prefix)))
 
 

@@ -54,7 +54,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
         run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
-    was_submitted = Path(run_dir, slurm.SCRIPT_NAME).exists()
+    was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     committed = commits[-1].step if commits else None
@@ -64,7 +64,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
     return RunStatus(
         live=live,
-        slurm_jobs=_slurm_jobs(Path(run_dir)) if was_submitted else [],
+        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
@@ -87,7 +87,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     )
 
 
-def _slurm_jobs(run_dir: Path) -> list[str]:
+def _slurm_jobs(run_dir: str | Path) -> list[str]:
     try:
         return slurm.queued_jobs(run_dir, timeout_s=5)
     except MeshcutError:

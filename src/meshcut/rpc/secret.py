@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.permissions import refuse_if_exposed
+from meshcut.permissions import is_pods_secret, refuse_if_exposed
 
 MIN_SECRET_BYTES = 32
 """A password is too weak, because anyone who connects sees the certificate and can test guesses against it."""
@@ -49,7 +49,7 @@ class Secret(msgspec.Struct, frozen=True):
             raise BadInput(
                 f"Cannot read the secret file {path}: {error.strerror}. Copy the job's secret file to this machine."
             ) from None
-        if mode & 0o077:
+        if mode & 0o077 and not is_pods_secret(path):
             raise BadInput(f"Other users have access to the secret file {path}. Run: chmod 600 {path}")
         refuse_if_exposed(path)
         if len(key) < MIN_SECRET_BYTES:

@@ -1,5 +1,6 @@
 """Runs a job under Slurm, for `meshcut submit`. Start reading at `commands.py`.
 
+queueing      makes the checks that only Slurm needs, and queues the job
 commands      writes a run's batch script, and talks to Slurm's commands
 job, node     are what that script runs, and what that runs on each node
 watcher       watches a submitted job from outside, for what none of its own processes is there to do

@@ -30,10 +30,12 @@ from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.storages.directories import etcd_log
+from meshcut.deploy.roles import say
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.storage import bucket_url
 
 MOST_WASTED = 5
 """A job ends once this many allocations in a row have committed nothing."""
@@ -51,7 +53,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
     given_copies: int | None
 
     @staticmethod
-    def of(train_arguments: Sequence[str], run_dir: Path, secret_file: Path) -> "SubmittedRun":
+    def of(train_arguments: Sequence[str], run_dir: str | Path, secret_file: Path) -> "SubmittedRun":
         """Reads the arguments. Each allocation does so afresh, since the user may have edited the batch script."""
         parser = argparse.ArgumentParser(prog="meshcut train", add_help=False, allow_abbrev=False)
         parser.add_argument("--steps", type=int, required=True)
@@ -75,6 +77,11 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         """Opens the list of allocations."""
         if self.etcd:
             return etcd_log(msgspec.structs.replace(self.etcd, name=f"{self.etcd.name} under Slurm"))
+        if url := bucket_url(self.run_dir):
+            from meshcut.checkpoint.storages.bucket import BucketLog  # These need an extra.
+            from meshcut.cloud.bucket import Bucket
+
+            return BucketLog(Bucket(url) / "allocations")
         return FileLog(Path(self.run_dir, "allocations"), checkpoint.Disk())
 
     def job_elsewhere(self) -> str | None:
@@ -258,12 +265,6 @@ def address_of(node: str) -> str:
     """Returns the name or number by which other nodes reach this one."""
     found = re.search(r"NodeAddr=(\S+)", _insist(lambda: slurm.ask_slurm("scontrol", "show", "node", node)))
     return found[1] if found else node
-
-
-def say(text: str) -> None:
-    """Writes a line to the job's output. A full disk or a lost first node must not end the process."""
-    with contextlib.suppress(OSError):
-        print(f"meshcut: {text}", file=sys.stderr, flush=True)
 
 
 def _read(records: EntryStore, index: int) -> _Record | None:

@@ -4,8 +4,6 @@ Slurm only queues and places the run. Detecting faults and recovering stay with 
 where Slurm takes minutes. The script only runs job.py, which starts Meshcut on every node.
 """
 
-import hashlib
-import math
 import os
 import re
 import secrets
@@ -14,20 +12,16 @@ import signal
 import subprocess
 import sys
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from meshcut.deploy.roles import Submission, job_name
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import may_write_to
 from meshcut.rpc.trust import TRUST_VARIABLE, trusts_network
-from meshcut.storage import REHEARSAL_VARIABLE, is_rehearsal
+from meshcut.storage import REHEARSAL_VARIABLE, bucket_url, is_rehearsal
 
-NODE_OVERHEAD_BYTES = 4 << 30
-"""The memory to ask for beyond the workers': for the agent, the batch loader, a coordinator and the compiler."""
-MACHINES_PER_SPARE = 32
-MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
-"""The command line that runs this installation of Meshcut."""
 SCRIPT_NAME = "job.sbatch"
 WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
 """The script sets this when it runs job.py a second time, only to send the job back to the queue."""
@@ -41,46 +35,16 @@ _UP_STATE = re.compile(r"(idle|mixed|allocated|completing|planned|reserved|maint
 
 
 @dataclass(frozen=True)
-class Request:
+class Request(Submission):
     """Everything that goes into a batch script."""
 
-    run_dir: Path
-    train_arguments: Sequence[str]
-    """The arguments of `meshcut train`, without those that say where it runs."""
-    engine: str
-    workers: int
-    workers_per_machine: int
-    process_bytes: int
-    """The plan's bound on one worker's resident memory."""
     secret_file: Path
-    spares: int | None = None
-    """How many spare machines to ask for. By default it is one for every `MACHINES_PER_SPARE`, or part of that."""
-    cpus_per_worker: int = 1
-    uses_gpus: bool = False
-    """Whether each worker needs a GPU."""
-    warning_s: int = 120
-    """How long before the time limit Slurm should send SIGTERM, so that the run can commit."""
+    _: KW_ONLY
     has_shared_directory: bool = True
     """Whether all nodes see the same `run_dir`. With etcd, each may have its own."""
-    copies: int = 1
-    """How many machines must keep each shard."""
-    failure_domain: str | None = None
-    """A word that each node's shell expands to the name of its failure domain."""
     holders: Sequence[str] = ()
     """The nodes that the first allocation must include, because the latest commit is on their disks."""
     sbatch_options: Sequence[str] = ()
-
-    @property
-    def machines(self) -> int:
-        """How many machines the mesh and the copies of its shards need."""
-        return max(math.ceil(self.workers / self.workers_per_machine), self.copies)
-
-    @property
-    def spare_machines(self) -> int:
-        """How many idle machines to ask for besides."""
-        if self.spares is not None:
-            return self.spares
-        return 0 if self.workers <= self.workers_per_machine else math.ceil(self.machines / MACHINES_PER_SPARE)
 
     @property
     def nodes(self) -> int:
@@ -99,16 +63,13 @@ class Request:
         return ["", *re.findall(rf"(?:^|\s)(?:{spellings})\s*(\S+)", " ".join(self.sbatch_options))][-1]
 
 
-def job_name(run_dir: Path) -> str:
-    """Returns a job name that is unique to the run directory, so that Slurm never runs two of its jobs at once."""
-    path = run_dir.resolve()
-    name = re.sub(r"[^\w.-]", "_", path.name)
-    return f"meshcut-{name}-{hashlib.blake2b(os.fsencode(path), digest_size=3).hexdigest()}"
+def folder_of(run_dir: str | Path) -> Path:
+    """Returns where a run's script, secret and output are kept. For a bucket that is in the working directory."""
+    return Path.cwd() / job_name(run_dir) if bucket_url(run_dir) else Path(run_dir)
 
 
 def batch_script(request: Request) -> str:
     """Returns the text of the script to give to sbatch."""
-    memory_mib = (request.workers_per_machine * request.process_bytes + NODE_OVERHEAD_BYTES) >> 20
     # Slurm refuses these beside our own ways of asking for the same.
     has_memory = any(map(request.option, ("--mem-per-cpu", "--mem-per-gpu")))
     has_gpus = "gpu" in request.option("--gres") or request.option("--gpus", "-G") or request.option("--gpus-per-task")
@@ -118,9 +79,9 @@ def batch_script(request: Request) -> str:
         (f"--nodes={request.machines + request.spare_machines}", f"{request.spare_machines} of them spare"),
         *[(f"--nodelist={','.join(request.holders)}", "they hold the latest commit")] * bool(request.holders),
         ("--ntasks-per-node=1", "an agent, which starts the node's workers"),
-        (f"--cpus-per-task={request.workers_per_machine * request.cpus_per_worker}", ""),
+        (f"--cpus-per-task={request.machine_cpus}", ""),
         *[(f"--gpus-per-node={request.workers_per_machine}", "one for each worker")] * asks_for_gpus,
-        *[(f"--mem={memory_mib}M", "from the plan's bound on each worker")] * (not has_memory),
+        *[(f"--mem={request.machine_bytes >> 20}M", "from the plan's bound on each worker")] * (not has_memory),
         ("--no-kill", "a node that fails is replaced by a spare"),
         ("--requeue", "after preemption, resume from the last commit"),
         (f"--signal=TERM@{request.warning_s}", "commit before the time limit"),
@@ -162,7 +123,8 @@ def batch_script(request: Request) -> str:
 
 def _output_pattern(request: Request) -> str:
     """Returns where the job's output goes, in the notation of sbatch's --output."""
-    directory, name = (request.run_dir, "slurm.log") if request.has_shared_directory else (Path.cwd(), "slurm-%j.log")
+    folder = folder_of(request.run_dir)
+    directory, name = (folder, "slurm.log") if request.has_shared_directory else (Path.cwd(), "slurm-%j.log")
     if re.search(r"[\\\n]", str(directory)) and not request.option("--output", "-o"):
         raise BadInput(
             f"Slurm cannot write its output in {directory}, whose path has a backslash or a line break. "
@@ -189,7 +151,7 @@ def cancel_errands(job: str) -> None:
     ask_slurm("scancel", f"--user={os.getuid()}", f"--name={_ERRAND_NAME}{job}")
 
 
-def queued_jobs(run_dir: Path, timeout_s: float | None = None) -> list[str]:
+def queued_jobs(run_dir: str | Path, timeout_s: float | None = None) -> list[str]:
     """Describes the run's jobs, such as "1234 PENDING (Resources)". One that was renamed is known by its script.
 
     Any user can give a job that name, so only the jobs of those who may write to the run count. A name may also
@@ -198,14 +160,14 @@ def queued_jobs(run_dir: Path, timeout_s: float | None = None) -> list[str]:
     end = secrets.token_hex()
     row_format = f"%i %T %R{end}%U{end}%j{end}%o{end}"
     listed = ask_slurm("squeue", "--noheader", "--all", timeout_s=timeout_s, SQUEUE_FORMAT=row_format)
-    name, script = job_name(run_dir), os.path.realpath(run_dir / SCRIPT_NAME)
+    name, script = job_name(run_dir), os.path.realpath(folder_of(run_dir) / SCRIPT_NAME)
     fields = listed.split(end)
     rows = (fields[first : first + 4] for first in range(0, len(fields) - 4, 4))
     return [
         description.strip()
         for description, user, its_name, command in rows
         if its_name == name or (command.endswith(SCRIPT_NAME) and os.path.realpath(command) == script)
-        if may_write_to(run_dir, int(user))
+        if may_write_to(folder_of(run_dir), int(user))
     ]
 
 

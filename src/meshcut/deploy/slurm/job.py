@@ -27,10 +27,11 @@ from typing import TypeVar
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.deploy.roles import COORDINATORS, Report, Roles, say
 from meshcut.deploy.slurm import node as slurm_node
-from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of, say
+from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of
 from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm
-from meshcut.deploy.slurm.node import Orders, Report
+from meshcut.deploy.slurm.node import Orders
 from meshcut.errors import MeshcutError
 
 SETTLE_S = 15.0
@@ -105,6 +106,7 @@ class _Script:
         job, nodes = os.environ["SLURM_JOB_ID"], tuple(ask_slurm("scontrol", "show", "hostnames").split())
         run = SubmittedRun.of(args.train, args.run_dir, args.secret_file)
         self._allocation = Allocation(run, job, restarts_of(job), nodes, bool(run.etcd) and not args.keep_nodelist)
+        self._roles = Roles(tuple(args.train), args.run_dir, args.engine, args.workers)
         self._coordinators: list[_JobStep] = []
         self._steps: list[_JobStep] = []
 
@@ -157,10 +159,10 @@ class _Script:
         """Waits while an earlier allocation's command holds the run's lock."""
         run_dir, has_standby = self._allocation.run.run_dir, len(self._allocation.nodes) > 1
         deadline = time.monotonic() + (PREDECESSOR_PATIENCE_S if has_standby else math.inf)
-        if not checkpoint.is_live(run_dir):
+        if not (storage := checkpoint.storage_of(run_dir)).is_live():
             return
         say(f"waiting for the command that is still using {run_dir} to leave.")
-        while checkpoint.is_live(run_dir) and time.monotonic() < deadline:
+        while storage.is_live() and time.monotonic() < deadline:
             self._pause()
         self._pause(OLD_STEPS_S)
 
@@ -169,9 +171,7 @@ class _Script:
         if self._steps:
             return
         args = self._args
-        common = ["--workers", args.workers, "--engine", args.engine]
-        common += ["--run-dir", str(args.run_dir), "--secret-file", str(args.secret_file)]
-        common += ["--drain-wait", "0"]  # No node joins an allocation, and its disks stay for the next.
+        common = ["--secret-file", str(args.secret_file)]
         common += ["--failure-domain", args.failure_domain] if args.failure_domain else []
         on_node = [sys.executable, "-P", "-m", slurm_node.__name__, msgspec.json.encode(self._allocation).decode()]
         for position, node in enumerate(self._allocation.nodes):
@@ -179,7 +179,7 @@ class _Script:
 
     def _coordinator_addresses(self) -> dict[str, str]:
         """Returns the HOST:PORT of each candidate that answers. Each picks its own port, so jobs can share a node."""
-        candidates, deadline = self._steps[: slurm_node.COORDINATORS], time.monotonic() + STOP_PATIENCE_S
+        candidates, deadline = self._steps[:COORDINATORS], time.monotonic() + STOP_PATIENCE_S
         while any(one.address is None and not one.has_exited for one in candidates) and time.monotonic() < deadline:
             self._pause()
         if addresses := {step.node: address for step in candidates if (address := step.address)}:
@@ -192,9 +192,8 @@ class _Script:
         addresses = self._coordinator_addresses()
         self._pause()
         for step in self._steps:
-            address = addresses.get(step.node)
-            command = ["train", *self._args.train, "--listen", address, "--json"] if address else ["agent"]
-            step.tell(Orders([*command, "--coordinators", ",".join(addresses.values())], self._allocation.record_at))
+            command = self._roles.command(list(addresses.values()), addresses.get(step.node))
+            step.tell(Orders(command, self._allocation.record_at))
         self._coordinators = [step for step in self._steps if step.node in addresses]
 
     def _await_end(self) -> Report:
@@ -238,7 +237,7 @@ class _Script:
 def main() -> int:
     """Runs the job, and returns the batch script's exit code."""
     parser = argparse.ArgumentParser(description="Runs inside a Slurm allocation. `meshcut submit` writes the call.")
-    for flag, kind in {"--workers": str, "--run-dir": Path, "--secret-file": Path, "--engine": str}.items():
+    for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
         parser.add_argument(flag, type=kind, required=True)
     parser.add_argument("--spares", type=int, default=0)
     parser.add_argument("--failure-domain", help="a word that the shell of each node expands")

@@ -9,11 +9,9 @@ process can take the port in between.
 """
 
 import contextlib
-import json
 import os
 import queue
 import random
-import re
 import signal
 import socket
 import subprocess
@@ -25,23 +23,17 @@ from collections.abc import Sequence
 
 import msgspec
 
-from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, Superseded, address_of, say
-from meshcut.deploy.slurm.commands import MESHCUT
+from meshcut.deploy.roles import COORDINATOR_PORTS, COORDINATORS, MESHCUT, Report, find_result, say, with_own_domain
+from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, Superseded, address_of
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
-from meshcut.runtime.launch.result import TrainResult
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 from meshcut.threads import start_helper
 
 ASK_SLURM_EVERY_S = 10.0
 """The second node asks Slurm about the job this often, the third half as often, and so on, to spare the controller."""
-COORDINATORS = 2
-"""How many of the allocation's first nodes run `meshcut train`."""
-COORDINATOR_PORTS = range(20000, 32000)
-"""These are below the ephemeral ports, so a dead coordinator's is not given to another of the job's processes."""
 EXIT_PATIENCE_S = 900.0
 """A command that has finished the run gets at least this long to exit, since the job's own code may upload things."""
-_TAIL_BYTES = 1 << 26
 
 
 class Orders(msgspec.Struct, frozen=True):
@@ -50,33 +42,6 @@ class Orders(msgspec.Struct, frozen=True):
     arguments: list[str]
     """Those of `meshcut`, to which the node adds its own."""
     record_at: int | None
-
-
-class Report(msgspec.Struct, frozen=True):
-    """How a node's command ended. srun cannot tell: it exits with 0 for a lost node, and 1 for its own errors."""
-
-    exit_code: int | None = None
-    """It is None if the node has gone without a report."""
-    was_stopped: bool = False
-    result: str = ""
-    """The JSON with which `meshcut train` ended well."""
-
-    @property
-    def has_ended_well(self) -> bool:
-        """Whether it was told that the run is over, and so is no loss, however long the others take to exit."""
-        return self.exit_code == 0 and not self.was_stopped
-
-    @property
-    def is_diagnosis(self) -> bool:
-        """Whether Meshcut itself has reported a failure."""
-        return self.exit_code in (1, 2, 3) and not self.was_stopped
-
-    def __str__(self) -> str:
-        if self.was_stopped or self.exit_code == 128 + signal.SIGTERM:
-            return "was stopped"
-        if self.exit_code is None:
-            return "was lost"
-        return f"was killed by signal {-self.exit_code}" if self.exit_code < 0 else f"ended with {self.exit_code}"
 
 
 class _Node:
@@ -100,7 +65,7 @@ class _Node:
         process = self._start(orders.arguments, listener)
         start_helper("successor", lambda: self._watch_for_successor(process))
         code = self._await_exit(process)
-        _tell_script(Report(code, self._was_stopped, self._result() if code == 0 else ""))
+        _tell_script(Report(code, self._was_stopped, find_result(self._output) if code == 0 else ""))
         self._may_leave.wait()
 
     def _open_port(self) -> socket.socket | None:
@@ -120,7 +85,7 @@ class _Node:
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []
             self._process = subprocess.Popen(
-                [*MESHCUT, *arguments, *_with_own_domain(self._flags)],
+                [*MESHCUT, *arguments, *with_own_domain(self._flags)],
                 stdin=subprocess.DEVNULL,
                 stdout=self._output,
                 pass_fds=fds,
@@ -141,7 +106,7 @@ class _Node:
                 process.kill()
                 return 0
             with contextlib.suppress(MeshcutError):
-                had_finished = bool(self._result()) and self._allocation.run.is_done()
+                had_finished = bool(find_result(self._output)) and self._allocation.run.is_done()
 
     def _on_signal(self, number: int, _: object) -> None:
         """Takes the warning, a preemption, or the allocation's end. Only Slurm's controller can say which it is."""
@@ -156,17 +121,6 @@ class _Node:
         self._orders.put(None)
         if self._process:
             self._process.send_signal(how)
-
-    def _result(self) -> str:
-        """Finds the command's JSON. The job's own code may print anything before it or after it."""
-        file = self._output.fileno()  # Its offset is the command's too, so it must not be moved.
-        size = os.fstat(file).st_size
-        tail = os.pread(file, min(size, _TAIL_BYTES), max(size - _TAIL_BYTES, 0)).decode(errors="replace")
-        for line in reversed(re.findall(r'\{"fits": .*\}$', tail, re.MULTILINE)):
-            with contextlib.suppress(ValueError, TypeError):
-                TrainResult(**json.loads(line))
-                return str(line)
-        return ""
 
     def _watch_slurm(self) -> None:
         while True:
@@ -196,16 +150,6 @@ class _Node:
                 self._orders.put(orders)
             else:
                 self._leave(signal.SIGKILL)
-
-
-def _with_own_domain(flags: Sequence[str]) -> list[str]:
-    """Returns the flags with the value of --failure-domain, such as `$(cat /etc/rack)`, expanded on this node."""
-    expanded = list(flags)
-    if "--failure-domain" in flags:
-        at = flags.index("--failure-domain") + 1
-        shell = ["sh", "-c", f'printf %s "{flags[at]}"']
-        expanded[at] = subprocess.run(shell, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True).stdout
-    return expanded
 
 
 def _tell_script(news: Report | str) -> None:

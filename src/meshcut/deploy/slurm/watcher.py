@@ -17,8 +17,9 @@ import time
 
 import msgspec
 
+from meshcut.deploy.roles import say
 from meshcut.deploy.slurm import commands as slurm
-from meshcut.deploy.slurm.allocation import SubmittedRun, say
+from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.deploy.slurm.holders import Holders
 from meshcut.errors import MeshcutError
 
@@ -35,6 +36,7 @@ class Watcher(msgspec.Struct, frozen=True):
     nodes: int
     follows_shards: bool
     """Whether the job's list of required nodes is Meshcut's to set."""
+    script: str
 
     def start(self) -> None:
         """Starts the watcher as a process that outlives this one and its terminal, if the job has a use for it."""
@@ -66,8 +68,8 @@ class Watcher(msgspec.Struct, frozen=True):
 
     def _state(self) -> slurm.JobState | None:
         """Returns None if Slurm has forgotten the job, even if it has since given the number to another."""
-        state, script = slurm.job_state(self.job), os.path.join(self.run.run_dir, slurm.SCRIPT_NAME)
-        return state if state and state.script == script else None
+        state = slurm.job_state(self.job)
+        return state if state and state.script == self.script else None
 
     def _do_without_failed_nodes(self, required: list[str], restarts: int) -> None:
         """Chooses afresh if a required node is down. Then the job cannot start meanwhile, and shrink to the list."""

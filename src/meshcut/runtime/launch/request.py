@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data")
 """The changes that `--allow-change` can let a resume make."""
 ON_NAN = ("stop", "continue")
+ON_SIGTERM = ("stop", "hand-over")
 SPARE_PORTS = 4
 """A machine needs this many more ports than workers: for its standby worker, for the service that copies shards between
 machines, and for paused workers that still hold theirs."""
@@ -184,6 +185,10 @@ class Cluster:
     """With etcd, how long this machine waits after SIGTERM for another that can take its copies."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
+    # "hand-over" lets a coordinator's machine be drained with no step lost. It is off because whoever stops a command
+    # by hand means the run. Turn it on where a scheduler drains single machines (journal/launchers.md).
+    on_sigterm: str = "stop"
+    """Whether SIGTERM to a leader is to "stop" the whole run, or to "hand-over" to a standby."""
 
     @property
     def has_standbys(self) -> bool:
@@ -212,6 +217,8 @@ class Cluster:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
+        if self.on_sigterm not in ON_SIGTERM:
+            raise BadInput(f"--on-sigterm is {self.on_sigterm!r}. Choose among: {', '.join(ON_SIGTERM)}.")
         if not self.drain_wait_s >= 0:
             raise BadInput(f"--drain-wait is {self.drain_wait_s:g}. Give it in seconds, 0 or more.")
         if self.workers is not None and self.workers < 0:

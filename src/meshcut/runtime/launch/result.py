@@ -37,6 +37,18 @@ class TrainResult:
     """The signal that ended the run early, if one did."""
 
 
+def describe_result(result: TrainResult, run_dir: str, from_step: int | None) -> str:
+    """Returns the sentence with which a command ends."""
+    if result.committed_step is None:
+        return "Stopped before any step was committed."
+    digest = f", with digest {result.state_digest}" if result.state_digest else ""
+    text = f"Step {result.committed_step} is committed in {run_dir}{digest}."
+    if not result.stopped_by:
+        return text
+    text = f"Stopped. {text} Run the same command again to resume."
+    return text if from_step is None or result.first_step_s is None else advise_after_going_back(text)
+
+
 def advise_after_going_back(message: str) -> str:
     """Corrects a message's advice to repeat the command, which would go back again and give up the new commits."""
     return re.sub(r"the (same )?command again", "the command again without --from-step", message)

@@ -80,7 +80,7 @@ def train(
     cluster = cluster or Cluster()
     cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals()
+    signals = Signals(hands_over_on_sigterm=cluster.on_sigterm == "hand-over")
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             return _launch(training, cluster, reporter, signals, stack)

@@ -15,7 +15,7 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.rpc import tcp
-from meshcut.runtime.os.supervisor import Done
+from meshcut.runtime.os.supervisor import Done, StopRequest
 from meshcut.runtime.protocol.events import Effect, Stop, Tick
 
 logger = logging.getLogger(__name__)
@@ -68,7 +68,7 @@ class EventLoop:
         if not self.done.done():
             self.done.set_result(done)
 
-    async def run(self, stop: asyncio.Event) -> Done:
+    async def run(self, stop: StopRequest) -> Done:
         """Feeds ticks, and a Stop once `stop` is set, until the service finishes."""
         self.spawn(self._tick())
         self.spawn(self._pass_on(stop))
@@ -97,9 +97,9 @@ class EventLoop:
             windows.adjust()
             cost_s = time.thread_time() - began_s
 
-    async def _pass_on(self, stop: asyncio.Event) -> None:
+    async def _pass_on(self, stop: StopRequest) -> None:
         await stop.wait()
-        self.feed(Stop())
+        self.feed(Stop(stop.hands_over))
 
 
 async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -> AsyncIterator[rpc.Channel]:

@@ -1,0 +1,6 @@
+"""Runs a job on Kubernetes, for `meshcut submit --kubernetes`. There is no operator, only a Job and its Service.
+
+manifests    writes those two objects, and the Secret
+kubectl      creates them, and replaces those of a Job that has ended
+pod          is what each pod runs
+"""

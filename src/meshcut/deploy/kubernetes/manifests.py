@@ -1,0 +1,194 @@
+"""Writes the objects of a run: an Indexed Job with one pod for each machine, a headless Service and a Secret.
+
+The Service gives pod 0 the name NAME-0.NAME, which its replacement takes over. Kubernetes only places and replaces
+pods, one at a time. Detecting faults and recovering stay with Meshcut, so the other pods keep their warm workers.
+"""
+
+import base64
+import os
+import re
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from meshcut.deploy.kubernetes import pod
+from meshcut.deploy.roles import COORDINATORS, Submission, job_name
+from meshcut.deploy.variables import SETTINGS
+from meshcut.errors import BadInput
+from meshcut.rpc import Secret
+from meshcut.storage import bucket_url
+
+Manifest = dict[str, Any]
+
+CONTAINER = "meshcut"
+FIRST_PORT = 7000
+SECRET_FILE = Path("/etc/meshcut/secret")
+SHARED_MEMORY_BYTES = 1 << 30
+"""The size of /dev/shm for each GPU, or for a pod that has none. NCCL needs far more than the usual 64 MiB."""
+ENDLESS = 1_000_000
+"""The limit on an index's failures. A long run loses any number of pods, and pod.py says when the run has failed."""
+
+
+class Volume(NamedTuple):
+    """A directory that all pods share."""
+
+    path: str
+    claim: str | None
+    """The name of a PersistentVolumeClaim, or None if every node has mounted the directory at this path."""
+
+    @staticmethod
+    def parse(text: str) -> "Volume":
+        """Parses the value of --volume, which is CLAIM:PATH or PATH."""
+        claim, _, path = ("", "", text) if text.startswith("/") else text.partition(":")
+        if not path.startswith("/"):
+            raise BadInput(f"--volume {text} has no absolute path. Write it as CLAIM:/PATH, or /PATH for the nodes'.")
+        return Volume(os.path.normpath(path), claim or None)
+
+    @property
+    def source(self) -> Manifest:
+        """Its description in a pod. A node that lacks the directory starts no pod, rather than an empty run."""
+        if self.claim:
+            return {"persistentVolumeClaim": {"claimName": self.claim}}
+        return {"hostPath": {"path": self.path, "type": "Directory"}}
+
+
+@dataclass(frozen=True)
+class Workload:
+    """Everything that goes into the manifests."""
+
+    run: Submission
+    image: str
+    volumes: Sequence[Volume] = ()
+    variables: Mapping[str, str] = field(default_factory=dict, repr=False)
+    namespace: str | None = None
+
+    @property
+    def name(self) -> str:
+        """The name of all three objects. It is a DNS label, with room for a pod's index."""
+        words, _, checksum = job_name(self.run.run_dir).rpartition("-")
+        return f"{re.sub('[^a-z0-9]+', '-', words.lower())[:44].rstrip('-')}-{checksum}"
+
+    @property
+    def pods(self) -> int:
+        """How many pods run at once."""
+        return self.run.machines + self.run.spare_machines
+
+    @property
+    def private_names(self) -> list[str]:
+        """The variables whose values are only in the Secret."""
+        return [name for name in self.variables if not name.startswith(SETTINGS)]
+
+    @property
+    def uses_nodes_directory(self) -> bool:
+        """Whether no volume holds the run directory, so that it must be on a file system which the nodes share."""
+        run_dir = self.run.run_dir
+        return not bucket_url(run_dir) and not any(Path(run_dir).is_relative_to(one.path) for one in self.volumes)
+
+    def service(self) -> Manifest:
+        """Returns the Service. Pods must find each other before any is ready."""
+        spec = {"clusterIP": "None", "publishNotReadyAddresses": True, "selector": self._labels()}
+        return {"apiVersion": "v1", "kind": "Service", "metadata": self._metadata(), "spec": spec}
+
+    def secret(self, secret: Secret) -> Manifest:
+        """Returns the Secret, which must never be printed."""
+        values = {name: os.fsencode(self.variables[name]) for name in self.private_names}
+        values[SECRET_FILE.name] = secret.key
+        data = {name: base64.b64encode(value).decode() for name, value in values.items()}
+        return {"apiVersion": "v1", "kind": "Secret", "metadata": self._metadata(), "data": data}
+
+    def job(self) -> Manifest:
+        """Returns the Job. It succeeds with the first coordinator, since a pod that starts after the end never does."""
+        has_failed = {"containerName": CONTAINER, "operator": "In", "values": [pod.RUN_FAILED]}
+        leaders = ",".join(map(str, range(len(self._coordinators()))))
+        spec = {
+            "completionMode": "Indexed",
+            "completions": self.pods,
+            "parallelism": self.pods,
+            "backoffLimitPerIndex": ENDLESS,
+            "podFailurePolicy": {"rules": [{"action": "FailJob", "onExitCodes": has_failed}]},
+            "successPolicy": {"rules": [{"succeededIndexes": leaders, "succeededCount": 1}]},
+            "template": {"metadata": {"labels": self._labels()}, "spec": self._pod()},
+        }
+        return {"apiVersion": "batch/v1", "kind": "Job", "metadata": self._metadata(), "spec": spec}
+
+    def _labels(self) -> dict[str, str]:
+        return {"app.kubernetes.io/name": "meshcut", "app.kubernetes.io/instance": self.name}
+
+    def _metadata(self) -> Manifest:
+        namespace = {"namespace": self.namespace} if self.namespace else {}
+        return {"name": self.name, **namespace, "labels": self._labels()}
+
+    def _coordinators(self) -> list[str]:
+        indexes = range(min(COORDINATORS, self.pods))
+        return [f"{self.name}-{index}.{self.name}:{FIRST_PORT + index}" for index in indexes]
+
+    def _pod(self) -> Manifest:
+        run = self.run
+        gpus = run.workers_per_machine * run.uses_gpus
+        shared_bytes = SHARED_MEMORY_BYTES * max(gpus, 1)
+        shared = [*self.volumes, *[Volume(str(run.run_dir), None)] * self.uses_nodes_directory]
+        item = {"key": SECRET_FILE.name, "path": SECRET_FILE.name}
+        secret = {"secretName": self.name, "defaultMode": 0o440, "items": [item]}
+        mounts: list[tuple[str, str, Manifest]] = [
+            ("secret", str(SECRET_FILE.parent), {"secret": secret}),
+            ("shm", "/dev/shm", {"emptyDir": {"medium": "Memory", "sizeLimit": f"{shared_bytes >> 20}Mi"}}),
+            *((f"volume-{number}", volume.path, volume.source) for number, volume in enumerate(shared)),
+        ]
+        # /dev/shm counts towards the memory. The cores get no limit, since a throttled worker holds up all the others.
+        limits = {"memory": f"{(run.machine_bytes + shared_bytes) >> 20}Mi"}
+        limits |= {"nvidia.com/gpu": str(gpus)} if gpus else {}
+        container = {
+            "name": CONTAINER,
+            "image": self.image,
+            "command": ["python", "-P", "-m", pod.__name__],
+            "args": [_literally(word) for word in self._arguments()],
+            "env": self._environment(),
+            "resources": {"requests": {"cpu": run.machine_cpus, **limits}, "limits": limits},
+            "volumeMounts": [{"name": name, "mountPath": path} for name, path, _ in mounts],
+            "terminationMessagePolicy": "FallbackToLogsOnError",
+        }
+        # Root's group lets any user of the image read the secret. `fsGroup` would also change every file of a claim.
+        user: Manifest = {"supplementalGroups": [0]}
+        if any(volume.claim is None for volume in shared):
+            user = {"runAsUser": os.getuid(), "runAsGroup": os.getgid()}
+            user["supplementalGroups"] = sorted({0, *os.getgroups()})
+        spread = {"maxSkew": 1, "whenUnsatisfiable": "ScheduleAnyway"}
+        domains = dict.fromkeys(filter(None, ["kubernetes.io/hostname", run.failure_domain]))
+        return {
+            "restartPolicy": "Never",
+            "subdomain": self.name,
+            "terminationGracePeriodSeconds": run.warning_s,
+            "automountServiceAccountToken": False,
+            "enableServiceLinks": False,
+            "securityContext": user,
+            "tolerations": [{"key": "nvidia.com/gpu", "operator": "Exists", "effect": "NoSchedule"}] * bool(gpus),
+            "topologySpreadConstraints": [
+                {"topologyKey": key, **spread, "labelSelector": {"matchLabels": self._labels()}} for key in domains
+            ],
+            "containers": [container],
+            "volumes": [{"name": name, **source} for name, _, source in mounts],
+        }
+
+    def _arguments(self) -> list[str]:
+        run = self.run
+        return [
+            *("--workers", str(run.workers_per_machine), "--engine", run.engine, "--run-dir", str(run.run_dir)),
+            *("--secret-file", str(SECRET_FILE), "--coordinators", ",".join(self._coordinators())),
+            *("--", *run.train_arguments),
+        ]
+
+    def _environment(self) -> list[Manifest]:
+        fields = {pod.ADDRESS_VARIABLE: "status.podIP", pod.NODE_VARIABLE: "spec.nodeName"}
+        sources = {name: {"fieldRef": {"fieldPath": path}} for name, path in fields.items()}
+        sources |= {name: {"secretKeyRef": {"name": self.name, "key": name}} for name in self.private_names}
+        plain = {name: value for name, value in self.variables.items() if name not in sources}
+        return [
+            *({"name": name, "valueFrom": source} for name, source in sources.items()),
+            *({"name": name, "value": _literally(value)} for name, value in plain.items()),
+        ]
+
+
+def _literally(text: str) -> str:
+    """Escapes a word in which a kubelet would expand $(NAME) and $$."""
+    return text.replace("$", "$$")

@@ -1,0 +1,73 @@
+"""The program that each pod runs. It takes the role of the pod's index, and passes SIGTERM on to that command.
+
+Its exit code tells the Job controller what to do. A pod that fails is replaced, since the fault may be its node's. But
+a coordinator that reports an error while no other is running exits with `RUN_FAILED`, and that fails the Job.
+"""
+
+import argparse
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
+from meshcut.errors import MeshcutError
+from meshcut.rpc import Address
+from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
+
+RUN_FAILED = 70
+INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
+ADDRESS_VARIABLE = "POD_IP"
+NODE_VARIABLE = "NODE_NAME"
+
+
+def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
+    """Starts this pod's command. A coordinator listens on the pod's own address, whose name may not resolve yet."""
+    index, host, node = int(os.environ[INDEX_VARIABLE]), os.environ[ADDRESS_VARIABLE], os.environ[NODE_VARIABLE]
+    own = _own_address(args)
+    command = Roles(tuple(args.train), args.run_dir, args.engine, args.workers).command(args.coordinators, own)
+    command += ["--machine", f"{node}.{index}", "--failure-domain", node, "--host", host]
+    command += ["--secret-file", secret_in_memory(args.secret_file.read_bytes())]
+    if own is None:
+        return subprocess.Popen([*MESHCUT, *command])
+    with open_listener(Address(host, Address.parse(own).port)) as listener:
+        environment = os.environ | {LISTENER_VARIABLE: str(listener.fileno())}
+        return subprocess.Popen([*MESHCUT, *command], pass_fds=[listener.fileno()], env=environment)
+
+
+def run(args: argparse.Namespace) -> int:
+    """Runs the command to its end, and returns the pod's exit code."""
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
+    process = start(args)
+    signal.signal(signal.SIGTERM, lambda number, _: os.kill(process.pid, number))
+    while (ended := os.wait())[0] != process.pid:  # A container's first process inherits every orphan.
+        pass
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    code, own = os.waitstatus_to_exitcode(ended[1]), _own_address(args)
+    if own and Report(code).is_diagnosis and not any(is_listening(one) for one in args.coordinators if one != own):
+        say(f"this coordinator ended with {code}, and no other is running, so the Job fails.")
+        return RUN_FAILED
+    return code if code >= 0 else 128 - code
+
+
+def _own_address(args: argparse.Namespace) -> str | None:
+    return dict(enumerate(args.coordinators)).get(int(os.environ[INDEX_VARIABLE]))
+
+
+def main() -> int:
+    """Reads the arguments that manifests.py has written, and runs the pod."""
+    parser = argparse.ArgumentParser(description="Runs inside a pod. `meshcut submit --kubernetes` writes the call.")
+    for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
+        parser.add_argument(flag, type=kind, required=True)
+    parser.add_argument("--coordinators", type=lambda text: text.split(","), required=True)
+    parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
+    try:
+        return run(parser.parse_args())
+    except MeshcutError as error:
+        say(str(error))
+        return error.exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,130 @@
+"""Reads the list of hosts, and makes calls to them through the system's `ssh`, with the user's own configuration."""
+
+import collections
+import contextlib
+import re
+import shlex
+import subprocess
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from meshcut.deploy.ssh import remote
+from meshcut.errors import BadInput
+from meshcut.permissions import refuse_if_planted
+from meshcut.threads import start_helper
+
+T = TypeVar("T")
+
+SSH_OPTIONS = ("BatchMode=yes", "ConnectTimeout=15", "ServerAliveInterval=5", "ServerAliveCountMax=6")
+"""Nobody is there to type a password, and a dead connection must end about when its host gives up on it."""
+HEARTBEAT_S = 2.0
+
+
+class Host(msgspec.Struct, frozen=True):
+    """One machine, and how to reach it."""
+
+    destination: str
+    """What `ssh` is given, such as "alpha" or "ubuntu@10.0.0.7"."""
+    address: str | None
+    """How the other hosts reach it, if the user has said so."""
+    ssh: tuple[str, ...]
+    python: str
+
+    @property
+    def name(self) -> str:
+        """Its name in messages, events and the commit log."""
+        return self.destination.removeprefix("ssh://").rpartition("@")[2]
+
+    @property
+    def command(self) -> list[str]:
+        """The command line of a call. It is the same for every request, and holds no secret."""
+        options = [word for option in SSH_OPTIONS for word in ("-o", option)]
+        return [*self.ssh, "-T", *options, self.destination, shlex.join([self.python, "-P", "-m", remote.__name__])]
+
+
+def parse_hosts(text: str, ssh: str, python: str) -> tuple[Host, ...]:
+    """Parses the value of --hosts, which is "A,B,C" or "@FILE". Each may be DESTINATION=ADDRESS.
+
+    A file has a host at the start of each line. The rest is ignored, such as the `slots=8` of a file for MPI.
+    """
+    if text.startswith("@"):
+        try:
+            refuse_if_planted(path := Path(text[1:]).expanduser())
+            lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
+        except OSError as error:
+            raise BadInput(f"--hosts {text} cannot be read: {error.strerror}. Check the path.") from None
+        text = ",".join(word for line in lines for word in re.sub(r",\s*", ",", line.partition("#")[0]).split()[:1])
+    hosts = []
+    for word in filter(None, map(str.strip, text.split(","))):
+        if not re.fullmatch(r"[\w:][\w.@:/%\[\]-]*(=[\w.:-]+)?", word):
+            raise BadInput(f"--hosts has {word!r}, which is no host. Write it like alpha,ubuntu@beta or @FILE.")
+        destination, _, address = word.partition("=")
+        hosts.append(Host(destination, address or None, tuple(shlex.split(ssh)), python))
+    if not hosts:
+        raise BadInput("--hosts names no host. Write it like alpha,beta,gamma or @FILE.")
+    name, count = collections.Counter(host.name for host in hosts).most_common(1)[0]
+    if count > 1:
+        raise BadInput(f"--hosts names {name} {count} times. Name each once, and give --workers-per-machine.")
+    return tuple(hosts)
+
+
+class Call(contextlib.AbstractContextManager["Call"]):
+    """One `ssh` process, which carries one request. Each line of its standard error is passed to `hear`."""
+
+    def __init__(self, host: Host, request: msgspec.Struct, hear: Callable[[str], None] = lambda _: None) -> None:
+        self.last_words = ""
+        self._is_hung_up = threading.Event()
+        pipe = subprocess.PIPE
+        try:  # In a session of its own it gets no Ctrl-C, and so can report how its command has ended.
+            self._ssh = subprocess.Popen(host.command, stdin=pipe, stdout=pipe, stderr=pipe, start_new_session=True)
+        except FileNotFoundError:
+            raise BadInput(f"There is no {host.ssh[0]} here. Install OpenSSH's client, or give --ssh.") from None
+        start_helper("ssh-send", lambda: self._send(request))
+        self._listener = start_helper("ssh-listen", lambda: self._listen(hear))
+
+    def answer(self, kind: type[T]) -> T | None:
+        """Waits for the host's answer, and returns None if the connection ends without one."""
+        assert self._ssh.stdout
+        for line in self._ssh.stdout:
+            with contextlib.suppress(msgspec.DecodeError):
+                return msgspec.json.decode(line.partition(remote.ANSWER_MARK)[2], type=kind)
+        self._listener.join(HEARTBEAT_S)
+        return None
+
+    def hang_up(self) -> None:
+        """Ends the host's input, which stops its command. The answer still comes."""
+        self._is_hung_up.set()
+
+    def kill(self) -> None:
+        """Ends the connection at once."""
+        self._ssh.kill()
+
+    def __exit__(self, *_: object) -> None:
+        self.hang_up()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._ssh.wait(remote.SILENCE_S)
+        self.kill()
+        self._ssh.wait()
+        self._listener.join(HEARTBEAT_S)
+        assert self._ssh.stdout
+        self._ssh.stdout.close()
+
+    def _send(self, request: msgspec.Struct) -> None:
+        assert self._ssh.stdin
+        with contextlib.suppress(OSError), self._ssh.stdin as stream:
+            stream.write(msgspec.json.encode(request) + b"\n")
+            stream.flush()
+            while not self._is_hung_up.wait(HEARTBEAT_S if isinstance(request, remote.Orders) else None):
+                stream.write(b"\n")
+                stream.flush()
+
+    def _listen(self, hear: Callable[[str], None]) -> None:
+        assert self._ssh.stderr
+        with self._ssh.stderr as stream:
+            for line in filter(None, (raw.decode(errors="replace").rstrip() for raw in stream)):
+                self.last_words = line
+                hear(line)

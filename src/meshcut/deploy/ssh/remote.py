@@ -1,0 +1,207 @@
+"""The program that `ssh` runs on a host. It reads one line of JSON from standard input, and answers with one.
+
+A `Question` gets the host's `Facts`. `Orders` start one of Meshcut's commands, which runs while heartbeats keep coming.
+When the input ends or falls silent, the command gets SIGTERM, and so commits and leaves. That is the only way to stop
+it, so a lost connection, a killed `meshcut submit` and Ctrl-C all leave no process behind.
+"""
+
+import contextlib
+import hashlib
+import importlib.metadata
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from meshcut.deploy import roles
+from meshcut.deploy.roles import Report
+from meshcut.errors import BadInput
+from meshcut.rpc import Address
+from meshcut.runtime.os import orphans, processes
+from meshcut.runtime.os.addresses import open_listener
+from meshcut.storage import Medium, medium_of
+from meshcut.threads import start_helper
+
+ANSWER_MARK = b"meshcut answers: "
+"""It sets the answer apart from whatever the host's login scripts print."""
+SILENCE_S = 30.0
+PACKAGES = ("meshcut", "jax", "jaxlib", "obstore", "etcd3gw")
+POLL_S = 0.05
+
+
+class Question(msgspec.Struct, frozen=True, tag=True):
+    """Asks what a host has. It changes nothing there."""
+
+    paths: tuple[str, ...] = ()
+    address: str | None = None
+    """The address that the user has given for the host."""
+
+
+class Mark(msgspec.Struct, frozen=True, tag=True):
+    """Has a host keep an empty file until the input ends, as near to a directory as exists. The answer is its path."""
+
+    directory: str
+
+
+class Facts(msgspec.Struct, frozen=True):
+    """What a host has."""
+
+    address: str
+    """The user's, or else the one at which SSH has reached it. Behind a cloud's NAT that is its private address."""
+    port: int
+    """One that is free, or 0 if the address is not this host's."""
+    versions: dict[str, str]
+    has_etcd: bool
+    memory_bytes: int
+    gpus: int
+    paths: dict[str, str]
+    """Those that exist, each with a checksum if it is a file."""
+    media: dict[str, Medium]
+
+
+class Orders(msgspec.Struct, frozen=True, tag=True):
+    """One command for a host to run."""
+
+    machine: str
+    arguments: list[str]
+    """Those of `meshcut`, to which the host adds the path of the secret."""
+    key: bytes
+    variables: dict[str, str]
+    directory: str = "/"
+    grace_s: float = 0.0
+    """How long the command gets after SIGTERM."""
+    outlasts: tuple[str, ...] = ()
+    """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone."""
+    secret_flag: str = "--secret-file"
+
+    def __repr__(self) -> str:
+        return f"Orders({self.machine!r}, {self.arguments!r}, ...)"
+
+
+def _facts(question: Question) -> Facts:
+    _, _, reached_at, _ = os.environ.get("SSH_CONNECTION", f"- - {socket.gethostname()} -").split()
+    address, versions, paths = question.address or reached_at, {}, {}
+    for package in PACKAGES:
+        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+            versions[package] = importlib.metadata.version(package)
+    for path in question.paths:
+        with contextlib.suppress(OSError):
+            paths[path] = "" if os.path.isdir(path) else checksum_of(path)
+    media = {path: medium_of(path) for path in question.paths}
+    has_etcd, gpus = bool(shutil.which("etcd")), len(list(Path("/dev").glob("nvidia[0-9]*")))
+    return Facts(address, _free_port(address), versions, has_etcd, psutil.virtual_memory().total, gpus, paths, media)
+
+
+def checksum_of(path: str) -> str:
+    """Returns the checksum by which two hosts' files are compared."""
+    return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+
+
+def _free_port(host: str) -> int:
+    for port in random.sample(roles.COORDINATOR_PORTS, 100):
+        with contextlib.suppress(BadInput), open_listener(Address(host, port)):
+            return port
+    return 0
+
+
+def _keep_mark(mark: Mark) -> None:
+    nearest = next(filter(os.path.isdir, (mark.directory, *map(str, Path(mark.directory).parents))))
+    try:
+        with tempfile.NamedTemporaryFile(dir=nearest, prefix=".meshcut-") as file:
+            _answer(file.name)
+            processes.wait_readable([0])
+    except OSError as error:
+        sys.exit(f"cannot write in {nearest}: {error.strerror}")
+
+
+def _run(orders: Orders) -> Report:
+    must_leave = threading.Event()
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, lambda *_: must_leave.set())
+
+    def listen() -> None:
+        with contextlib.suppress(OSError):
+            while processes.wait_readable([0], SILENCE_S) and os.read(0, 4096):
+                pass
+        must_leave.set()
+
+    start_helper("submitter", listen)
+    with _turn(orders, must_leave), tempfile.TemporaryFile() as output:
+        if must_leave.is_set():
+            return Report(was_stopped=True)
+        orphans.adopt()
+        secret = orders.secret_flag, roles.secret_in_memory(orders.key)
+        process = subprocess.Popen(
+            [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
+            cwd=orders.directory if os.path.isdir(orders.directory) else None,
+            env=os.environ | orders.variables,
+            stdin=subprocess.DEVNULL,
+            stdout=output if "--json" in orders.arguments else sys.stderr,
+            preexec_fn=processes.die_with_parent,
+        )
+        while process.poll() is None and not must_leave.is_set():
+            time.sleep(POLL_S)
+        was_stopped = process.poll() is None
+        _stop(process, orders)
+        orphans.end_children()
+        output.seek(0)
+        result = roles.find_result(output) if orders.arguments[0] == "train" else output.read().decode()
+        return Report(process.returncode, was_stopped, result)
+
+
+@contextlib.contextmanager
+def _turn(orders: Orders, must_leave: threading.Event) -> Iterator[None]:
+    """Waits until the same command of an earlier connection has left. The lock is a socket's name, not a file."""
+    name = hashlib.sha256(msgspec.json.encode([orders.key, orders.machine, orders.arguments])).hexdigest()
+    with socket.socket(socket.AF_UNIX) as lock:
+        while not must_leave.is_set():
+            with contextlib.suppress(OSError):
+                lock.bind(f"\0meshcut-{name}")
+                break
+            time.sleep(POLL_S)
+        yield
+
+
+def _stop(process: subprocess.Popen[bytes], orders: Orders) -> None:
+    deadline = time.monotonic() + orders.grace_s
+    while process.poll() is None and time.monotonic() < deadline and any(map(roles.is_listening, orders.outlasts)):
+        time.sleep(0.5)
+    process.terminate()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(max(deadline - time.monotonic(), 1.0))
+    process.kill()
+    process.wait()
+
+
+def _answer(answer: object) -> None:
+    with contextlib.suppress(OSError):
+        sys.stdout.buffer.write(ANSWER_MARK + msgspec.json.encode(answer) + b"\n")
+        sys.stdout.buffer.flush()
+
+
+def main() -> None:
+    """Carries out the one request. A shell that is not interactive has a short PATH, so the environment's is added."""
+    os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
+    match msgspec.json.decode(sys.stdin.buffer.readline() or b"null", type=Question | Mark | Orders | None):
+        case Question() as question:
+            _answer(_facts(question))
+        case Mark() as mark:
+            _keep_mark(mark)
+        case Orders() as orders:
+            _answer(_run(orders))
+
+
+if __name__ == "__main__":
+    main()
+    os._exit(0)  # The connection may be gone, and there is nothing left to flush.

@@ -1,0 +1,27 @@
+"""What the tests of the launchers share."""
+
+import contextlib
+
+import psutil
+
+from checker.lab.bucket import KEY_ID, SECRET_KEY
+from meshcut.cloud.bucket import Bucket
+from tests.runtime.commands import JOB, STEPS, Command
+
+
+def submit(run_dir, *flags, steps=STEPS, job=JOB) -> Command:
+    mesh = "--mesh", "data=2,model=2", "--workers-per-machine", 2
+    return Command("submit", job, *mesh, "--steps", steps, "--json", *flags, run_dir=run_dir)
+
+
+def command_lines(processes) -> str:
+    lines = []
+    for process in processes:
+        with contextlib.suppress(psutil.Error):
+            lines.append(" ".join(process.cmdline()))
+    return "\n".join(lines)
+
+
+def assert_no_credentials(*texts: str, bucket: str | None = None) -> None:
+    stored = [Bucket(bucket).get(name)[0].decode(errors="replace") for name in Bucket(bucket).walk()] if bucket else []
+    assert not [text for text in (*texts, *stored) if KEY_ID in text or SECRET_KEY in text]

@@ -1,0 +1,132 @@
+"""`meshcut submit --hosts`, against real SSH servers."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from safetensors.numpy import load_file
+
+from meshcut.deploy.roles import Report
+from meshcut.deploy.ssh.hosts import parse_hosts
+from meshcut.deploy.ssh.launch import verdict
+from meshcut.errors import BadInput
+from meshcut.runtime import read_events
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.deploy.support import assert_no_credentials, command_lines, submit
+from tests.runtime.commands import JOB, STEPS, eventually
+from tests.support.sshd import TrialHosts
+
+needs_hosts = pytest.mark.needs("sshd", "mount", "unshare", "mounts")
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with TrialHosts(tmp_path / "hosts", "abcd") as hosts:
+        hosts.start("abc")
+        yield hosts
+
+
+def connection_to(run, name):
+    (found,) = [one for one in run.process.children() if name in command_lines([one]).split()]
+    return found
+
+
+@needs_hosts
+def test_a_run_in_a_bucket_outlasts_its_leaders_connection_and_a_host(hosts, bucket, slowly, hurry, undisturbed):
+    with submit(bucket, *slowly, "--hosts", "a,b,c", "--ssh", hosts.ssh) as run:
+        run.await_event("commit")
+        eventually(lambda: len(run.events("coordinator_started")) == 2 and len(run.events("agent_started")) == 3)
+        assert_no_credentials(command_lines([*run.family(), *hosts.processes("abc")]))
+        leader, killed_at = run.events("leading")[-1]["host"], time.time()
+        connection_to(run, leader).kill()
+        run.await_event("commit", run.await_event("leading", killed_at)["time"])
+        assert run.await_event("coordinator_started", killed_at)["host"] == leader
+        hosts.cut_power(lost := run.events("leading")[-1]["host"])
+        hurry.touch()
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+        assert f"{leader} was lost, and is started again" in run.errors
+        eventually(lambda: not hosts.processes("abc".replace(lost, "")))
+        assert_no_credentials(run.errors, bucket=bucket)
+
+
+@needs_hosts
+@pytest.mark.needs("etcd")
+def test_on_local_disks_the_runs_name_is_enough_even_after_a_host_is_replaced(hosts, hurry, undisturbed, tmp_path):
+    run_dir, flags = hosts.disk / "run", ("--set", f"hurry={hurry}", "--commit-every", 1000, "--ssh", hosts.ssh)
+
+    def steps():
+        return [one["step"] for one in read_events(hosts.folder / "a" / "run") if one["event"] == "step"]
+
+    with submit(run_dir, *flags, "--hosts", "a,b,c") as run:
+        eventually(lambda: len(steps()) > 3 or run.process.poll() is not None)
+        reached = max(steps())
+        run.process.kill()
+        eventually(lambda: not hosts.processes("abc"))
+    status = meshcut_json("status", run_dir)
+    assert status["committed_step"] >= reached and status["step"] >= reached and status["live"] is False
+
+    hosts.cut_power("b")
+    hosts.start("d")
+    hurry.touch()
+    with submit(run_dir, *flags, "--hosts", "a,d,c") as run:
+        assert run.result()["state_digest"] == undisturbed["state_digest"]
+    assert steps().count(1) == 1, "it has gone on from the commit"
+    meshcut("export", run_dir, tmp_path / "out.safetensors")
+    assert load_file(tmp_path / "out.safetensors")["count"] == STEPS
+    eventually(lambda: not hosts.processes("acd"))
+    assert not list(hosts.folder.glob("?/run/secret"))
+
+
+@needs_hosts
+def test_in_a_shared_directory_a_signal_commits_and_an_error_ends_the_command(hosts, hurry, tmp_path):
+    flags = "--set", f"hurry={hurry}", "--set", "fails_at=500", "--hosts", "a,b", "--ssh", hosts.ssh
+    with submit(tmp_path / "run", *flags, "--commit-every", 1000) as run:
+        run.await_event("step")
+        run.process.send_signal(signal.SIGTERM)
+        assert run.result(143)["committed_step"] == run.events("commit")[-1]["step"] > 0
+    hurry.touch()
+    with submit(tmp_path / "run", *flags) as run:
+        assert run.wait() == 1 and "no such shard" in run.errors
+    eventually(lambda: not hosts.processes("ab"))
+
+
+@needs_hosts
+def test_it_says_which_host_lacks_what_and_changes_nothing(hosts):
+    def refusal(*flags):
+        with submit(hosts.disk / "run", "--ssh", hosts.ssh, "--hosts", *flags, job=hosts.disk / "job.py") as run:
+            return run.refusal()
+
+    shutil.copy(JOB, hosts.disk)
+    (hosts.folder / "b" / "job.py").write_text("# An older one.")
+    assert "d: gives no answer" in refusal("a,d")
+    assert "a, b: cannot run /no/python" in refusal("a,b", "--python", "/no/python")
+    assert f"a: lacks {hosts.disk}/job.py" in (said := refusal("a,b,c")) and "b: has another version" in said
+    for name in "ab":
+        shutil.copy(JOB, hosts.folder / name)
+    assert "needs three of them" in refusal("a,b")
+    assert {path.name for name in ("disk", *"abc") for path in (hosts.folder / name).iterdir()} == {"job.py"}
+
+
+def test_a_dry_run_calls_no_host_and_prints_no_credentials(bucket):
+    flags = "--mesh", "data=2,model=2", "--steps", 1, "--workers-per-machine", 2, "--run-dir", bucket, "--dry-run"
+    said = meshcut("submit", JOB, *flags, "--hosts", "a,b,me@c", "--ssh", "/bin/false", "--ports", "9000-9009")
+    assert said.count("meshcut train") == said.count("--on-sigterm hand-over") == 2 and "meshcut agent --ports" in said
+    assert "AWS_SECRET_ACCESS_KEY" in said and "AZURE" not in said
+    assert_no_credentials(said)
+
+
+def test_a_list_of_hosts_as_people_write_it(tmp_path):
+    (tmp_path / "hosts").write_bytes(b"\xef\xbb\xbfa slots=8\r\n\r\n# rack 2\r\n  me@b=10.0.0.2  # new\r\nc, d")
+    found = [(host.name, host.address) for host in parse_hosts(f"@{tmp_path}/hosts", "ssh", "python")]
+    assert found == [("a", None), ("b", "10.0.0.2"), ("c", None), ("d", None)]
+    for text in ("", "a,me@a", "-oProxyCommand=x", "a b", f"@{tmp_path}/none"):
+        with pytest.raises(BadInput, match="--hosts"):
+            parse_hosts(text, "ssh", "python")
+
+
+def test_only_the_runs_end_or_the_last_coordinators_error_ends_a_submission():
+    lost, drained, failed, done = Report(), Report(143, result="{}"), Report(1), Report(0, result="{}")
+    assert not any(verdict(each, None) for each in ([lost, lost], [drained, lost], [failed, None], [Report(-9), None]))
+    assert [verdict(each, None) for each in ([failed, lost], [failed, done], [None, done])] == [failed, done, done]
+    assert verdict([None, None], signal.SIGINT) == verdict([Report(130), None], None) == Report(130)
