@@ -6,7 +6,9 @@ import psutil
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
 from meshcut.cloud.bucket import Bucket
-from tests.runtime.commands import JOB, STEPS, Command
+from tests.runtime.commands import JOB, Command
+
+STEPS = 240
 
 
 def submit(run_dir, *flags, steps=STEPS, job=JOB) -> Command:

@@ -13,8 +13,8 @@ from meshcut.deploy.ssh.launch import verdict
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
 from tests.checkpoint.support import meshcut, meshcut_json
-from tests.deploy.support import assert_no_credentials, command_lines, submit
-from tests.runtime.commands import JOB, STEPS, eventually
+from tests.deploy.support import STEPS, assert_no_credentials, command_lines, submit
+from tests.runtime.commands import JOB, eventually
 from tests.support.sshd import TrialHosts
 
 needs_hosts = pytest.mark.needs("sshd", "mount", "unshare", "mounts")
@@ -52,8 +52,8 @@ def test_a_run_in_a_bucket_outlasts_its_leaders_connection_and_a_host(hosts, buc
 
 @needs_hosts
 @pytest.mark.needs("etcd")
-def test_on_local_disks_the_runs_name_is_enough_even_after_a_host_is_replaced(hosts, hurry, undisturbed, tmp_path):
-    run_dir, flags = hosts.disk / "run", ("--set", f"hurry={hurry}", "--commit-every", 1000, "--ssh", hosts.ssh)
+def test_on_local_disks_the_runs_name_is_enough_even_after_a_host_is_replaced(hosts, slowly, hurry, undisturbed):
+    run_dir, flags = hosts.disk / "run", (*slowly, "--commit-every", 1000, "--ssh", hosts.ssh)
 
     def steps():
         return [one["step"] for one in read_events(hosts.folder / "a" / "run") if one["event"] == "step"]
@@ -72,15 +72,15 @@ def test_on_local_disks_the_runs_name_is_enough_even_after_a_host_is_replaced(ho
     with submit(run_dir, *flags, "--hosts", "a,d,c") as run:
         assert run.result()["state_digest"] == undisturbed["state_digest"]
     assert steps().count(1) == 1, "it has gone on from the commit"
-    meshcut("export", run_dir, tmp_path / "out.safetensors")
-    assert load_file(tmp_path / "out.safetensors")["count"] == STEPS
+    meshcut("export", run_dir, out := hosts.folder / "out.safetensors")
+    assert load_file(out)["count"] == STEPS
     eventually(lambda: not hosts.processes("acd"))
     assert not list(hosts.folder.glob("?/run/secret"))
 
 
 @needs_hosts
-def test_in_a_shared_directory_a_signal_commits_and_an_error_ends_the_command(hosts, hurry, tmp_path):
-    flags = "--set", f"hurry={hurry}", "--set", "fails_at=500", "--hosts", "a,b", "--ssh", hosts.ssh
+def test_in_a_shared_directory_a_signal_commits_and_an_error_ends_the_command(hosts, slowly, hurry, tmp_path):
+    flags = *slowly, "--set", "fails_at=200", "--hosts", "a,b", "--ssh", hosts.ssh
     with submit(tmp_path / "run", *flags, "--commit-every", 1000) as run:
         run.await_event("step")
         run.process.send_signal(signal.SIGTERM)

@@ -63,9 +63,9 @@ def test_a_job_outlasts_a_drained_leader_and_a_killed_pod(cluster, bucket, slowl
 
 
 @needs_cluster
-def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(cluster, mount_point, hurry):
+def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(cluster, mount_point, slowly, hurry):
     def submitted(exit_code=0):
-        flags = "--set", f"hurry={hurry}", "--set", "fails_at=500", "--commit-every", 1000, "--spares", 0
+        flags = *slowly, "--set", "fails_at=200", "--commit-every", 1000, "--spares", 0
         with submit(mount_point / "$(POD_IP)", *flags, "--kubernetes", "--image", "x", "--volume", volume) as run:
             run.run_dir = cluster.folder / "runs" / "$(POD_IP)"
             return run, run.refusal() if exit_code else run.result()["job"]

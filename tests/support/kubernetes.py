@@ -132,9 +132,8 @@ class TrialKubernetes(contextlib.ExitStack):
             return
         number = next(self._numbers)
         self.ask(f"{path}/binding", "POST", {"metadata": {"name": name}, "target": {"name": f"node{number}"}})
-        pod = self.ask(
-            f"{path}/status", "PATCH", {"status": {"phase": "Running", "podIP": f"{self._network}.{number}"}}
-        )
+        status = {"phase": "Running", "podIP": f"{self._network}.{number}"}
+        pod = self.ask(f"{path}/status", "PATCH", {"status": status})
         if pod["kind"] != "Pod":
             return
         service = self.ask(f"{CORE}/services/{spec['subdomain']}")["spec"]
