@@ -29,6 +29,7 @@ from meshcut.storage import bucket_url
 
 NOTE_NAME = "hosts.json"
 START_PATIENCE_S = 120.0
+LAST_MEMBER_PATIENCE_S = 60.0
 ETCD_PORTS = range(12000, 20000, 2)
 """A run's follows from its path, so that another machine finds the same members if the note is lost."""
 
@@ -90,12 +91,19 @@ class HostedRun(msgspec.Struct, frozen=True):
         if not self.members:
             yield
             return
-        from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra.
+        from meshcut.checkpoint.etcd.client import EtcdLog  # These need an extra.
+        from meshcut.deploy.etcd.members import Members, has_majority
+
+        cluster = Members(tuple(Address.parse(member.address) for member in self.members), Path(self.secret_file))
+        began_at = time.monotonic()
 
         def is_up() -> bool:
+            """The last member rejoins after the others have started, and etcd pauses while it does."""
+            enough = any if time.monotonic() > began_at + LAST_MEMBER_PATIENCE_S else all
             with contextlib.suppress(LogUnavailable):
-                EtcdLog(self.etcd).await_founding()
-                return True
+                if enough(has_majority(cluster.client([member])) for member in cluster.addresses):
+                    EtcdLog(self.etcd).await_founding()
+                    return True
             return False
 
         everyone = ",".join(member.address for member in self.members)
