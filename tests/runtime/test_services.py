@@ -55,7 +55,7 @@ def test_an_old_connection_that_delivers_late_does_not_displace_the_new_one(tmp_
     """After a partition heals, TCP still delivers what the agent sent on the connection that it has given up."""
 
     async def scenario() -> None:
-        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
+        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), StopRequest()
         setup = CoordinatorSetup(
             CoordinatorConfig("program", (0,), 10),
             b"",
@@ -155,7 +155,7 @@ def test_a_program_that_is_larger_than_a_frame_is_sent_in_parts(tmp_path, monkey
     program = os.urandom(11 << 20)
 
     async def scenario() -> list[PackedProgram]:
-        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), asyncio.Event()
+        secret, listener, stop = rpc.Secret.generate(), open_listener(rpc.Address()), StopRequest()
         config = CoordinatorConfig("program", (0,), 10)
         welcome = Welcome(start_run(tmp_path, small_schema()).identity)
         setup = CoordinatorSetup(config, program, secret, "here", str(tmp_path), Policy(), None, (), welcome)

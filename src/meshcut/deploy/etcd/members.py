@@ -411,6 +411,12 @@ class Members:
             say(f"Members rejoin one at a time, and this one waits for {holder}. Start that one if it is down.")
             return None
         former = next((member for member in listed.members if self._peer_url(me) in member.peer_urls), None)
+        unlisted = [member for member in listed.members if self._peer_urls.isdisjoint(member.peer_urls)]
+        if not former and len(unlisted) == 1:  # This member is the replacement, at a new address, for a lost machine.
+            former, address = unlisted[0], Address.parse(unlisted[0].peer_urls[0].partition("://")[2])
+            if _is_listening(address):
+                say(f"The member on {address.host} is not among --members, but is running. Stop it to replace it.")
+                return None
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")
         # Until the others have committed something without it, this disk may hold the only good copy of an entry.
         cluster.call("/kv/put", {"key": _PROBE_KEY})
