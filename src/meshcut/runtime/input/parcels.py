@@ -42,7 +42,7 @@ class Parcel:
     def __init__(self, bundle: Bundle, function: str, has_arguments: bool, ranks: tuple[int, ...]) -> None:
         executable, state = bundle.functions[function], len(bundle.state)
         self.arguments = executable.inputs[state:] if has_arguments else ()
-        self.results = executable.outputs[state if function == "step" else 0 :]
+        self.results = bundle.metrics if function == "step" else executable.outputs
         self.ranks = ranks
         self.holders = [_first_holders(leaf.sharding, leaf.shape, bundle.mesh.size) for leaf in self.results]
         """For each result and each rank of the mesh, the first rank that has the same block."""
