@@ -35,6 +35,8 @@ class Kind:
     """A spare must take over from one of its `hosts`, and no step may be lost to that."""
     hands_over: bool = False
     """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
+    computes_wrongly: bool = False
+    """A `corruption` event must name its rank and its host."""
 
 
 KILLED = (-9, 137)
@@ -89,6 +91,7 @@ KINDS = {
     "flip-bit": _CUT,
     "flip-bit-in-gloo-header": Kind(Abort.MAY),
     "flip-bit-in-control": Kind(Abort.MAY),
+    "wrong-bit": Kind(Abort.MUST, computes_wrongly=True),
     "slow-link": HARMLESS,
     "overflowing-link": HARMLESS,
     "bloated-link": HARMLESS,

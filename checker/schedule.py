@@ -43,6 +43,7 @@ LAYOUTS = {
     "staged-spare": Layout(machines=3, spares=1, job="staged"),
     "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
     "racks": Layout(machines=3, spares=2, local_disks=True, racks="abbcc"),
+    "audited": Layout(machines=3, spares=2, is_audited=True),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -115,7 +116,8 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     lone = [name for name in ordinary if LAYOUTS[name].coordinators == 1]
     racked = [name for name in ordinary if LAYOUTS[name].racks]
-    ordinary = [name for name in ordinary if name not in stalling + lone + racked]
+    audited = [name for name in ordinary if LAYOUTS[name].is_audited]
+    ordinary = [name for name in ordinary if name not in stalling + lone + racked + audited]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
     kinds = [kind for kind in kinds if kind not in OTHER_FLAGS + PASSING_FAULTS]
@@ -163,6 +165,8 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-passing", outages, passing)
     racks = random.Random(f"{seed}-racks")
     scenarios += _in_runs(str(seed), _draw_singles(RACK_FAULTS, rounds, only, racked, racks), racks)
+    if audited and (not only or "wrong-bit" in only):
+        scenarios += _draw_wrong_bits(seed, rounds)
     if "stall-shared" in stalling:
         scenarios += _draw_bucket_faults(seed, rounds, only)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
@@ -211,6 +215,15 @@ def _draw_slow_machines(seed: int, rounds: int, layouts: list[str]) -> list[Scen
     return [
         Scenario(f"{seed}-move-{run}", places[(first + run + run // 2) % len(places)], [move])
         for run, move in enumerate(moves if places else [])
+    ]
+
+
+def _draw_wrong_bits(seed: int, rounds: int) -> list[Scenario]:
+    """In each round one machine is barred undisturbed, and one while a second fault strikes."""
+    seconds = random.Random(f"{seed}-audited").choices(["kill-worker", "pause-worker", "kill-coordinator"], k=rounds)
+    return [
+        Scenario(f"{seed}-audited-{run}", "audited", [["wrong-bit"], [second], ["wrong-bit", second]])
+        for run, second in enumerate(seconds)
     ]
 
 

@@ -19,9 +19,12 @@ class System:
     engine: str = "native"
     stand_in: str | None = None
     """The accelerator, such as "h100", for which CPU workers stand in."""
+    audit: float | None = None
+    """The share of the steps that every run repeats. None leaves Meshcut's default."""
 
     def train_flags(self, workload: "Workload") -> list[str]:
         flags = [f"--target={self.stand_in}", "--stand-in"] if self.stand_in else []
+        flags += [] if self.audit is None else [f"--audit={self.audit}"]
         return [*flags, *workload.jax_flags] if self.engine == "jax" else flags
 
     def environment(self) -> dict[str, str]:
@@ -34,7 +37,7 @@ class System:
 class Workload:
     mesh: str = "data=3,model=2"
     workers_per_machine: int = 2
-    commit_every: int = 5
+    commit_every: int | str = 5
     settings: dict[str, str] = field(default_factory=dict)
     is_large: bool = False
     """Its state is too large to keep a copy for every step."""

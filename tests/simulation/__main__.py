@@ -23,12 +23,14 @@ from dataclasses import dataclass, field
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
+    draw_audited,
     draw_compacted,
     draw_crowded,
     draw_drains,
     draw_driven,
     draw_frozen,
     draw_lasting,
+    play_audited_seed,
     play_compacted_seed,
     play_crowded_seed,
     play_drain_seed,
@@ -47,6 +49,7 @@ KINDS = {
     "crowded": (draw_crowded, play_crowded_seed),
     "compacted": (draw_compacted, play_compacted_seed),
     "frozen": (draw_frozen, play_frozen_seed),
+    "audited": (draw_audited, play_audited_seed),
     "driven": (draw_driven, play_driven_seed),
     "drains": (draw_drains, play_drain_seed),
 }

@@ -388,3 +388,18 @@ def lossy_network(strike: Strike) -> None:
 def failed_write(strike: Strike) -> None:
     """Makes the write or sync at which it strikes return an error. In etcd, that write may take effect all the same."""
     strike.world.excuses.add(CANNOT_SAVE)
+
+
+def wrong_bit(strike: Strike) -> None:
+    """The victim's machine soon gets one bit wrong. If other faults keep the spare away just then, the command ends."""
+    world, machine = strike.world, strike.victim.machine
+    place, usual = world.random.choice(["message", "result", "result", "snapshot"]), machine.flips
+    world.excuses.add("No spare can take its place")
+
+    def flips(where: str, rank: int, step: int) -> int:
+        if where != place or world.random.random() < 0.5:
+            return 0
+        machine.flips = usual
+        return 1 << world.random.randrange(31)
+
+    machine.flips = flips
