@@ -1,6 +1,18 @@
 """How each kind of fault is produced, always from outside Meshcut."""
 
-from checker.faults import arithmetic, bucket, directories, disks, etcd, network, processes, racks, stalls, steps
+from checker.faults import (
+    arithmetic,
+    bucket,
+    directories,
+    disks,
+    etcd,
+    network,
+    processes,
+    racks,
+    resizes,
+    stalls,
+    steps,
+)
 from checker.faults.injection import INJECTORS
 
 __all__ = [
@@ -13,6 +25,7 @@ __all__ = [
     "network",
     "processes",
     "racks",
+    "resizes",
     "stalls",
     "steps",
 ]

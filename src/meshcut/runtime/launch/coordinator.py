@@ -53,6 +53,7 @@ def coordinator_setup(
         audit=prepared.audit,
         parent=parent.checkpoint.commit if parent else None,
         copies_parent=bool(parent and parent.is_copied),
+        plans=tuple(each.plan for each in prepared.plans.scheduled if each.plan),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(
@@ -69,6 +70,7 @@ def coordinator_setup(
         run_key=prepared.run.key,
         events_dir=events_dir,
         caller=cluster.listen._replace(port=training.caller_port) if training.caller_port else None,
+        plans=prepared.plans,
     )
 
 
