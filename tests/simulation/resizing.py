@@ -33,6 +33,7 @@ WORDS = 840
 
 @dataclass(frozen=True)
 class ResizingSetup(Setup):
+    audit: float = 0.0
     min_workers: int | None = None
     shrink_after_s: float = 3.0
     shape_changes: tuple[int, ...] = ()
@@ -79,6 +80,16 @@ class ResizingWorker(WorkerProcess):
             block = _advance(block, total, plan.after, plan.workers)
             self.world.oracle.stepped_in(generation)
             self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None))
+
+    def _await_turn(self, generation: int, step: int) -> str:
+        def turn() -> str | None:
+            if self.lease.owes_save(step):
+                return (
+                    "save" if not self._saving and self.lease.begin_save(self.clock.read(), generation, step) else None
+                )
+            return "step" if self.lease.allows(self.clock.read(), generation, step + 1) else None
+
+        return self._wait(turn, generation)
 
     def _save(self, schema: Schema, save: Save, rank: int, block: np.ndarray) -> None:
         try:
@@ -175,7 +186,8 @@ def draw_resizing(seed: int) -> tuple[ResizingSetup, list[schedules.Fault]]:
     hosts = random.randint(3, 4)
     last_step = random.randint(30, 50)
     setup = ResizingSetup(
-        **vars(drawn) | {"ranks": hosts * drawn.slots, "hosts": hosts, "step_s": 0.6, "last_step": last_step},
+        **vars(drawn)
+        | {"ranks": hosts * drawn.slots, "hosts": hosts, "step_s": 0.6, "audit": 0.0, "last_step": last_step},
         min_workers=random.randint(1, hosts - 1) * drawn.slots,
         shrink_after_s=random.choice((0.0, 1.0, 4.0)),
         shape_changes=tuple(sorted(random.sample(range(1, last_step + 2), random.choice((0, 0, 1, 3))))),

@@ -154,6 +154,11 @@ class Resizing:
         return self._attendance.lacked_s(self._whole) >= min(self._config.shrink_after_s, SETTLE_S)
 
     @property
+    def has_machines_to_shrink(self) -> bool:
+        """Whether the run may shrink, and the machines that are left are enough for that."""
+        return bool(self._membership.min_workers) and self._membership.can_fill(self._attendance.slots)
+
+    @property
     def may_have_rival(self) -> bool:
         """Whether the machines that this coordinator cannot hear could fill a mesh under another."""
         fewest, seen = self._membership.min_workers, self._attendance
@@ -162,8 +167,7 @@ class Resizing:
     @property
     def holds_off_rival(self) -> bool:
         """Whether a leader must keep writing to the log, to show such a rival that its own side can train."""
-        can_train = self.may_have_rival and self._membership.can_fill(self._attendance.slots)
-        return can_train and not self._gives_way
+        return self.may_have_rival and self.has_machines_to_shrink and not self._gives_way
 
     @property
     def _gives_way(self) -> bool:
