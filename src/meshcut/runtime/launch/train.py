@@ -93,7 +93,7 @@ def train(
     """
     training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals()
+    signals = Signals(hands_over_on_sigterm=cluster.on_sigterm == "hand-over")
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             launched = launch(training, cluster, reporter, signals, stack)
