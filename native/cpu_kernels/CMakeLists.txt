@@ -1,5 +1,5 @@
 meshcut_module(_kernels module.cc attention_call.cc contraction.cc instruction_sets.cc spare_thread.cc stacks.cc
-               threefry.cc unstack.cc workspaces.cc block_pool.cc ledger.cc ../common/imports.cc)
+               sort.cc threefry.cc unstack.cc workspaces.cc block_pool.cc ledger.cc ../common/imports.cc)
 target_link_libraries(_kernels PRIVATE ${CMAKE_DL_LIBS})
 
 # The kernels are compiled once for each instruction set, and the fastest that the machine has is chosen at run time.

@@ -13,6 +13,7 @@
 #include "gemm.h"
 #include "instruction_sets.h"
 #include "ledger.h"
+#include "sort.h"
 #include "spare_thread.h"
 #include "stacks.h"
 #include "threefry.h"
@@ -57,6 +58,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_ragged_contract"] = nb::capsule(reinterpret_cast<void*>(MeshcutRaggedContract));
     handlers["meshcut_attend"] = nb::capsule(reinterpret_cast<void*>(MeshcutAttend));
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
+    handlers["meshcut_sort"] = nb::capsule(reinterpret_cast<void*>(MeshcutSort));
     handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
     handlers["meshcut_unstack"] = nb::capsule(reinterpret_cast<void*>(MeshcutUnstack));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));

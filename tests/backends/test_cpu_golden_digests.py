@@ -17,9 +17,9 @@ from meshcut.backends.kernels_version import KERNELS_VERSION
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 
-OWN_KERNELS = {"6": "0f44003b538c7d18"}
+OWN_KERNELS = {"7": "0f44003b538c7d18"}
 """By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
-XLA_KERNELS = {("6", "0.10.2"): "d086bee0645a60cb", ("6", "0.12.2"): "53d017d86d889684"}
+XLA_KERNELS = {("7", "0.10.2"): "d086bee0645a60cb", ("7", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
 

@@ -8,7 +8,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.backends.cpu import attention
+from meshcut.backends.cpu import attention, sorting
 from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.ir.settings import LONG_DIMENSION
@@ -88,5 +88,6 @@ KERNELS: dict[str, Callable[..., Any]] = {
     **attention.KERNELS,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
+    "sort": sorting.sort,
     "threefry2x32": threefry2x32,
 }

@@ -46,15 +46,15 @@ def unsplit_warnings(ops: Iterable[Op]) -> list[str]:
 
 def alternatives(plan: Explanation, annotations: list[str], budget_bytes: float | None) -> list[Alternative]:
     """Plans again, quickly, without each of the annotations in turn."""
-
-    def without(annotation: str) -> Alternative:
-        solver = plan.solver.without(annotation)
-        search = MemoryBudgetSearch(solver, QUICK, [plan.solution.choice])
-        solution = search.fastest if budget_bytes is None else search.within(budget_bytes)
-        return Alternative(annotation, reshard_bytes(solver, solution.choice), solution.peak_bytes)
-
     with ThreadPoolExecutor() as pool:
-        return list(pool.map(without, annotations))
+        return list(pool.map(lambda each: _without(plan, [each], budget_bytes), annotations))
+
+
+def _without(plan: Explanation, annotations: list[str], budget_bytes: float | None) -> Alternative:
+    solver = plan.solver.without(*annotations)
+    search = MemoryBudgetSearch(solver, QUICK, [plan.solution.choice])
+    solution = search.fastest if budget_bytes is None else search.within(budget_bytes)
+    return Alternative(" and ".join(annotations), reshard_bytes(solver, solution.choice), solution.peak_bytes)
 
 
 def suspect_annotations(plan: Explanation) -> list[str]:
@@ -76,8 +76,13 @@ def _costly_annotations(plan: Explanation) -> list[str]:
     least_saving = max(LARGE_BYTES, NOTABLE_FRACTION * sent_bytes)
     if sent_bytes < least_saving:
         return []
-    # First compare without a cap, which is quick. Dropping an annotation that does not exist gives the baseline.
-    *freed, baseline = alternatives(plan, [*suspect_annotations(plan), "no annotation"], None)
+    # First compare without a cap, which is quick. If dropping all annotations saves little, so does dropping one.
+    suspects = suspect_annotations(plan)
+    with ThreadPoolExecutor() as pool:
+        baseline, unannotated = pool.map(lambda each: _without(plan, each, None), [[], suspects])
+    if baseline.sent_bytes - unannotated.sent_bytes <= least_saving / 2:
+        return []
+    freed = alternatives(plan, suspects, None)
     costly = [each for each in freed if baseline.sent_bytes - each.sent_bytes > least_saving]
     if plan.cap_bytes is not None:
         costly = alternatives(plan, [each.annotation for each in costly], plan.solution.peak_bytes)
