@@ -20,7 +20,7 @@ from typing import cast
 import msgspec
 
 from meshcut.compiler.building import MOST_EFFORT, SPARE_EFFORT, Builder, Built, build_effort
-from meshcut.compiler.frontier import FIRST_BUDGET, Frontier
+from meshcut.compiler.frontier import Frontier
 from meshcut.compiler.named_boundary import with_boundary_of
 from meshcut.compiler.options import round_down
 from meshcut.compiler.planned_function import Candidate
@@ -102,7 +102,7 @@ class SmallestPlans:
         if cap_bytes <= floor_bytes:
             return []
         caps, above_bytes = [], int(self._least_bytes + LUCK / 4 * estimated_bytes * self._has_effort_to_spare) + 1
-        while above_bytes > floor_bytes and FIRST_BUDGET * round_down(above_bytes - 1) > estimated_bytes:
+        while above_bytes > floor_bytes and self.builder.first_budget_bytes(round_down(above_bytes - 1)) > estimated_bytes:
             caps.append(above_bytes := round_down(above_bytes - 1))
         return sorted(caps, key=lambda each: each > self._least_bytes)
 
