@@ -79,6 +79,9 @@ class Eliminator {
       }
       piece.tables.push_back(&table);
     }
+    // In this order, the table that a piece leaves lies in the order of the sum that it will be added to.
+    for (Piece& piece : std::span(pieces_.data(), count))
+      std::ranges::sort(piece.others, {}, [&](int other) { return turn_[other]; });
     return {pieces_.data(), count};
   }
 
@@ -93,19 +96,25 @@ class Eliminator {
     piece.sum.assign(piece.rows * choices_[variable], 0);
     starts_.resize(piece.rows);
     for (const Table* table : piece.tables) {
-      // Where each row of the sum starts in this table, built up one variable at a time.
-      std::size_t known = 1;
+      // The last variables make a run of rows that lie side by side in this table, or that all have one entry of it.
+      auto other = piece.others.rbegin();
+      const bool is_repeated = other != piece.others.rend() && stride_of(*other, *table) == 0;
+      std::size_t run = 1;
+      while (other != piece.others.rend() && stride_of(*other, *table) == (is_repeated ? 0 : run))
+        run *= choices_[*other++];
+      // Where each run starts in this table, built up one variable at a time.
+      std::size_t runs = 1;
       starts_[0] = 0;
-      for (auto other = piece.others.rbegin(); other != piece.others.rend(); known *= choices_[*other++]) {
+      for (; other != piece.others.rend(); runs *= choices_[*other++]) {
         const std::size_t stride = stride_of(*other, *table);
-        for (std::size_t row = known; row < known * choices_[*other]; ++row)
-          starts_[row] = starts_[row - known] + stride;
+        for (std::size_t i = runs; i < runs * choices_[*other]; ++i) starts_[i] = starts_[i - runs] + stride;
       }
       const std::size_t step = stride_of(variable, *table);
+      double* __restrict sum = piece.sum.data();
       for (int choice = 0; choice < choices_[variable]; ++choice) {
-        const double* costs = table->costs.data() + choice * step;
-        double* sum = piece.sum.data() + choice * piece.rows;
-        for (std::size_t row = 0; row < piece.rows; ++row) sum[row] += costs[starts_[row]];
+        const double* __restrict costs = table->costs.data() + choice * step;
+        for (std::size_t i = 0; i < runs; ++i, sum += run)
+          for (std::size_t row = 0; row < run; ++row) sum[row] += costs[starts_[i] + (is_repeated ? 0 : row)];
       }
     }
   }

@@ -243,7 +243,9 @@ class Exploration:
         if variant not in self.solved:
             return paid_s
         solutions = variant.solutions
-        return max(paid_s, solutions.least_seconds(self.budget_bytes) - solutions.fastest.seconds)
+        # The prices that other budgets have tried say more than the bound does, and spare solving a loser again.
+        least_s = max(solutions.least_seconds(self.budget_bytes), solutions.likely_least_seconds(self.budget_bytes))
+        return max(paid_s, least_s - solutions.fastest.seconds)
 
     def _unkept_s(self, entry: Entry | None) -> float:
         """Returns how much of what keeping activations promised a variant has not come true."""

@@ -100,6 +100,7 @@ class ArrayType(NamedTuple):
         return f"{self.dtype_name}[{', '.join(map(str, self.shape))}]"
 
 
+@cache
 def is_narrow_float(dtype: Any) -> bool:
     """Returns whether a dtype is a float of fewer than 32 bits, whose sums are accumulated in float32."""
     return jax.dtypes.issubdtype(dtype, np.floating) and dtype.itemsize < 4

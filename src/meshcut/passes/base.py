@@ -13,7 +13,7 @@ import msgspec
 from meshcut.errors import BadInput
 from meshcut.ir import Region
 from meshcut.ir.verify import verify_graph
-from meshcut.passes.floats.conflicts import verify_decisions
+from meshcut.passes.floats.conflicts import verifying_decisions
 from meshcut.passes.floats.decisions import mark_originals
 
 logger = logging.getLogger(__name__)
@@ -109,10 +109,10 @@ def run_pass(graph: Region, each: Pass) -> None:
     """Applies a pass in place, and checks the graph that it leaves."""
     started_s = time.perf_counter()
     mark_originals(graph)
-    each.apply(graph)
-    refuse_if_overgrown(graph)
-    verify_graph(graph, f"the pass {each.name}")
-    verify_decisions(graph, f"the pass {each.name}")
+    with verifying_decisions(graph, f"the pass {each.name}"):
+        each.apply(graph)
+        refuse_if_overgrown(graph)
+        verify_graph(graph, f"the pass {each.name}")
     logger.debug("%s took %.2f s", each.name, time.perf_counter() - started_s)
 
 
