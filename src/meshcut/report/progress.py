@@ -1,5 +1,6 @@
 """Describes a run's progress in words. `PlainProgress` prints them as lines, and the dashboard uses them too."""
 
+import contextlib
 import sys
 from typing import TextIO
 
@@ -33,6 +34,18 @@ class PlainProgress:
         """Does nothing, since every line is flushed as it is printed."""
 
 
+class Notices:
+    """An observer for a run that a caller drives, whose loop prints what it likes of the steps."""
+
+    def __init__(self, run: RunMetrics) -> None:
+        self._run = run
+
+    def __call__(self, event: Event) -> None:
+        if event["event"] not in ("compiled", "resume") and (line := notice_for(event, self._run)):
+            with contextlib.suppress(OSError):
+                print(f"meshcut: {line}", file=sys.stderr, flush=True)
+
+
 def notice_for(event: Event, run: RunMetrics) -> str | None:
     """Returns the line that tells the user of an event, or None if the event needs none."""
     match event["event"]:
@@ -50,6 +63,8 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return None
         case "eval":
             return f"step {event['step']}  evaluation: {describe_metrics(scalars(event['metrics']))}"
+        case "print":
+            return f"step {event['step']}  {event['text']}"
         case "failure":
             return f"Step {event['step']} was aborted: {event['reason'].splitlines()[0]}"
         case "nan":

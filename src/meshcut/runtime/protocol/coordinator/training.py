@@ -8,6 +8,7 @@ from meshcut.checkpoint import Checkpoint, Placement
 from meshcut.checkpoint.shards import replicas
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.bad_steps import BadStep, Doubts, explain_failed_check
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
@@ -34,6 +35,7 @@ class Training:
         effects: list[s.Effect],
     ) -> None:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
+        self.doubts = Doubts()
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
         self._slow_machines = SlowMachines(membership, config, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
@@ -56,13 +58,18 @@ class Training:
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
+        commit = checkpoint.commit if checkpoint else config.parent
+        if commit and not checkpoint:
+            window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
+        for step in self.doubts.steps:
+            window.save_at(step - 1)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
-        start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
+        start = m.Start(window.finished, checkpoint, placement, endpoints, identity)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
-        nans = checkpoint.commit.nans if checkpoint and not config.stops_on_nan else ()
+        nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
@@ -76,15 +83,36 @@ class Training:
         """Records the steps that a working machine's status completes."""
         for done in state.hear(now, member.status):
             self._membership.stepped_in = state.generation
-            if config.stops_on_nan and state.unlogged_nans:
-                break  # Workers run a few steps ahead. Those after the NaN are thrown away.
-            self._record("step", step=done.step, metrics=to_json(done.metrics))
-            if done.evaluation is not None:
-                self._record("eval", step=done.step, metrics=to_json(done.evaluation))
-            if nan := state.find_nan(done.step):
-                self._record("nan", step=nan.step, leaf=nan.leaf)
+            if state.bad_step or (config.stops_on_nan and state.unlogged_nans):
+                break  # Workers run a few steps ahead. Those after a bad one are thrown away.
+            self._take_step(now, config, state, done)
+            if not (state.bad_step or (config.stops_on_nan and state.unlogged_nans)):
+                state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
+
+    def _take_step(self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics) -> None:
+        """Records a step that every worker has finished, unless it is bad and has to be run again first."""
+        step, nan = done.step, state.find_nan(done.step)
+        if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
+            state.bad_step = BadStep(step, None, now)
+            symptom = "failed a check" if done.failed_check else "made a NaN"
+            self._record("waiting", reason=f"step {step} {symptom}, and is run again once the one before is committed")
+            return
+        if self.doubts.is_replayed(state.generation, step) and step not in self.doubts.steps:
+            return
+        for text in done.prints:
+            self._record("print", step=step, text=text)
+        if done.failed_check:
+            self._record("check_failed", step=step, text=done.failed_check)
+            state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
+            return
+        self._record("step", step=step, metrics=to_json(done.metrics))
+        if done.evaluation is not None:
+            self._record("eval", step=step, metrics=to_json(done.evaluation))
+        if nan:
+            state.unlogged_nans.append(nan)
+            self._record("nan", step=step, leaf=nan.leaf)
 
     def review(
         self, now: float, config: CoordinatorConfig, state: GenerationState, is_stopping: bool, may_end: bool
@@ -101,6 +129,10 @@ class Training:
             if may_end and ((is_stopping and self._log_queue.idle) or (is_verified and not commits.is_going_back)):
                 yield End(None)
             return
+        if (bad := state.bad_step) and all(save >= bad.step for save in window.saves) and not state.unlogged_nans:
+            if self._log_queue.idle and (decision := bad.decide(now, window, self.interval.step_s)):
+                yield decision
+            return
         yield from self._compare_batches(state)
         if window.grant_retry(now):
             yield Tell.WORKING
@@ -111,7 +143,7 @@ class Training:
         yield from self._move_ranks(now, state)
         # Once a machine is leaving, no step beyond its save could be kept.
         last_saves = {member.leaves_after for member in self._membership.working} | {state.move and state.move.step}
-        if any(map(window.ends_with, last_saves)) or (config.stops_on_nan and state.unlogged_nans):
+        if any(map(window.ends_with, last_saves)) or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
             return
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
@@ -168,6 +200,7 @@ class Training:
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
+        state.save_error = report.error
         if report.is_disk_full or report.room == 0:
             self._commits.make_room()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
