@@ -4,6 +4,7 @@ import jax
 import pytest
 
 import meshcut
+from meshcut.compiler.building import watching_builds
 
 BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
 """What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending
@@ -24,6 +25,14 @@ def test_it_fits_its_cap_and_sends_less_than_an_expert(size, data, model):
     found = plan(size, data, model)
     assert found.peak_bytes <= found.compiled.cap_bytes
     assert found.sent_bytes <= EXPERT_BYTES.get((size, data, model), BEST_HAND_PLAN_BYTES[size])
+
+
+def test_one_build_fills_the_room_with_kept_activations():
+    builds = []
+    with watching_builds(lambda planned, _: builds.append(planned)):
+        meshcut.plan("examples/decoder.py", {"data": 64, "model": 8}, settings={"size": "full"}, cache=False)
+    (planned,) = builds
+    assert len(planned.rewrites[-1].chosen) == 5  # Attention, its three operands, and the residual.
 
 
 @pytest.fixture(scope="module")

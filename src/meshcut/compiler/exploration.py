@@ -170,7 +170,8 @@ class Exploration:
         self.solved += [each for each in variants if each not in self.solved]
         for each in variants:
             found = each.solutions.best_found(self.budget_bytes)
-            logger.debug("With %s: %.5g s in %s", each.rewrites, found.seconds, describe_bytes(found.peak_bytes))
+            rewrites = ", ".join(f"{rewrite!r:.80}" for rewrite in each.rewrites)  # A rerolling lists every operation.
+            logger.debug("With (%s): %.5g s in %s", rewrites, found.seconds, describe_bytes(found.peak_bytes))
 
     def _keep(self, entry: Entry) -> None:
         variants = all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
