@@ -35,6 +35,10 @@ class Kind:
     """A spare must take over from one of its `hosts`, and no step may be lost to that."""
     hands_over: bool = False
     """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
+    computes_wrongly: bool = False
+    """A `corruption` event must name its rank and its host."""
+    resizes: bool = False
+    """The run must go on with a smaller mesh, and later with its own again."""
 
 
 KILLED = (-9, 137)
@@ -89,6 +93,7 @@ KINDS = {
     "flip-bit": _CUT,
     "flip-bit-in-gloo-header": Kind(Abort.MAY),
     "flip-bit-in-control": Kind(Abort.MAY),
+    "wrong-bit": Kind(Abort.MUST, computes_wrongly=True),
     "slow-link": HARMLESS,
     "overflowing-link": HARMLESS,
     "bloated-link": HARMLESS,
@@ -133,4 +138,6 @@ KINDS = {
     "lost-answers": HARMLESS,
     "cut-from-bucket": Kind(Abort.MAY),
     "replace-every-machine": _MACHINE_DIES,
+    "lost-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
+    "split-cluster": Kind(Abort.MUST, resizes=True),
 }
