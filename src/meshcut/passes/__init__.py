@@ -6,6 +6,7 @@ The named passes always run. A *rewrite* is a pass that trades one cost for anot
 arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
 
     attention/  replaces plain attention by one fused operation
+    routing/    takes the sort over the batch out of a mixture of experts
     remat/      recomputes activations in the backward pass
     tiling/     loops over tiles of large temporaries, or over microbatches
     rerolling/  turns unrolled layers back into scans
@@ -24,6 +25,7 @@ from meshcut.passes.remat.scans import RematerializeScans
 from meshcut.passes.remat.segments import RematerializeSegments
 from meshcut.passes.rerolling import MergeRowSlices, Reroll
 from meshcut.passes.reshard_points import AddReshardPoints
+from meshcut.passes.routing import RouteExperts
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
 from meshcut.passes.tiling.microbatches import Microbatch
@@ -41,6 +43,7 @@ Rewrite = (
     | RematerializeScans
     | RematerializeSegments
     | Reroll
+    | RouteExperts
 )
 """The passes that a plan file may name."""
 
@@ -60,6 +63,7 @@ __all__ = [
     "RematerializeSegments",
     "Reroll",
     "Rewrite",
+    "RouteExperts",
     "Simplify",
     "TileTemporaries",
     "graph_after_each",

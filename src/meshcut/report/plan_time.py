@@ -12,7 +12,7 @@ from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Barrier, Cond, Op, Region, Source
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import signature
-from meshcut.passes import FuseAttention, MergeRowSlices, Microbatch, Reroll
+from meshcut.passes import FuseAttention, MergeRowSlices, Microbatch, Reroll, RouteExperts
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
 from meshcut.spmd import Instruction, Reshard
@@ -66,9 +66,8 @@ def time_spent(function: PlannedFunction) -> TimeSpent:
     """Divides the predicted time of one call."""
     timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
     # Rerolling changes no arithmetic, and leaves far fewer operations to count. Fusing drops what is masked.
-    rerolls = len(
-        list(takewhile(lambda each: isinstance(each, Reroll | MergeRowSlices | FuseAttention), function.rewrites))
-    )
+    first = (Reroll, MergeRowSlices, FuseAttention, RouteExperts)
+    rerolls = len(list(takewhile(lambda each: isinstance(each, first), function.rewrites)))
     written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
     checkpointed = find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []
     checkpointed_s = sum(target.seconds(each.work) * each.copies * each.trips for each in checkpointed)

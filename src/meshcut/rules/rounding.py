@@ -55,7 +55,8 @@ _ZERO_AT_ZERO = (
 _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
 _SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
 """Each of these has an infinite slope, or no value, at 0 or 1."""
-_MATMULS = {"attention", "attention_backward", "conv_general_dilated", "dot_general", "ragged_dot_general"}
+_GROUPED_MATMULS = {"ragged_dot_general", "routed_dot", "routed_outer"}
+_MATMULS = {"attention", "attention_backward", "conv_general_dilated", "dot_general", *_GROUPED_MATMULS}
 _SUMS = ("add", "add_any", "sub")
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}

@@ -5,12 +5,19 @@ from collections.abc import Callable
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
-from meshcut.passes import FuseAttention
+from meshcut.passes import FuseAttention, RouteExperts
 from meshcut.passes.attention import count_plain_attentions
 from meshcut.rules.attention.operation import attention_p
 
 
 def rerolled_and_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
+    """Returns the variant after `reroll`, with its attention fused and its experts routed where they can be."""
+    fused = _with_attention_fused(variant, reroll)
+    has_experts = any(op.name == "ragged_dot_general" for op in fused.graph.walk())
+    return (has_experts and fused.attempt(RouteExperts())) or fused
+
+
+def _with_attention_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
     """Returns the variant after `reroll`, with as much of its attention fused as can be.
 
     Rerolling first leaves only one layer to prove. But it may cut an attention in two, and then fusing goes first.

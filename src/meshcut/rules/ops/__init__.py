@@ -19,6 +19,7 @@ from meshcut.rules.ops import (  # noqa: F401
     random,
     reduction,
     reshape,
+    routed,
     scatter,
     selection,
     shaping,
