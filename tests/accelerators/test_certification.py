@@ -15,12 +15,12 @@ from jax.experimental.pallas import tpu as pltpu
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.backends import products
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.xla_options import PINNED
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import DoesNotFit, MeshcutError
 from meshcut.hardware import TARGETS
+from meshcut.rules import products
 
 pytest.importorskip("jax_cuda12_plugin")
 pytest.importorskip("libtpu")

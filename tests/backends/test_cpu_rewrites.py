@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.backends import products
+from meshcut.rules import products
 from tests.support import one_device
 
 

@@ -16,7 +16,7 @@ import jax
 import jax.numpy as jnp
 from jax import lax
 
-from meshcut.backends import products
+from meshcut.rules import products
 from meshcut.rules.ops.elementwise import MATERIALIZE
 from meshcut.rules.rounding import Arithmetic, arithmetic_of
 from meshcut.spmd import Array, Compute, Constant, Instruction, Program

@@ -15,17 +15,24 @@ from typing import NamedTuple
 
 from meshcut.ir import Op, Region, ReshardPoint, Value
 from meshcut.passes.base import Pass
+from meshcut.passes.floats.conflicts import verify_decisions
+from meshcut.passes.floats.decisions import mark_originals
 from meshcut.passes.floats.materialize import materialize_decided_values
+from meshcut.passes.routing.blocks import has_routed_matmuls, join_expert_blocks
 
 NEARBY_OPS = 48
 """Uses that are at most this many operations apart belong to one cluster."""
 
 
 class AddReshardPoints(Pass, frozen=True):
-    """Adds reshard points to every region. It is always the last pass."""
+    """Adds reshard points to every region. It is always the last pass, so it also joins expert blocks."""
 
     def apply(self, graph: Region) -> None:
         materialize_decided_values(graph)
+        if has_routed_matmuls(graph):
+            verify_decisions(graph, f"the pass {self.name}")  # It cannot see into a block.
+            join_expert_blocks(graph)
+            mark_originals(graph)
         _add_reshard_points(graph)
 
 

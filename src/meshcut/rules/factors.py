@@ -116,7 +116,12 @@ class Rule:
     It is a sentence that says what to do about it. The rule still supplies `lower`, for arrays that are small enough.
     """
     touched: Mapping[int, float] = field(default_factory=dict)
-    """For each port at which the operation reads or writes only part of the array, the size of that part, up to 1."""
+    """For each port at which the operation reads or writes only part of the array, the size of that part.
+
+    It is over 1 for an array that goes through memory several times.
+    """
+    travelling_operands: int | None = None
+    """If only the first so many operands are ever sent, their number. A `comm_fraction` is then a fraction of those."""
     is_in_place: bool = False
     """Whether the result is the first operand with a part overwritten, so that a loop can carry it without a copy."""
 

@@ -33,6 +33,8 @@ def collectives_for(
         collectives = TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
         if platform_name == "cuda" and target.accelerator and target.accelerator.gpu:
             collectives.kernels = cudnn.kernels(target.accelerator.gpu)
+        elif platform_name == "tpu":  # XLA has a kernel for this on TPUs alone.
+            collectives.kernels = {"ragged_dot_general": jax.lax.ragged_dot_general}
         return collectives
     return ShardMapCollectives(mesh, platform_name, checksums)
 

@@ -28,10 +28,10 @@ _ARITHMETIC: dict[str, Callable[[int, int], int]] = {
 
 
 class Digit(NamedTuple):
-    """The array whose element number `i`, in row-major order, is `i // stride % count`."""
+    """The array whose element number `i`, in row-major order, is `i // stride % base`."""
 
     stride: int
-    count: int
+    base: int
 
 
 class Known(NamedTuple):
@@ -174,8 +174,8 @@ class Integers:
             return _along(value, dim) if x.type.size > 1 else None
         if op.name in ("div", "rem"):
             digit, divisor = self.of(op.operands[0]).digit, self.of(op.operands[1]).constant or 0
-            if digit and divisor > 0 and digit.count % divisor == 0 and op.operands[0].shape == value.shape:
-                quotient = Digit(digit.stride * divisor, digit.count // divisor)
+            if digit and divisor > 0 and digit.base % divisor == 0 and op.operands[0].shape == value.shape:
+                quotient = Digit(digit.stride * divisor, digit.base // divisor)
                 return quotient if op.name == "div" else Digit(digit.stride, divisor)
         return None
 
@@ -188,8 +188,8 @@ def _of_constant(value: Value) -> Known:
     flat = np.ravel(value.constant)
     low, high = int(flat.min()), int(flat.max())
     digit = Digit(max(int(np.argmax(flat == 1)), 1), high + 1)
-    fits = low == 0 and flat.size % (digit.stride * digit.count) == 0
-    is_digit = fits and (flat.reshape(-1, digit.count, digit.stride) == np.arange(digit.count)[:, None]).all()
+    fits = low == 0 and flat.size % (digit.stride * digit.base) == 0
+    is_digit = fits and (flat.reshape(-1, digit.base, digit.stride) == np.arange(digit.base)[:, None]).all()
     return Known(low, high, value, digit if is_digit else None)
 
 

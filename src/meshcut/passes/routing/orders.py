@@ -80,7 +80,7 @@ class Order:
         return found.power if (found := self._of(value)) else 0
 
     def _record(self, value: Value, permuted: Permuted) -> None:
-        if not permuted.power:
+        if not permuted.power or (is_integer(value) and self.integers.of(value).constant is not None):
             return
         self._permuted[value] = permuted
         for user in self.index.users(value):

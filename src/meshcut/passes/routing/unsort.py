@@ -115,7 +115,7 @@ class _Writer:
         if op.name == "select_n" and (case := integers.of(op.operands[0]).constant) is not None and case >= 0:
             return op.operands[1 + case : 2 + case]
         digit = integers.of(op.operands[1]).digit if moves_whole_rows(op) else None
-        if digit and digit.count == op.operands[0].shape[0]:
+        if digit and digit.base == op.operands[0].shape[0]:
             return self._write(op, partial(_without_indices, op, digit), op.operands)
         return []
 
@@ -154,8 +154,9 @@ def _routed(op: Op, x: jax.Array, other: jax.Array, experts: jax.Array) -> Any:
     (_, (summed,)), _ = numbers.dot_dimension_numbers
     x = jnp.moveaxis(x, numbers.lhs_ragged_dimensions[0], 0)
     params = {"precision": op.params["precision"], "preferred_element_type": result.dtype}
+    params["count"] = op.operands[2].type.size
     if other.ndim == 2:
-        return routed_outer_p.bind(x, jnp.moveaxis(other, summed, 0), experts, count=result.shape[0], **params)
+        return routed_outer_p.bind(x, jnp.moveaxis(other, summed, 0), experts, **params)
     (group_dim,) = numbers.rhs_group_dimensions
     is_transposed = summed + (summed < group_dim) == 2
     return routed_dot_p.bind(x, jnp.moveaxis(other, group_dim, 0), experts, is_transposed=is_transposed, **params)
@@ -163,7 +164,7 @@ def _routed(op: Op, x: jax.Array, other: jax.Array, experts: jax.Array) -> Any:
 
 def _without_indices(op: Op, digit: Digit, table: jax.Array, indices: jax.Array, *updates: jax.Array) -> jax.Array:
     """Writes a gather of rows in a regular pattern as a broadcast, and such a scatter as a sum."""
-    shape = (indices.size // (digit.count * digit.stride), digit.count, digit.stride, *table.shape[1:])
+    shape = (indices.size // (digit.base * digit.stride), digit.base, digit.stride, *table.shape[1:])
     repeated = [dim for dim in (0, 2) if shape[dim] > 1]
     kept = [dim for dim in range(len(shape)) if dim not in (0, 2) or dim in repeated]
     spread = [shape[dim] for dim in kept]

@@ -49,7 +49,7 @@ def _suits(op: ir.Operation, wide: dict[Value, Value]) -> bool:
 
 
 def _guarded(op: ir.Operation) -> "Value | None":
-    """Returns `p` if this is the `select(p != p, nan, p)` of backends/products.py."""
+    """Returns `p` if this is the `select(p != p, nan, p)` of rules/products.py."""
     test = mlir.producer(op.operands[0], "stablehlo.compare") if op.name == "stablehlo.select" else None
     if not test or "NE" not in str(test.attributes["comparison_direction"]) or len(mlir.users(test.result)) > 1:
         return None

@@ -1,0 +1,128 @@
+"""Joins routed matmuls that share their experts into expert blocks, so that rows travel to their experts only once.
+
+    gate = routed_dot(x, w0, e)
+    up = routed_dot(x, w1, e)             ->      y = expert_block(e, x, w0, w1, w2)
+    y = routed_dot(silu(gate) * up, w2, e)
+
+This follows all the rewrites. So in a backward pass, what is recomputed and what makes gradients share one block.
+"""
+
+from collections import defaultdict
+from dataclasses import replace
+
+from meshcut.ir import Op, Region, Value
+from meshcut.ir.build import in_dependency_order
+from meshcut.passes.floats.copies import number_values
+from meshcut.rules import rule_for
+from meshcut.rules.factors import Factor
+from meshcut.rules.rounding import is_elementwise
+from meshcut.rules.routing.block import Block, expert_block_p
+from meshcut.rules.routing.operation import ROUTED
+
+_ON_COLUMNS = ("broadcast_in_dim", "concatenate", "pad", "slice", "split")
+
+
+def has_routed_matmuls(graph: Region) -> bool:
+    return any(op.name in ROUTED for op in graph.walk())
+
+
+def join_expert_blocks(graph: Region) -> None:
+    """Puts every routed matmul of a graph into a block."""
+    numbers = number_values(graph)
+    for region in graph.walk_regions():
+        alike = defaultdict(list)
+        for op in (op for op in region.ops if op.name in ROUTED):
+            alike[numbers[op.operands[2]], op.params["count"], op.phase].append(op)
+        for matmuls in alike.values():
+            _Joiner(region, matmuls).join()
+
+
+class _Joiner:
+    """Makes the blocks for some matmuls that have the same experts."""
+
+    def __init__(self, region: Region, matmuls: list[Op]):
+        self.region, self.matmuls, self.users = region, set(matmuls), region.users()
+        (self.rows,) = matmuls[0].operands[2].shape
+        self.candidates = [op for op in region.ops if op in self.matmuls or self._is_row_by_row(op)]
+
+    def join(self) -> None:
+        blocks = self._convex_parts(self._with_neighbours(self._between_matmuls()))
+        joined = {ops[-1]: self._joined(ops) for ops in blocks}
+        inside = {op for ops in blocks for op in ops[:-1]}
+        self.region.ops = in_dependency_order([joined.get(op, op) for op in self.region.ops if op not in inside])
+
+    def _has_rows(self, value: Value) -> bool:
+        return value.rank == 2 and value.shape[0] == self.rows and not (value.type.is_key or value.type.is_packed)
+
+    def _is_row_by_row(self, op: Op) -> bool:
+        if not all(map(self._has_rows, op.results)) or not (is_elementwise(op) or op.name in _ON_COLUMNS):
+            return False
+        rule = rule_for(op)
+        rows = rule and rule.results[0][0]
+        if not (rule and isinstance(rows, Factor)) or rows.comm_fraction:
+            return False
+        return all(
+            dims[0] is rows if self._has_rows(each) else not each.rank or (each.rank, each.shape[0]) == (2, 1)
+            for each, dims in zip(op.operands, rule.operands, strict=True)
+        )
+
+    def _between_matmuls(self) -> set[Op]:
+        """Returns the matmuls, and the candidates on a path from one to another."""
+        later, made = [], set[Value]()
+        for op in self.candidates:
+            if op in self.matmuls or not made.isdisjoint(op.operands):
+                later.append(op)
+                made.update(op.results)
+        found = set(self.matmuls)
+        for op in reversed(later):
+            if not found.isdisjoint(self._readers(op)):
+                found.add(op)
+        return found
+
+    def _with_neighbours(self, members: set[Op]) -> set[Op]:
+        """Adds the candidates that need no further rows, if fewer bytes then enter or leave the block."""
+        at_hand, possible = {each for op in members for each in (*op.operands, *op.results)}, []
+        for op in self.candidates:
+            if op not in members and all(each in at_hand for each in op.operands if self._has_rows(each)):
+                possible.append(op)
+                at_hand.update(op.results)
+        for op in reversed(possible):
+            if members.issuperset(self._readers(op)):
+                members.add(op)
+        made = {each for op in members for each in op.results}
+        for op in (op for op in possible if op not in members):
+            spared = [each for each in made.intersection(op.operands) if {*members, op}.issuperset(self.users[each])]
+            if sum(each.type.bytes for each in spared) > sum(each.type.bytes for each in op.results):
+                members.add(op)
+                made.update(op.results)
+        return members
+
+    def _readers(self, op: Op) -> list[Op | None]:
+        return [user for result in op.results for user in self.users.get(result, ())]
+
+    def _convex_parts(self, members: set[Op]) -> list[list[Op]]:
+        """Divides the members by how often a path to each has left the block, since no block can wait for itself."""
+        inside, outside = defaultdict[Value, int](int), defaultdict[Value, int](int)
+        parts = defaultdict(list)
+        for op in self.region.ops:
+            level = max(((inside if op in members else outside)[each] for each in op.operands), default=0)
+            if op in members:
+                parts[level].append(op)
+            for result in op.results:
+                outside[result] = level + (op in members)
+                inside[result] = level if result.rank == 2 else outside[result]
+        return [ops for ops in parts.values() if not self.matmuls.isdisjoint(ops)]
+
+    def _joined(self, ops: list[Op]) -> Op:
+        first = next(op for op in ops if op in self.matmuls)
+        made = [each for op in ops for each in op.results]
+        leaving = [each for each in made if not {*ops}.issuperset(self.users.get(each, ()))]
+        results = sorted(leaving, key=lambda each: each.rank)
+        experts = first.operands[2]
+        ops = [replace(op, operands=[*op.operands[:2], experts]) if op in self.matmuls else op for op in ops]
+        read = [each for each in dict.fromkeys(x for op in ops for x in op.operands) if each not in (*made, experts)]
+        rows, matrices = list(filter(self._has_rows, read)), [each for each in read if each.rank == 3]
+        shared = [each for each in read if each not in (*rows, *matrices) and (each.rank or each.constant is None)]
+        operands = [experts, *rows, *matrices, *shared]
+        block = Block(Region(operands, ops, results).copy(), len(rows), len(matrices))
+        return Op(expert_block_p.name, operands, results, {"block": block}, first.source, expert_block_p)

@@ -1,0 +1,137 @@
+"""Mixtures of experts lose their sort wherever that is safe, and give the same answers under any routing and split."""
+
+import random
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
+from meshcut.passes import Microbatch, PassDoesNotApply, RematerializeScans, RouteExperts, run_passes
+from meshcut.passes.routing import still_sorted
+from meshcut.sharding import Kind, Mesh
+from meshcut.spmd.lowering import lower
+from meshcut.spmd.program import Compute
+from meshcut.target import Target
+from tests.passes import mixtures
+from tests.passes.mixtures import Mixture, arguments
+from tests.passes.support import as_written, draw
+from tests.support.partitioned import QUICK_COMPILE, assert_all_close, problem_for, run_on_one_device, run_poisoned
+
+MESH = {"x": 3, "y": 2}
+SPELLINGS = [
+    Mixture(is_scanned=True),
+    Mixture("one_hot", "repeat", "split", "matrix", is_checkpointed=True),
+    Mixture("sorted", "table", "bias", "inverse", 3, is_scanned=True, is_checkpointed=True),
+    Mixture("offsets", "custom", "shared_bias", "custom", is_scanned=True),
+    Mixture(activation="norm", combine="set", choices=1),
+    Mixture(combine="segments"),
+]
+
+
+def routed(mixture, given, *rewrites):
+    return run_passes(as_written(mixture, *given).graph, [RouteExperts(), *rewrites])
+
+
+def names(graph):
+    return [op.name for op in graph.walk()]
+
+
+def program_of(graph, split):
+    """Splits only the blocks, each as `split(node, random strategy)` says."""
+    problem = problem_for(graph, MESH, None, None)
+    strategies = [
+        split(node, drawn)
+        if node.op and node.op.name == "expert_block"
+        else tuple(each or () for each in node.required)
+        for node, drawn in zip(problem.nodes, problem.random_strategies(random.Random(len(problem.nodes))), strict=True)
+    ]
+    return lower(problem.sharded(strategies, Target()), False)
+
+
+def assert_same(program, mixture, given, rtol=1e-4):
+    assert_all_close(run_poisoned(program, jax.tree.leaves(given)), run_on_one_device(mixture, given), rtol, "")
+
+
+@pytest.mark.parametrize("mixture", SPELLINGS, ids=lambda each: each.combine)
+def test_each_spelling_loses_its_sort_and_runs_in_microbatches(mixture):
+    given = arguments()
+    graph = routed(mixture, given, Microbatch(2, ((5, 0),)))
+    assert {"sort", "ragged_dot_general"}.isdisjoint(names(graph))
+    assert {op.operands[2].shape for op in graph.walk() if "routed" in op.name} == {(21 * mixture.choices,)}
+    assert_same(program_of(graph, lambda node, drawn: drawn), mixture, given)
+
+
+@pytest.mark.parametrize("sizes", mixtures.OTHER_SIZES)
+def test_sizes_that_need_not_be_the_counts_keep_their_meaning(sizes):
+    mixture, given = Mixture(sizes, activation="shared_bias"), arguments()
+    graph = routed(mixture, given)
+    assert "sort" in names(graph) and "ragged_dot_general" not in names(graph)
+    assert_same(program_of(graph, lambda node, drawn: drawn), mixture, given)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"combine": each} for each in mixtures.WRONG_COMBINES]
+    + [{"activation": each} for each in mixtures.WRONG_ACTIVATIONS],
+    ids=str,
+)
+def test_code_that_depends_on_the_order_is_left_alone(change):
+    graph = as_written(Mixture(**change), *arguments()).graph
+    with pytest.raises(PassDoesNotApply):
+        run_passes(graph, [RouteExperts()])
+    assert any("may depend on the order" in reason for reason in still_sorted(graph).values())
+
+
+def test_recomputation_and_gradients_share_one_block():
+    graph = routed(Mixture(is_scanned=True), arguments(), RematerializeScans((0,)))
+    blocks = [
+        op.params["block"] for op in problem_for(graph, MESH, None, None).graph.walk() if op.name == "expert_block"
+    ]
+    assert [(len(each.matmuls), each.row_arrays) for each in blocks] == [(2, 1), (6, 2)]
+
+
+def along(dim):
+    """Gives the whole mesh to one dimension of a block's matrices."""
+
+    def split(node, drawn):
+        matrices = [port for port, each in enumerate(node.op.operands) if each.rank == 3]
+        (slot,) = node.rule.ports[matrices[0]].dims[dim]
+        sub_axes = Mesh.of(MESH).sub_axes
+        return tuple(sub_axes if each == slot else () for each in range(len(drawn)))
+
+    return split
+
+
+def test_all_to_alls_drop_no_token_however_uneven_the_routing():
+    mixture = Mixture(is_checkpointed=True)
+    program = program_of(routed(mixture, arguments(length=40)), along(0))
+    sent = {each.kind for step in program.main.instructions if isinstance(step, Compute) for each, _ in step.transfers}
+    assert Kind.ALL_TO_ALL in sent
+    on_the_mesh = VirtualMesh(program, poison_padding, QUICK_COMPILE)
+    for favour, empty in [(mixtures.EVEN, 0), (mixtures.SKEWED, 1), (mixtures.ALL_TO_THE_LAST, 3)]:
+        given = arguments(favour, length=40)
+        wanted = run_on_one_device(mixture, given)
+        assert (wanted[1] == 0).sum() == empty
+        assert_all_close(on_the_mesh(*jax.tree.leaves(given)), wanted, 1e-4, str(favour))
+
+
+def gated(weights, x, chosen):
+    def loss(weights, x):
+        order, sizes = jnp.argsort(chosen), jnp.bincount(chosen, length=5)
+        gate, up = (jax.lax.ragged_dot(x[order], each, sizes) for each in weights[:2])
+        results = jax.lax.ragged_dot(jax.nn.silu(gate) * up, weights[2], sizes)[jnp.argsort(order)]
+        return jnp.sum(results * x, dtype=np.float32)
+
+    return jax.value_and_grad(jax.checkpoint(loss), (0, 1))(weights, x)
+
+
+@pytest.mark.parametrize("dim", range(3))
+def test_bfloat16_along_each_dimension_with_experts_that_do_not_exist(dim):
+    weights = [draw(5, 7, 11), draw(5, 11, 7).mT, draw(5, 11, 7)[::-1]]
+    given = (
+        *jax.tree.map(lambda x: x.astype(jnp.bfloat16), (weights, draw(50, 7))),
+        np.arange(50, dtype="i") ** 2 % 9 - 1,
+    )
+    assert_same(program_of(routed(gated, given), along(dim)), gated, given, rtol=0.03)
