@@ -30,6 +30,7 @@ def coordinator_setup(
 ) -> CoordinatorSetup:
     """Returns everything that the coordinator process needs, including the program that it ships to agents."""
     bundle, policy = prepared.program.bundle, prepared.policy
+    parent = prepared.program.parent
     storage = cluster.storage(training.run_dir)
     config = CoordinatorConfig(
         program=prepared.program.id,
@@ -42,11 +43,14 @@ def coordinator_setup(
         infers_stalls=bundle.target.accelerator is not None,
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
+        has_caller=bool(training.caller_port),
         links=_expected_links(bundle, cluster),
         has_stages=bundle.has_stages,
         commit_of_other_data=prepared.commit_of_other_data,
         places=prepared.places,
         audit=prepared.audit,
+        parent=parent.checkpoint.commit if parent else None,
+        copies_parent=bool(parent and parent.is_copied),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(
@@ -62,6 +66,7 @@ def coordinator_setup(
         timeline_path=timeline_path,
         run_key=prepared.run.key,
         events_dir=events_dir,
+        caller=cluster.listen._replace(port=training.caller_port) if training.caller_port else None,
     )
 
 

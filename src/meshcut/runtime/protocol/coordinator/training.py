@@ -56,13 +56,16 @@ class Training:
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         window = StepWindow(settled, config.last_step, config.commit_every, self.interval, config.keep_every)
+        commit = checkpoint.commit if checkpoint else config.parent
+        if commit and not checkpoint:
+            window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
-        start = m.Start(commits.step or 0, checkpoint, placement, endpoints, identity)
+        start = m.Start(window.finished, checkpoint, placement, endpoints, identity)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
-        nans = checkpoint.commit.nans if checkpoint and not config.stops_on_nan else ()
+        nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
@@ -83,6 +86,8 @@ class Training:
                 self._record("eval", step=done.step, metrics=to_json(done.evaluation))
             if nan := state.find_nan(done.step):
                 self._record("nan", step=nan.step, leaf=nan.leaf)
+            if not (nan and config.stops_on_nan):
+                state.reported = done.step
         if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
             yield Tell.WORKING
 
@@ -168,6 +173,7 @@ class Training:
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
+        state.save_error = report.error
         if report.is_disk_full or report.room == 0:
             self._commits.make_room()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
