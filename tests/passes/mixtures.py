@@ -7,6 +7,10 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from meshcut.rules.rounding import name_of
+from meshcut.spmd.lowering import lower
+from meshcut.target import Target
+
 EXPERTS, WIDTH, HIDDEN = 5, 6, 10
 
 SIZES = {
@@ -132,3 +136,12 @@ def arguments(favour=SKEWED, examples=6, length=7, seed=0):
     shapes["bias"] = (EXPERTS, 2 * HIDDEN)
     weights = {name: rng.standard_normal((2, *shape), np.float32) / 4 for name, shape in shapes.items()}
     return weights | {"favour": np.float32([favour] * 2)}, rng.standard_normal((examples, length, WIDTH), np.float32)
+
+
+def with_split_blocks(problem, rng, split=lambda node, drawn: drawn):
+    """Returns a program that splits only the expert blocks, each as `split(node, a random strategy)` says."""
+    strategies = [tuple(each or () for each in node.required) for node in problem.nodes]
+    for number, (node, drawn) in enumerate(zip(problem.nodes, problem.random_strategies(rng), strict=True)):
+        if node.op and name_of(node.op) == "expert_block":
+            strategies[number] = split(node, drawn)
+    return lower(problem.sharded(strategies, Target()), False)

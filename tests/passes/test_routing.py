@@ -8,12 +8,20 @@ import numpy as np
 import pytest
 
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
-from meshcut.passes import Microbatch, PassDoesNotApply, RematerializeScans, RouteExperts, run_passes
+from meshcut.passes import (
+    AddReshardPoints,
+    Microbatch,
+    PassDoesNotApply,
+    PipelineStages,
+    RematerializeScans,
+    RouteExperts,
+    run_passes,
+)
 from meshcut.passes.routing import still_sorted
+from meshcut.rules.rounding import name_of
 from meshcut.sharding import Kind, Mesh
-from meshcut.spmd.lowering import lower
 from meshcut.spmd.program import Compute
-from meshcut.target import Target
+from tests.fuzz import experts
 from tests.passes import mixtures
 from tests.passes.mixtures import Mixture, arguments
 from tests.passes.support import as_written, draw
@@ -38,16 +46,8 @@ def names(graph):
     return [op.name for op in graph.walk()]
 
 
-def program_of(graph, split):
-    """Splits only the blocks, each as `split(node, random strategy)` says."""
-    problem = problem_for(graph, MESH, None, None)
-    strategies = [
-        split(node, drawn)
-        if node.op and node.op.name == "expert_block"
-        else tuple(each or () for each in node.required)
-        for node, drawn in zip(problem.nodes, problem.random_strategies(random.Random(len(problem.nodes))), strict=True)
-    ]
-    return lower(problem.sharded(strategies, Target()), False)
+def program_of(graph, **options):
+    return mixtures.with_split_blocks(problem_for(graph, MESH, None, None), random.Random(len(names(graph))), **options)
 
 
 def assert_same(program, mixture, given, rtol=1e-4):
@@ -60,7 +60,7 @@ def test_each_spelling_loses_its_sort_and_runs_in_microbatches(mixture):
     graph = routed(mixture, given, Microbatch(2, ((5, 0),)))
     assert {"sort", "ragged_dot_general"}.isdisjoint(names(graph))
     assert {op.operands[2].shape for op in graph.walk() if "routed" in op.name} == {(21 * mixture.choices,)}
-    assert_same(program_of(graph, lambda node, drawn: drawn), mixture, given)
+    assert_same(program_of(graph), mixture, given)
 
 
 @pytest.mark.parametrize("sizes", mixtures.OTHER_SIZES)
@@ -68,7 +68,7 @@ def test_sizes_that_need_not_be_the_counts_keep_their_meaning(sizes):
     mixture, given = Mixture(sizes, activation="shared_bias"), arguments()
     graph = routed(mixture, given)
     assert "sort" in names(graph) and "ragged_dot_general" not in names(graph)
-    assert_same(program_of(graph, lambda node, drawn: drawn), mixture, given)
+    assert_same(program_of(graph), mixture, given)
 
 
 @pytest.mark.parametrize(
@@ -92,6 +92,14 @@ def test_recomputation_and_gradients_share_one_block():
     assert [(len(each.matmuls), each.row_arrays) for each in blocks] == [(2, 1), (6, 2)]
 
 
+def test_pipeline_stages_have_blocks_too():
+    mixture, given = Mixture(is_scanned=True, is_checkpointed=True), arguments()
+    graph = routed(mixture, given, PipelineStages(2, 1, 3, ((5, 0),)))
+    staged = [name_of(op) for op in run_passes(graph, [AddReshardPoints()]).walk() if op.name == "per_stage"]
+    assert staged.count("expert_block") >= 2 and "routed_dot" not in staged
+    assert_same(program_of(graph), mixture, given)
+
+
 def along(dim):
     """Gives the whole mesh to one dimension of a block's matrices."""
 
@@ -106,7 +114,7 @@ def along(dim):
 
 def test_all_to_alls_drop_no_token_however_uneven_the_routing():
     mixture = Mixture(is_checkpointed=True)
-    program = program_of(routed(mixture, arguments(length=40)), along(0))
+    program = program_of(routed(mixture, arguments(length=40)), split=along(0))
     sent = {each.kind for step in program.main.instructions if isinstance(step, Compute) for each, _ in step.transfers}
     assert Kind.ALL_TO_ALL in sent
     on_the_mesh = VirtualMesh(program, poison_padding, QUICK_COMPILE)
@@ -134,4 +142,9 @@ def test_bfloat16_along_each_dimension_with_experts_that_do_not_exist(dim):
         *jax.tree.map(lambda x: x.astype(jnp.bfloat16), (weights, draw(50, 7))),
         np.arange(50, dtype="i") ** 2 % 9 - 1,
     )
-    assert_same(program_of(routed(gated, given), along(dim)), gated, given, rtol=0.03)
+    assert_same(program_of(routed(gated, given), split=along(dim)), gated, given, rtol=0.03)
+
+
+@pytest.mark.parametrize("seed", range(1, 8))
+def test_drawn_mixtures_and_their_mutations(seed):
+    assert experts.run_seed(seed) in ("routed", "left alone")

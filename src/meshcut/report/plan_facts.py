@@ -10,6 +10,7 @@ from meshcut.planner.explain import advice
 from meshcut.planner.explain.parallelism import describe_parallelism
 from meshcut.report import plan_summary, plan_time
 from meshcut.report.plan_attention import attention_warnings
+from meshcut.report.plan_experts import expert_warnings
 from meshcut.report.plan_time import describe_seconds
 from meshcut.units import describe_bytes
 
@@ -45,7 +46,13 @@ class PlanFacts:
         functions = self.compiled.functions
         ignored = dict.fromkeys(message for lowered in functions.values() for message in lowered.function.warnings)
         advised = self._early_advice.result() if self._early_advice else advice.warnings(self.compiled.explanation)
-        return [*ignored, *captured_warnings(functions), *advised, *attention_warnings(self.compiled.main)]
+        return [
+            *ignored,
+            *captured_warnings(functions),
+            *advised,
+            *attention_warnings(self.compiled.main),
+            *expert_warnings(self.compiled.main),
+        ]
 
     @cached_property
     def instead_of_microbatches(self) -> list[str]:

@@ -38,6 +38,7 @@ OCCASIONS = {
     "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
     "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("mlp", 0), ("norm", 2))), capped(0.6, 0.5)),
     "Reroll": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "RouteExperts": (replace(SCANNED, blocks=(("sorted_experts", 0),)), capped(0.7)),
 }
 """For each rewrite, a model and some cases in one of which the search should choose it."""
 

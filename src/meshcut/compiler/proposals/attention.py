@@ -12,9 +12,10 @@ from meshcut.rules.attention.operation import attention_p
 
 def rerolled_and_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
     """Returns the variant after `reroll`, with its attention fused and its experts routed where they can be."""
-    fused = _with_attention_fused(variant, reroll)
-    has_experts = any(op.name == "ragged_dot_general" for op in fused.graph.walk())
-    return (has_experts and fused.attempt(RouteExperts())) or fused
+    if not any(op.name == "ragged_dot_general" for op in variant.graph.walk()):
+        return _with_attention_fused(variant, reroll)
+    # Rerolling could cut a layer between its sort and its matmuls, so it comes after routing.
+    return _with_attention_fused(variant.attempt(RouteExperts()) or variant, reroll)
 
 
 def _with_attention_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:

@@ -12,10 +12,12 @@ from dataclasses import replace
 
 from meshcut.ir import Op, Region, Value
 from meshcut.ir.build import in_dependency_order
+from meshcut.ir.graph import renamed
 from meshcut.passes.floats.copies import number_values
 from meshcut.rules import rule_for
 from meshcut.rules.factors import Factor
-from meshcut.rules.rounding import is_elementwise
+from meshcut.rules.ops.stages import PerStage, in_one_stage
+from meshcut.rules.rounding import is_elementwise, name_of
 from meshcut.rules.routing.block import Block, expert_block_p
 from meshcut.rules.routing.operation import ROUTED
 
@@ -23,18 +25,20 @@ _ON_COLUMNS = ("broadcast_in_dim", "concatenate", "pad", "slice", "split")
 
 
 def has_routed_matmuls(graph: Region) -> bool:
-    return any(op.name in ROUTED for op in graph.walk())
+    return any(name_of(op) in ROUTED for op in graph.walk())
 
 
 def join_expert_blocks(graph: Region) -> None:
     """Puts every routed matmul of a graph into a block."""
     numbers = number_values(graph)
-    for region in graph.walk_regions():
-        alike = defaultdict(list)
-        for op in (op for op in region.ops if op.name in ROUTED):
-            alike[numbers[op.operands[2]], op.params["count"], op.phase].append(op)
+    for region in [each for each in graph.walk_regions() if any(name_of(op) in ROUTED for op in each.ops)]:
+        view, alike = _OneStage(region), defaultdict(list)
+        for op in (op for op in view.region.ops if op.name in ROUTED):
+            experts, is_staged = view.values[op.operands[2]], view.of_all_stages(op).name != op.name
+            alike[numbers[experts], is_staged, op.params["count"], op.phase].append(op)
         for matmuls in alike.values():
-            _Joiner(region, matmuls).join()
+            _Joiner(view.region, matmuls).join()
+        region.ops = list(map(view.of_all_stages, view.region.ops))
 
 
 class _Joiner:
@@ -80,15 +84,14 @@ class _Joiner:
         return found
 
     def _with_neighbours(self, members: set[Op]) -> set[Op]:
-        """Adds the candidates that need no further rows, if fewer bytes then enter or leave the block."""
+        """Adds other candidates, if fewer bytes then enter or leave the block."""
         at_hand, possible = {each for op in members for each in (*op.operands, *op.results)}, []
         for op in self.candidates:
             if op not in members and all(each in at_hand for each in op.operands if self._has_rows(each)):
                 possible.append(op)
                 at_hand.update(op.results)
-        for op in reversed(possible):
-            if members.issuperset(self._readers(op)):
-                members.add(op)
+        choices = (self._with_feeders(members, among) for among in (possible, self.candidates))
+        members = min(choices, key=self._entering_bytes)
         made = {each for op in members for each in op.results}
         for op in (op for op in possible if op not in members):
             spared = [each for each in made.intersection(op.operands) if {*members, op}.issuperset(self.users[each])]
@@ -96,6 +99,18 @@ class _Joiner:
                 members.add(op)
                 made.update(op.results)
         return members
+
+    def _with_feeders(self, members: set[Op], among: list[Op]) -> set[Op]:
+        """Returns the members, and those of some other operations that work for them alone."""
+        found = set(members)
+        for op in reversed(among):
+            if found.issuperset(self._readers(op)):
+                found.add(op)
+        return found
+
+    def _entering_bytes(self, members: set[Op]) -> int:
+        read = {each for op in members for each in op.operands} - {each for op in members for each in op.results}
+        return sum(each.type.bytes for each in read if self._has_rows(each))
 
     def _readers(self, op: Op) -> list[Op | None]:
         return [user for result in op.results for user in self.users.get(result, ())]
@@ -126,3 +141,38 @@ class _Joiner:
         operands = [experts, *rows, *matrices, *shared]
         block = Block(Region(operands, ops, results).copy(), len(rows), len(matrices))
         return Op(expert_block_p.name, operands, results, {"block": block}, first.source, expert_block_p)
+
+
+class _OneStage:
+    """Shows a region as one pipeline stage sees it, with the operations that "per_stage" wraps in its place."""
+
+    def __init__(self, region: Region):
+        self._outer: dict[Op, Op] = {}
+        self._dims: dict[Value, int | None] = {}
+        unwrapped = set(filter(self._agrees, sorted(region.ops, key=lambda op: op.name != "per_stage")))
+        self._views = {x: in_one_stage(x, dim) for x, dim in self._dims.items()}
+        for op in region.ops:
+            operands, results = renamed(op.operands, self._views), renamed(op.results, self._views)
+            params = {key: each for key, each in op.params.items() if key != "per_stage"}
+            name = name_of(op) if op in unwrapped else "opaque"
+            self._outer[Op(name, operands, results, params, op.source, op.primitive, context=op.context)] = op
+        self.region = Region([], list(self._outer), renamed(region.results, self._views))
+        self.values = {view: value for value, view in self._views.items()}
+
+    def _agrees(self, op: Op) -> bool:
+        """Records where an operation's arrays have their stages, and returns whether the others agree with that."""
+        if not (is_elementwise(op) or name_of(op) in (*ROUTED, *_ON_COLUMNS)):
+            return False
+        wrapped, values = op.params.get("per_stage"), (*op.operands, *op.results)
+        dims = (*wrapped.stage_dims, *[0] * len(op.results)) if wrapped else [None] * len(values)
+        return all(self._dims.setdefault(value, dim) == dim for value, dim in zip(values, dims, strict=True))
+
+    def of_all_stages(self, op: Op) -> Op:
+        """Returns the region's own operation for one of the view's, which may be a new block."""
+        if op in self._outer:
+            return self._outer[op]
+        op = replace(op, operands=renamed(op.operands, self.values), results=renamed(op.results, self.values))
+        if self._dims[op.results[0]] is None:
+            return op
+        wrapped = PerStage(op.name, tuple(map(self._dims.get, op.operands)))
+        return replace(op, name="per_stage", params=op.params | {"per_stage": wrapped})

@@ -57,6 +57,8 @@ def keeps_flat_order(op: Op) -> bool:
     if op.name == "broadcast_in_dim":
         dims = list(op.params["broadcast_dimensions"])
         return op.results[0].type.size == op.operands[0].type.size and dims == sorted(dims)
+    if op.name == "rev":
+        return not op.params["dimensions"]
     is_transposing = op.name == "reshape" and op.params.get("dimensions") is not None
     return (op.name in _SAME_ELEMENTS and not is_transposing) or (isinstance(op, Identity) and len(op.operands) == 1)
 

@@ -1,7 +1,7 @@
 """Takes the sort out of a mixture of experts, wherever no result is changed by that."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -109,7 +109,8 @@ class _Writer:
         """Returns the values that replace an operation's results now that no row moves, or none if it stays."""
         integers = self._order.integers
         if op in self._order.matmuls:
-            return self._write(op, partial(_routed, op), [*op.operands[:2], self._experts_of(op)])
+            arrays, permutations = zip(*(self._untransposed(each) for each in op.operands[:2]), strict=True)
+            return self._write(op, partial(_routed, op, *permutations), [*arrays, self._experts_of(op)])
         if op.name == "sort" and (op in self._order.sorts or integers.counts_up(op.operands[0])):
             return op.operands
         if op.name == "select_n" and (case := integers.of(op.operands[0]).constant) is not None and case >= 0:
@@ -118,6 +119,13 @@ class _Writer:
         if digit and digit.base == op.operands[0].shape[0]:
             return self._write(op, partial(_without_indices, op, digit), op.operands)
         return []
+
+    def _untransposed(self, operand: Value) -> tuple[Value, Sequence[int]]:
+        """Returns what an operand is a transpose of, and which dimension of that each of the operand's own is."""
+        if (maker := self._index.producer(operand)) and maker.name == "transpose" and operand in maker.results:
+            source, dims = self._untransposed(maker.operands[0])
+            return source, [dims[dim] for dim in maker.params["permutation"]]
+        return operand, range(operand.rank)
 
     def _experts_of(self, matmul: Op) -> Value:
         """Returns the group of each row of a grouped matmul."""
@@ -149,16 +157,17 @@ def _by_place(sizes: jax.Array, *keys: jax.Array) -> jax.Array:
     return jnp.sum(places[:, None] >= ends, axis=1, dtype=np.int32)
 
 
-def _routed(op: Op, x: jax.Array, other: jax.Array, experts: jax.Array) -> Any:
-    numbers, result = op.params["ragged_dot_dimension_numbers"], op.results[0]
-    (_, (summed,)), _ = numbers.dot_dimension_numbers
-    x = jnp.moveaxis(x, numbers.lhs_ragged_dimensions[0], 0)
-    params = {"precision": op.params["precision"], "preferred_element_type": result.dtype}
-    params["count"] = op.operands[2].type.size
+def _routed(
+    op: Op, x_dims: Sequence[int], other_dims: Sequence[int], x: jax.Array, other: jax.Array, experts: jax.Array
+) -> Any:
+    numbers, count = op.params["ragged_dot_dimension_numbers"], op.operands[2].type.size
+    params = {"count": count, "precision": op.params["precision"], "preferred_element_type": op.results[0].dtype}
+    x = jnp.moveaxis(x, x_dims[numbers.lhs_ragged_dimensions[0]], 0)
+    summed = other_dims[numbers.dot_dimension_numbers[0][1][0]]
     if other.ndim == 2:
         return routed_outer_p.bind(x, jnp.moveaxis(other, summed, 0), experts, **params)
-    (group_dim,) = numbers.rhs_group_dimensions
-    is_transposed = summed + (summed < group_dim) == 2
+    group_dim = other_dims[numbers.rhs_group_dimensions[0]]
+    is_transposed = bool(summed + (summed < group_dim) == 2)
     return routed_dot_p.bind(x, jnp.moveaxis(other, group_dim, 0), experts, is_transposed=is_transposed, **params)
 
 

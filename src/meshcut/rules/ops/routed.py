@@ -1,7 +1,7 @@
 """Defines the rules for routed matmuls and for expert blocks (rules/routing)."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
@@ -16,8 +16,8 @@ from meshcut.rules.ops.matmul import matmul_work
 from meshcut.rules.registry import rule
 from meshcut.rules.routing.block import Block, Runner, Strand, Strands, expert_block_p, size_of
 from meshcut.rules.routing.exchange import by_all_to_all
-from meshcut.rules.routing.grouping import HEADROOM, Arrays, Made, by_slots, by_sorting, where_rows
-from meshcut.rules.routing.operation import ROUTED, alone, routed_outer_p
+from meshcut.rules.routing.grouping import HEADROOM, REPEAT, Arrays, Made, by_slots, by_sorting, where_rows
+from meshcut.rules.routing.operation import ROUTED, routed_outer_p
 from meshcut.sharding import ReduceOp, ceil_div
 
 _GROUPING_PASSES = 1 + HEADROOM
@@ -26,35 +26,12 @@ _GROUPING_PASSES = 1 + HEADROOM
 
 @rule(*ROUTED)
 def routed_matmul(op: Op) -> Rule:
-    """Splits a routed matmul along any dimension. A device that has some of the experts leaves out the others' rows."""
-    is_outer, count, width = op.primitive is routed_outer_p, op.params["count"], op.results[0].shape[-1]
-    rows, depth, groups, columns = parallel((*op.operands[0].shape, count, width))
-    matrices = [groups, columns, depth] if op.params.get("is_transposed") else [groups, depth, columns]
-    second, result = ([rows, columns], matrices) if is_outer else (matrices, [rows, columns])
-
-    def lower(context: ShardContext, *blocks: jax.Array) -> Any:
-        x, other, _ = context.mask_reduced(blocks)
-        experts, params = context.operand(2).mask(blocks[2], [0], -1), context.op.params
-        if (held := context.result() if is_outer else context.operand(1)).num_shards(0) > 1:
-            experts = jnp.where((experts >= 0) & (experts < count), experts - held.start(0), -1)
-            params = params | {"count": held.block_shape[0]}
-        return (context.kernel(op.name) or partial(alone, way=_way(context)))(x, other, experts, **params)
-
-    return Rule(
-        [[rows, depth], second, [rows]],
-        [result],
-        ReduceOp.SUM,
-        work=matmul_work(op, HEADROOM * 2 * op.operands[0].type.size * width),
-        lower=lower,
-        keeps_operands_narrow=True,
-        touched=dict.fromkeys((0, 1 if is_outer else 3), _GROUPING_PASSES + HEADROOM),
-    )
-
-
-def _way(context: ShardContext, **options: Any) -> Callable[..., Made]:
-    """Returns the way to group a device's rows that suits its backend."""
-    kernel = context.kernel("ragged_dot_general")
-    return partial(by_sorting, kernel) if kernel else partial(by_slots, **options)
+    """Splits a routed matmul like a plain one. Only the block that it becomes part of can split its experts."""
+    rows, depth, columns = parallel((*op.operands[0].shape, op.results[0].shape[-1]))
+    matrices = [None, columns, depth] if op.params.get("is_transposed") else [None, depth, columns]
+    second, result = ([rows, columns], matrices) if op.primitive is routed_outer_p else (matrices, [rows, columns])
+    work = matmul_work(op, 2 * op.operands[0].type.size * op.results[0].shape[-1])
+    return Rule([[rows, depth], second, [rows]], [result], ReduceOp.SUM, work=work, keeps_operands_narrow=True)
 
 
 @rule(expert_block_p)
@@ -91,7 +68,7 @@ def expert_block(op: Op) -> Rule:
         list(map(dims, code.params)),
         list(map(dims, code.results)),
         ReduceOp.SUM,
-        work=works[0]._replace(amount=math.fsum(each.amount for each in works)),
+        work=works[0]._replace(amount=HEADROOM * math.fsum(each.amount for each in works)),
         lower=lower,
         keeps_operands_narrow=True,
         touched=touched,
@@ -125,9 +102,10 @@ def _run(runner: Runner, group: DeviceGroup, experts: jax.Array, rows: Arrays, m
         return context.repeat(all_devices(context).all_reduce(count, ReduceOp.MAX), *loop)
 
     def on_own_experts(experts: jax.Array, rows: Arrays, filled: float = 1.0) -> Made:
+        if kernel := context.kernel("ragged_dot_general"):
+            return by_sorting(kernel, runner, experts, own, rows, matrices)
         communicates = any(runner.summing(each).size > 1 for each in runner.strands.completed)
-        way = _way(context, filled=filled, **{"repeat": in_step} if communicates else {})
-        return way(runner, experts, own, rows, matrices)
+        return by_slots(runner, experts, own, rows, matrices, filled, in_step if communicates else REPEAT)
 
     def zeros(x: jax.Array, other: jax.Array, is_transposed: bool = False, **params: Any) -> jax.Array:
         return jnp.zeros((len(x), other.shape[-1 - is_transposed]), params["preferred_element_type"])

@@ -45,8 +45,8 @@ def per_stage(op: Op) -> Rule:
     inner = replace(
         op,
         name=op.params["per_stage"].name,
-        operands=list(map(_in_one_stage, op.operands, stage_dims)),
-        results=[_in_one_stage(result, 0) for result in op.results],
+        operands=list(map(in_one_stage, op.operands, stage_dims)),
+        results=[in_one_stage(result, 0) for result in op.results],
         params={key: value for key, value in op.params.items() if key != "per_stage"},
     )
     inner_rule = rule_for(inner) or fallback_rule(inner)
@@ -74,7 +74,7 @@ def per_stage(op: Op) -> Rule:
     )
 
 
-def _in_one_stage(value: Value, dim: int | None) -> Value:
+def in_one_stage(value: Value, dim: int | None) -> Value:
     return value if dim is None else Value(ArrayType((*value.shape[:dim], *value.shape[dim + 1 :]), value.dtype))
 
 

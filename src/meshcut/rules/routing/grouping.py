@@ -22,7 +22,9 @@ import numpy as np
 from jax import lax
 
 HEADROOM = 1.25
-"""An expert's slots, as a multiple of an even share of the rows. Routed matmuls are priced at this multiple too."""
+"""An expert's slots, as a multiple of an even share of the rows. A block is priced at this multiple too."""
+REPEAT = partial(lax.fori_loop, np.int32(0))
+"""Runs a loop that does not communicate, so that each device can make its own number of trips."""
 _ALIGNMENT = 8
 
 Arrays = Sequence[jax.Array]
@@ -108,7 +110,7 @@ def by_slots(
     rows: Arrays,
     matrices: Arrays,
     filled: float = 1.0,
-    repeat: Callable[..., Any] = partial(lax.fori_loop, np.int32(0)),
+    repeat: Callable[..., Any] = REPEAT,
 ) -> Made:
     """Runs a block with plain matmuls, if about `filled` of the rows have an expert. The others may give anything."""
     queues = Queues(experts, count)
