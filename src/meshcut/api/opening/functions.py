@@ -8,8 +8,10 @@ import jax
 import numpy as np
 
 from meshcut.api.jitting.on_workers import restored_result
+from meshcut.backends.effects import Effect, Transcript, count_arrays
 from meshcut.compiler import Compiled
 from meshcut.compiler.calls import MOST_KEPT, CallableBundle
+from meshcut.errors import BadInput
 from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
 from meshcut.frontend.jax.signatures import same_signature
 from meshcut.frontend.trace import trace_on_state
@@ -26,10 +28,18 @@ class Function(NamedTuple):
     """Its name in the bundle."""
     result_shapes: Any
     restore: Callable[[Any], Any]
+    effects: tuple[Effect, ...] = ()
+    """Its prints appear in the caller, and a check that fails raises there."""
 
     def results(self, arrays: list[np.ndarray]) -> Any:
         """Returns the workers' flat results as the caller's function would."""
-        return self.restore(as_pytree(self.result_shapes, arrays))
+        count, said = len(arrays) - count_arrays(self.effects), Transcript()
+        said.add(self.effects, arrays[count:])
+        for text in said.prints:
+            print(text)
+        if said.failed_check:
+            raise BadInput(f"A check failed in this call: {said.failed_check}")
+        return self.restore(as_pytree(self.result_shapes, arrays[:count]))
 
 
 def as_pytree(shapes: Any, arrays: list[np.ndarray]) -> Any:
@@ -68,7 +78,7 @@ class Functions:
                 in_jax, restore = arguments.translate(function)
                 given = state, *arguments.arrays
                 traced = trace_on_state(in_jax, title, given, self._job.mesh, self._ignores_constraints, platform)
-            return Function(self.bundle.certify(traced, title), traced.result_shapes, restore)
+            return Function(self.bundle.certify(traced, title), traced.result_shapes, restore, traced.effects)
 
     @cached_property
     def _states(self) -> tuple[list[Any], int]:
