@@ -21,7 +21,7 @@ MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle",
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
-ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward"}
+ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_block", "routed_dot", "routed_outer"}
 """The fuzzer of models draws kernels, and attention that is then fused. JAX has the first once Pallas is imported."""
 
 
