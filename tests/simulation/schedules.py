@@ -231,12 +231,14 @@ class Nemesis:
         return self.world.random.choice([process for process in processes if isinstance(process, kind)])
 
 
-def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None) -> Report:
+def play(
+    setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | None = None, kind: type[World] = World
+) -> Report:
     """Plays a schedule. It raises Violation, or whatever the system raised, and fills in `history` even then."""
-    world = World(setup, seed)
+    world = kind(setup, seed)
     world.history = [] if history is None else history
     nemesis = Nemesis(world, schedule)
-    usual_s = RECOVER_WITHIN_S + 2 * setup.last_step * setup.step_s * setup.slowness
+    usual_s = RECOVER_WITHIN_S + 2 * setup.last_step * _step_s(setup)
     with world:
         while not world.kernel.stopped:
             world.run(1.0)
@@ -254,11 +256,16 @@ def play(setup: Setup, schedule: list[Fault], seed: int, history: list[dict] | N
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
 
 
+def _step_s(setup: Setup) -> float:
+    """Returns how long a step takes when nothing goes wrong."""
+    return setup.step_s * setup.slowness * (2 if setup.audit == 1 else 1)
+
+
 def _require_explanation(world: World, faults_ended_at: float) -> None:
     """Requires that a run which has stood still for long has said why."""
     kinds = ("step", "commit", "resume", *EXPLANATIONS)
     last = next((event for event in reversed(world.history) if event["event"] in kinds), {"event": "", "time": 0.0})
-    silent_s = world.kernel.now - max(last["time"], faults_ended_at) - world.setup.step_s * world.setup.slowness
+    silent_s = world.kernel.now - max(last["time"], faults_ended_at) - _step_s(world.setup)
     if last["event"] not in EXPLANATIONS and silent_s > EXPLAIN_WITHIN_S:
         raise Violation("explanation", f"the run has waited for {silent_s:.0f} s, and has not said what for")
 
@@ -411,6 +418,22 @@ def draw_lasting(seed: int) -> tuple[Setup, list[Fault]]:
 def play_lasting_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Plays what `draw_lasting` draws. A whole mesh is left, so no phase of the run may last for ever."""
     return play(*draw_lasting(seed), seed, history)
+
+
+def draw_audited(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, with every step repeated. A worker first gets a bit wrong, and the next fault follows soon."""
+    (setup, (second, *others)), random = draw(seed), Random(f"audited {seed}")
+    first = Fault(faults.wrong_bit, (WorkerProcess,), 0.0, after_s=1 + random.random() * setup.last_step * setup.step_s)
+    if random.random() < 0.5:
+        second = replace(second, after_s=0.0, at_write=None, at_event=random.choice(["corruption", "barred"]))
+    else:
+        second = replace(second, after_s=random.uniform(0, 4 * setup.step_s))
+    return replace(setup, audit=1, hosts=setup.hosts + 1), [first, second, *others]
+
+
+def play_audited_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_audited` draws."""
+    return play(*draw_audited(seed), seed, history)
 
 
 def play_flags_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -41,6 +41,8 @@ def coordinator_setup(
         index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,
         num_coordinators=max(len(cluster.coordinators), 1),
         infers_stalls=bundle.target.accelerator is not None,
+        is_on_accelerators=bundle.target.accelerator is not None,
+        lifted_bars=prepared.lifted_bars,
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
         has_caller=bool(training.caller_port),
@@ -51,6 +53,7 @@ def coordinator_setup(
         audit=prepared.audit,
         parent=parent.checkpoint.commit if parent else None,
         copies_parent=bool(parent and parent.is_copied),
+        plans=tuple(each.plan for each in prepared.plans.scheduled if each.plan),
     )
     extensions = tuple(sorted(bundle.extensions))
     return CoordinatorSetup(
@@ -67,6 +70,7 @@ def coordinator_setup(
         run_key=prepared.run.key,
         events_dir=events_dir,
         caller=cluster.listen._replace(port=training.caller_port) if training.caller_port else None,
+        plans=prepared.plans,
     )
 
 
