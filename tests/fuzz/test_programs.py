@@ -22,7 +22,7 @@ MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle",
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
 ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_block", "routed_dot", "routed_outer"}
-"""The fuzzer of models draws kernels, and attention that is then fused. JAX has the first once Pallas is imported."""
+"""The fuzzer of models draws kernels, attention and mixtures of experts. JAX has the first once Pallas is imported."""
 
 
 def test_every_rule_has_a_generator():

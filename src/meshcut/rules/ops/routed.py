@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -115,7 +116,7 @@ def _run(runner: Runner, group: DeviceGroup, experts: jax.Array, rows: Arrays, m
     else:
         made = on_own_experts(experts, rows)
     # For a row that has no expert the matmuls give zeros, but what follows them need not.
-    idle = runner._replace(complete=lambda group, x: x)(zeros, rows, matrices)
+    idle = replace(runner, has_zero_terms=True)(zeros, rows, matrices)
     return made._replace(rows=list(map(partial(where_rows, experts >= 0), made.rows, idle.rows)))
 
 

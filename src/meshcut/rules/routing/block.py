@@ -8,9 +8,8 @@ is completed inside the block, unless it is one of the block's results.
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from typing import Any
 
-import jax
 import jax.numpy as jnp
 from jax.extend.core import Primitive
 
@@ -125,14 +124,16 @@ def size_of(strand: Strand) -> int:
     return strand[0].shape[strand[1]]
 
 
-class Runner(NamedTuple):
+@dataclass(frozen=True)
+class Runner:
     """Runs a block on one device. It is a `grouping.Code`."""
 
     context: ShardContext
     strands: Strands
     sub_axes: Mapping[Strand, SubAxes]
     shared: Arrays
-    complete: Callable[[DeviceGroup, jax.Array], jax.Array] = lambda group, x: group.all_reduce(x, ReduceOp.SUM)
+    has_zero_terms: bool = False
+    """Whether all partial sums are known to be zero, so that they need no all-reduce."""
 
     def __call__(self, matmul: Matmul, rows: Arrays, matrices: Arrays) -> Made:
         code, strands = self.strands.block.code, self.strands
@@ -142,7 +143,8 @@ class Runner(NamedTuple):
             if value not in terms:
                 return jnp.zeros(len(rows[0]), value.dtype) if value.constant is None else jnp.asarray(value.constant)
             if not as_terms and value not in whole:
-                whole[value] = self.complete(self.summing(value), terms[value]).astype(value.dtype)
+                group = DeviceGroup(self.context, ()) if self.has_zero_terms else self.summing(value)
+                whole[value] = group.all_reduce(terms[value], ReduceOp.SUM).astype(value.dtype)
             return (terms if as_terms else whole)[value]
 
         def kernel(name: str) -> Callable[..., Any] | None:
