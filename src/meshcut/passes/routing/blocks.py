@@ -17,7 +17,7 @@ from meshcut.passes.floats.copies import number_values
 from meshcut.rules import rule_for
 from meshcut.rules.factors import Factor
 from meshcut.rules.ops.stages import PerStage, in_one_stage
-from meshcut.rules.rounding import is_elementwise, name_of
+from meshcut.rules.rounding import is_elementwise, may_end_in_product, name_of
 from meshcut.rules.routing.block import Block, expert_block_p
 from meshcut.rules.routing.operation import ROUTED
 
@@ -139,7 +139,9 @@ class _Joiner:
         rows, matrices = list(filter(self._has_rows, read)), [each for each in read if each.rank == 3]
         shared = [each for each in read if each not in (*rows, *matrices) and (each.rank or each.constant is None)]
         operands = [experts, *rows, *matrices, *shared]
-        block = Block(Region(operands, ops, results).copy(), len(rows), len(matrices))
+        block = Block(
+            Region(operands, ops, results).copy(), len(rows), len(matrices), tuple(map(may_end_in_product, ops))
+        )
         return Op(expert_block_p.name, operands, results, {"block": block}, first.source, expert_block_p)
 
 

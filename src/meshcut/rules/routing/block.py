@@ -19,7 +19,6 @@ from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, factors_of
 from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import fallback_rule, rule_for
-from meshcut.rules.rounding import may_end_in_product
 from meshcut.rules.routing.grouping import Arrays, Made, Matmul
 from meshcut.rules.routing.operation import ROUTED
 from meshcut.sharding import ReduceOp, SubAxes
@@ -44,6 +43,8 @@ class Block:
     code: Region
     row_arrays: int
     matrices: int
+    are_products: tuple[bool, ...]
+    """For each operation, whether its result must be kept out of a fused multiply-add (rules/products.py)."""
 
     @property
     def matmuls(self) -> list[Op]:
@@ -150,10 +151,10 @@ class Runner:
         def kernel(name: str) -> Callable[..., Any] | None:
             return (lambda x, y, _, **params: matmul(x, y, **params)) if name in ROUTED else self.context.kernel(name)
 
-        for op in code.ops:
+        for op, is_product in zip(code.ops, strands.block.are_products, strict=True):
             blocks = [read(each, strands.passes_terms(op)) for each in op.operands]
             made = replace(self._context_of(op, blocks, len(rows[0])), kernel=kernel).run(blocks)
-            terms.update(zip(op.results, map(products.rounded, made) if may_end_in_product(op) else made, strict=True))
+            terms.update(zip(op.results, map(products.rounded, made) if is_product else made, strict=True))
         return Made(*([terms[each] for each in code.results if each.rank == rank] for rank in (2, 3)))
 
     def summing(self, value: Value) -> DeviceGroup:
