@@ -30,7 +30,7 @@ def conflicts_in(graph: Region) -> tuple[Decisions, list[Conflict]]:
 @contextmanager
 def verifying_decisions(graph: Region, made_by: str) -> Iterator[None]:
     """Runs a pass, and then `verify_decisions`, unless the pass has itself analysed the very graph that it leaves."""
-    token = _cleared.set(cleared := [])
+    token = _cleared.set(cleared := list[object]())
     try:
         yield
     finally:
