@@ -23,6 +23,7 @@ from meshcut.passes import (
     TileTemporaries,
     run_passes,
 )
+from meshcut.passes.floats.conflicts import conflicts_in, verifying_decisions
 from meshcut.passes.floats.decisions import Conflict, Decisions
 from meshcut.passes.remat.branches import find_branch_pairs
 from meshcut.passes.remat.keep_activations import find_recomputations
@@ -293,6 +294,18 @@ def test_the_mode_shows_the_lost_gradient_when_no_decision_is_recognised(monkeyp
     function = tied_gradient(TIES["maximum"], scanned)
     with pytest.raises(AssertionError):
         assert_unchanged(rewritten(function, [recomputing_scans]), function, (WEIGHTS, BATCH))
+
+
+def test_a_pass_that_changes_its_graph_after_deciding_once_is_caught(monkeypatch):
+    def changed_afterwards(graph):
+        assert not conflicts_in(graph)[1]
+        decision = next(op for op in graph.walk() if op.name == "eq")
+        monkeypatch.setattr("meshcut.passes.floats.conflicts.find_meetings", lambda _: [(decision, *decision.operands)])
+        decision.operands.reverse()
+
+    graph = rewritten(tied_gradient(TIES["maximum"], scanned), [recomputing_scans]).graph.copy()
+    with pytest.raises(InvalidGraph, match="rounding could flip"), verifying_decisions(graph, "a test"):
+        changed_afterwards(graph)
 
 
 def test_a_pass_that_repeats_a_decision_is_caught(monkeypatch):
