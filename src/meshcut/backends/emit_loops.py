@@ -22,6 +22,7 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.emit_streams import Iteration
+from meshcut.ir import Scan
 from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
 Block = jax.Array
@@ -183,7 +184,7 @@ def emit_pipelined_scan(
     in_flight, structure = jax.tree.flatten(first)
     start = (emitter.token, carries, in_flight, _zeros(loop.results[num_kept:]))
     if carries_transfers:
-        state, kept = _scan_in_pairs(one_iteration, start, stacks, loop.results[len(carries) : num_kept], loop)
+        state, kept = _scan_in_pairs(one_iteration, start, stacks, loop.results[len(carries) : num_kept], loop.op)
     else:
         iterations = jnp.arange(length, dtype=jnp.int32)
         stacked = (iterations[::-1] if reverse else iterations, stacks)
@@ -195,18 +196,13 @@ def emit_pipelined_scan(
 
 
 def _scan_in_pairs(
-    one_iteration: Callable[..., Any], start: Any, stacks: Sequence[Block], outputs: Sequence[Array], loop: PipelinedScan
+    one_iteration: Callable[..., Any], start: Any, stacks: Sequence[Block], outputs: Sequence[Array], scan: Scan
 ) -> tuple[Any, list[Block]]:
     """Runs two iterations in each trip, which is double buffering.
 
     An iteration receives the next weights while it reads its own, so it cannot leave them in the same buffer, and XLA
     would copy them there. The second iteration of a pair can. The barrier tells XLA that the first has ended by then.
-
-    A loop around other loops, such as that over microbatches, runs one at a time. The copy is little beside its work,
-    while XLA would compile the inner loops several times, and hold the stacks of both iterations at once.
     """
-    scan = loop.op
-    is_paired = not any(isinstance(each, PipelinedScan) for each in loop.bodies[1].walk())
 
     @jax.jit  # This traces the body only once.
     def half(iteration: Block, state: Any, written: list[Block]) -> tuple[Block, Any, list[Block]]:
@@ -222,9 +218,8 @@ def _scan_in_pairs(
     flat_stacks = [each.reshape(scan.length, each.size // scan.length) for each in stacks]
     types = [each.block_type for each in outputs]
     begun = jnp.int32(0), start, [lax.empty((scan.length, each.size // scan.length), each.dtype) for each in types]
-    trips, rest = divmod(scan.length, 1 + is_paired)
-    ended, _ = lax.scan(lambda x, _: (half(*(half(*x) if is_paired else x)), None), begun, length=trips)
-    _, state, written = half(*ended) if rest else ended
+    ended, _ = lax.scan(lambda carried, _: (half(*half(*carried)), None), begun, length=scan.length // 2)
+    _, state, written = half(*ended) if scan.length % 2 else ended
     return state, [stack.reshape(each.shape) for stack, each in zip(written, types, strict=True)]
 
 
