@@ -182,7 +182,9 @@ def emit_pipelined_scan(
     nothing = jax.eval_shape(lambda: send(new_emitter(token), _zeros(drain.params)))
     first = fetch(emitter, 0).stop_at(fetched), jax.tree.map(lambda each: jnp.zeros(each.shape, each.dtype), nothing)
     in_flight, structure = jax.tree.flatten(first)
-    start = (emitter.token, carries, in_flight, _zeros(loop.results[num_kept:]))
+    # XLA's GPU compiler would fill these with zeros long before the loop, and hold them all that time.
+    blank = lax.empty if carries_transfers else jnp.zeros
+    start = (emitter.token, carries, in_flight, [blank(*each.block_type) for each in loop.results[num_kept:]])
     if carries_transfers:
         state, kept = _scan_in_pairs(one_iteration, start, stacks, loop.results[len(carries) : num_kept], loop.op)
     else:

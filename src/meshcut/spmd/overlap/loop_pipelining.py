@@ -32,7 +32,14 @@ FEWEST_TRIPS = 3
 
 
 def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
-    """Returns whether a scan's body has slow reshards, and its trips are long enough to hide them."""
+    """Returns whether a scan's body has slow reshards, and its trips are long enough to hide them.
+
+    On GPUs only the innermost such scan is pipelined. XLA would compile the loops inside another four times, and hold
+    the stacks of two of its trips at once.
+    """
+    inner = (each for each in scan.bodies[0].walk() if isinstance(each, ScanLoop))
+    if estimates.costs.target.platform == "cuda" and any(suits_pipelining(each, estimates) for each in inner):
+        return False
     is_long = scan.trips >= FEWEST_TRIPS and estimates.work_s(scan) / scan.trips >= estimates.least_work_s
     return is_long and any(map(estimates.is_pipelined, scan.bodies[0].instructions))
 
