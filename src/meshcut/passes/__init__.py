@@ -29,10 +29,12 @@ from meshcut.passes.routing import RouteExperts
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
 from meshcut.passes.tiling.microbatches import Microbatch
+from meshcut.passes.tiling.slices import DelaySlices
 from meshcut.passes.tiling.temporaries import TileTemporaries
 
 Rewrite = (
     FuseAttention
+    | DelaySlices
     | KeepActivations
     | TileTemporaries
     | MergeRowSlices
@@ -50,6 +52,7 @@ Rewrite = (
 __all__ = [
     "AddReshardPoints",
     "DecideOnce",
+    "DelaySlices",
     "FuseAttention",
     "KeepActivations",
     "MergeRowSlices",

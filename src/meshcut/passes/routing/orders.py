@@ -21,7 +21,7 @@ import numpy as np
 from meshcut.ir import Op, Value
 from meshcut.passes.attention.index import Index
 from meshcut.passes.routing.integers import Integers, is_integer, keeps_flat_order
-from meshcut.passes.tiling.tiles import is_independent
+from meshcut.passes.tiling.tiles import dims_sharing
 from meshcut.rules import rule_for
 from meshcut.rules.rounding import is_elementwise, is_in_place, picks_elements
 
@@ -150,11 +150,8 @@ class Order:
         if not (may_combine or is_in_place(op) or picks_elements(op)) or not (rule := rule_for(op)):
             return None
         port = next(number for number, each in enumerate(op.operands) if self._of(each))
-        dim = self._dim(op.operands[port])
-        factors = () if dim is None else rule.ports[port].dims[dim]
-        if (factor := next((each for each in factors if is_independent(op, rule, each)), None)) is None:
+        if (dim := self._dim(op.operands[port])) is None or not (dims := dims_sharing(op, rule, port, dim)):
             return None
-        dims = [next((dim for dim, each in enumerate(port.dims) if factor in each), None) for port in rule.ports]
         for operand, dim in zip(op.operands, dims, strict=False):
             if self._of(operand):
                 if dim is None or (self._dim(operand), self._power(operand)) != (dim, first.power):
