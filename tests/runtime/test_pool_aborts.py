@@ -3,12 +3,13 @@
 import ctypes
 import os
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, nullcontext
-from unittest.mock import Mock
+from contextlib import contextmanager
+from pathlib import Path
 
 import jax.numpy as jnp
 import numpy as np
@@ -24,9 +25,6 @@ from meshcut.compiler import Options, compile_function
 from meshcut.errors import MeshcutError
 from meshcut.hardware import TARGETS
 from meshcut.runtime import LocalPool
-from meshcut.runtime.launch import local_pool, pool_hangs
-from meshcut.runtime.protocol.messages import Heartbeat, Timing
-from meshcut.runtime.worker.call_loop import Call
 from meshcut.target import Link, Target
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states
 from tests.runtime.commands import ABORT_BOUND_S, eventually
@@ -39,6 +37,13 @@ X = np.arange(1 << 16, dtype=np.int32)
 MINUTES = np.int32(100_000)
 """A count for which `spin` takes minutes."""
 BLOCK_ON_SIGNAL = "import ctypes, signal\nlibc = ctypes.CDLL(None)\nlibc.signal(signal.SIGUSR1, libc.pause)\n"
+RANK_1_SKIPS_ITS_SECOND_CALL = """
+import itertools
+from meshcut.runtime.worker.orders import WorkerOrders
+def skipping(self, state, call=WorkerOrders.call, count=itertools.count()):
+    return 0 if next(count) == self._join.rank == 1 else call(self, state)
+WorkerOrders.call = skipping
+"""
 
 
 @pytest.fixture
@@ -47,23 +52,23 @@ def in_workers(tmp_path, monkeypatch):
 
     def run(code: str) -> None:
         hook = f"import os\nos.register_at_fork(after_in_child=lambda: exec({code!r}, {{}}))\n"
-        (tmp_path / "sitecustomize.py").write_text(hook)
+        with open(tmp_path / "sitecustomize.py", "a") as file:
+            file.write(hook)
         monkeypatch.setenv("PYTHONPATH", os.pathsep.join([str(tmp_path), *sys.path]))
 
     return run
 
 
 @pytest.fixture
-def rank_1_differs(monkeypatch):
+def rank_1_differs(in_workers):
     """Rank 1 gets the last argument in place of the one before it, although both are replicated."""
-    write = local_pool._write_arguments
-
-    def altered(*arguments):
-        calls = write(*arguments)
-        calls[1].inputs[-2] = calls[1].inputs[-1]
-        return calls
-
-    monkeypatch.setattr(local_pool, "_write_arguments", altered)
+    in_workers(
+        "from meshcut.runtime.worker.orders import WorkerOrders\n"
+        "def altered(self, *given, read=WorkerOrders._arguments):\n"
+        "    blocks = read(self, *given)\n"
+        "    return [*blocks[:-2], blocks[-1], blocks[-1]] if self._join.rank == 1 else blocks\n"
+        "WorkerOrders._arguments = altered"
+    )
 
 
 def bundle_of(engine: str, function, x: np.ndarray = X, scalars: int = 0):
@@ -88,7 +93,7 @@ def fails_in_time(reason: str) -> Iterator[None]:
 
 def threads_of(workers: LocalPool, rank: int) -> list[ThreadState]:
     """Returns a worker's threads in the order of their birth, without the helpers."""
-    pid = workers._pool._forks.pids[workers._pool._children[rank][0]]
+    pid = workers.pids[rank]
     return [thread for thread in thread_states(pid) if not thread.name.startswith(HELPER_PREFIX)]
 
 
@@ -177,7 +182,7 @@ def test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found(in_workers
             block(threads, [*in_xla, threads[0] if engine == "native" else unnamed[0]])
         if not wait([call], ABORT_BOUND_S).done:
             os.kill(threads[0].id, signal.SIGKILL)
-        with pytest.raises(MeshcutError, match=r"Worker 1 is hung|worker 1 is paused or blocked"):
+        with pytest.raises(MeshcutError, match=r"Worker 1 on this machine is hung|worker 1 is paused or blocked"):
             call.result()
 
 
@@ -227,37 +232,36 @@ def test_gloo_has_connected_every_group_before_the_first_call():
 
 
 @both_engines
-def test_a_deadlock_is_found(monkeypatch, engine):
-    exchange = local_pool._Pool._exchange
-
-    def without_rank_1(pool, requests):
-        return exchange(pool, {0: requests[0]} if isinstance(requests[0], Call) else requests)
-
+def test_a_deadlock_is_found(in_workers, engine):
+    in_workers(RANK_1_SKIPS_ITS_SECOND_CALL)
     with loaded(engine, bundle_of(engine, jnp.sum)) as workers:
         workers.call([X])
-        monkeypatch.setattr(local_pool._Pool, "_exchange", without_rank_1)
         with fails_in_time("No worker can go on"):
             workers.call([X])
 
 
-@pytest.mark.parametrize(
-    ("beats", "is_deadlock"),
-    [
-        ([*[(0.5, each / 2) for each in range(12)], (0.5, 0.0), (0.5, 6.5)], True),
-        ([*[(0.5, 0.0)] * 20, (60.0, 60.0), (0.5, 60.0), *[(0.5, 0.0)] * 20], False),
-    ],
-    ids=["a worker briefly waits for a core", "all are stopped and continued"],
-)
-def test_a_deadlock_is_timed_by_the_workers_own_waits(monkeypatch, beats, is_deadlock):
-    """Each beat has the time since the last, and the wait that the one worker reports."""
-    clock = Mock(monotonic=Mock(return_value=0.0))
-    monkeypatch.setattr(pool_hangs, "time", clock)
-    hangs = pool_hangs.HangDetector([0], Timing())
-    with pytest.raises(MeshcutError, match="No worker can go on") if is_deadlock else nullcontext():
-        for gap_s, stuck_s in beats:
-            clock.monotonic.return_value += gap_s
-            hangs.hear(0, Heartbeat(0, 0.0, stuck_s=stuck_s))
-            hangs.check({})
+STOPPED_AND_CONTINUED = """
+import sys
+from tests.runtime.test_pool_aborts import X, bundle_of, jnp, loaded
+with loaded("native", bundle_of("native", jnp.sum)) as workers:
+    print(workers.pids[0], workers.pids[1], flush=True)
+    sys.stdin.readline()
+    assert workers.call([X]) == [X.sum()]
+"""
+
+
+def test_a_call_survives_ctrl_z_while_one_worker_waits_for_another():
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0, "cwd": Path(__file__).parents[2]}
+    with subprocess.Popen([sys.executable, "-c", STOPPED_AND_CONTINUED], start_new_session=True, **pipes) as caller:
+        waiting, late = map(psutil.Process, map(int, caller.stdout.readline().split()))
+        files = waiting.num_fds()
+        late.suspend()
+        caller.stdin.write(b"\n")
+        eventually(lambda: waiting.num_fds() > files)  # It has opened the call's arguments.
+        os.killpg(caller.pid, signal.SIGSTOP)
+        time.sleep(ABORT_BOUND_S)
+        os.killpg(caller.pid, signal.SIGCONT)
+    assert caller.returncode == 0
 
 
 DAMAGE_AND_THEN_STALL = """

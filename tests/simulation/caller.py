@@ -41,6 +41,7 @@ class Line:
         world = self._world
         if dark_s > world.timing.silence_s or (self._may_break and self.caller.random.random() < BREAK_CHANCE):
             self.is_open = False
+            self.peer.later(0, self.peer.desk.keep_connected)
         if self.is_open and not world.network.connects(self.peer.machine.name, self.caller.machine.name):
             world.operator.later(RESEND_S, self._deliver, dark_s + RESEND_S)
             return

@@ -11,7 +11,7 @@ import functools
 import itertools
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -19,7 +19,8 @@ import xxhash
 from meshcut.backends.executable import Bundle
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
-from meshcut.runtime.input.block_files import block_of, write_block
+from meshcut.runtime.input.block_files import write_block
+from meshcut.runtime.input.ring import BlockLayout
 from meshcut.runtime.protocol.calls import Order
 from meshcut.sharding import Box, Sharding
 
@@ -39,35 +40,22 @@ class Answer(NamedTuple):
 class Parcel:
     """The layout for one function and the ranks of one machine."""
 
-    def __init__(self, bundle: Bundle, function: str, has_arguments: bool, ranks: tuple[int, ...]) -> None:
-        executable, state = bundle.functions[function], len(bundle.state)
-        self.arguments = executable.inputs[state:] if has_arguments else ()
-        self.results = bundle.metrics if function == "step" else executable.outputs
+    def __init__(
+        self, bundle: Bundle, is_stateless: bool, function: str, has_arguments: bool, ranks: tuple[int, ...]
+    ) -> None:
+        executable = bundle.functions[function]
+        given = executable.inputs if is_stateless else bundle.batch_of(function)
+        self.arguments = BlockLayout(given if has_arguments else (), ranks)
+        self.results = bundle.metrics if function == "step" and not is_stateless else executable.outputs
         self.ranks = ranks
         self.holders = [_first_holders(leaf.sharding, leaf.shape, bundle.mesh.size) for leaf in self.results]
         """For each result and each rank of the mesh, the first rank that has the same block."""
-        end = ORDER_BYTES
-        self._argument_at: list[dict[Box, tuple[int, int]]] = [{} for _ in self.arguments]
-        """For each argument, the offset of each block and one of the ranks that need it."""
-        for (leaf, places), rank in itertools.product(zip(self.arguments, self._argument_at, strict=True), ranks):
-            if (box := leaf.sharding.box(leaf.shape, rank)) not in places:
-                places[box], end = (end, rank), end + leaf.block_bytes
-        self.results_at = end
+        self.results_at = end = ORDER_BYTES + self.arguments.size_bytes
         end += 8 * len(ranks) * (_COSTS + len(self.results))
         self._result_at: dict[tuple[int, int], int] = {}
         for (index, leaf), rank in itertools.product(enumerate(self.results), ranks):
             if self.holders[index][rank] == rank and leaf.block_bytes:
                 self._result_at[index, rank], end = end, end + leaf.block_bytes
-
-    def pack(self, arrays: Sequence[Any]) -> Iterator[np.ndarray]:
-        """Yields this machine's blocks of whole arguments, in their order in the file."""
-        for leaf, places, array in zip(self.arguments, self._argument_at, arrays, strict=True):
-            yield from (block_of(array, leaf, rank) for _, rank in places.values())
-
-    def argument_offsets(self, rank: int) -> list[int]:
-        """Returns where a rank finds its block of each argument."""
-        pairs = zip(self.arguments, self._argument_at, strict=True)
-        return [places[leaf.sharding.box(leaf.shape, rank)][0] for leaf, places in pairs]
 
     def write_results(self, file: int, rank: int, blocks: Iterator[np.ndarray], costs: tuple[int, int]) -> None:
         """Writes a rank's figures, and those of its blocks that no earlier rank holds."""
@@ -78,7 +66,7 @@ class Parcel:
                 write_block(file, offset, block)
         write_block(file, self.results_at + 8 * len(figures) * self.ranks.index(rank), np.array(figures, np.uint64))
 
-    def unpack(self, data: bytearray, arrays: Sequence[np.ndarray]) -> dict[int, list[int]]:
+    def unpack(self, data: bytearray | memoryview, arrays: Sequence[np.ndarray]) -> dict[int, list[int]]:
         """Copies this machine's blocks of the results into whole arrays, and returns each rank's figures."""
         for (index, rank), offset in self._result_at.items():
             box = (leaf := self.results[index]).sharding.box(leaf.shape, rank)
@@ -91,14 +79,14 @@ class Parcel:
 class Parcels:
     """The layouts of one bundle, each worked out once."""
 
-    def __init__(self, bundle: Bundle) -> None:
-        self._layout = functools.cache(functools.partial(Parcel, bundle))
+    def __init__(self, bundle: Bundle, is_stateless: bool = False) -> None:
+        self._layout = functools.cache(functools.partial(Parcel, bundle, is_stateless))
 
     def of(self, order: Order, ranks: tuple[int, ...]) -> Parcel:
         """Returns the layout of an order on the machine with these ranks."""
         return self._layout(order.function, order.has_arguments, ranks)
 
-    def assemble(self, order: Order, by_machine: Mapping[tuple[int, ...], bytearray]) -> Answer:
+    def assemble(self, order: Order, by_machine: Mapping[tuple[int, ...], bytearray | memoryview]) -> Answer:
         """Joins the machines' results. For a call, it raises if two replicas of a block differ."""
         parcels = [self.of(order, ranks) for ranks in by_machine]
         arrays, figures = [np.empty(leaf.shape, leaf.dtype) for leaf in parcels[0].results], dict[int, list[int]]()

@@ -11,7 +11,7 @@ asks for step n + depth only once every worker on the machine has finished step 
 
 import os
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -44,27 +44,38 @@ class BlockLayout:
 
     def __init__(self, leaves: Sequence[Leaf], ranks: Sequence[int]) -> None:
         self.size_bytes = 0
-        self._distinct: list[tuple[Leaf, int, int]] = []
-        """Each block's leaf, one of the ranks that hold it, and its offset."""
-        self._of_rank: dict[int, list[tuple[Leaf, int]]] = {rank: [] for rank in ranks}
-        for leaf in leaves:
+        self._leaves = leaves
+        self._distinct: list[tuple[int, int]] = []
+        """For each block in turn, the position of its leaf and one of the ranks that hold it."""
+        self.of_rank: dict[int, list[tuple[Leaf, int]]] = {rank: [] for rank in ranks}
+        """Each leaf, with the offset of the rank's block of it."""
+        for index, leaf in enumerate(leaves):
             offsets: dict[Box, int] = {}
             for rank in ranks:
                 if (box := leaf.sharding.box(leaf.shape, rank)) not in offsets:
                     offsets[box] = self.size_bytes
-                    self._distinct.append((leaf, rank, self.size_bytes))
+                    self._distinct.append((index, rank))
                     self.size_bytes += leaf.block_bytes
-                self._of_rank[rank].append((leaf, offsets[box]))
+                self.of_rank[rank].append((leaf, offsets[box]))
 
     def write(self, file: int, start: int, arrays: Mapping[str, Any]) -> None:
         """Copies the blocks of a batch, which is given as whole arrays by leaf name."""
-        for leaf, rank, offset in self._distinct:
-            write_block(file, start + offset, block_of(arrays[leaf.name], leaf, rank))
+        self.write_in_order(file, start, [arrays[leaf.name] for leaf in self._leaves])
+
+    def write_in_order(self, file: int, start: int, arrays: Sequence[Any]) -> None:
+        """Does the same for arrays in the order of the leaves."""
+        for block in self.blocks(arrays):
+            write_block(file, start, block)
+            start += block.nbytes
+
+    def blocks(self, arrays: Sequence[Any]) -> Iterator[np.ndarray]:
+        """Yields the blocks as they follow each other in the file."""
+        return (block_of(arrays[index], self._leaves[index], rank) for index, rank in self._distinct)
 
     def read(self, file: int, start: int, rank: int) -> list[np.ndarray]:
         """Returns one rank's blocks, in the order of the leaves."""
         arrays = []
-        for leaf, offset in self._of_rank[rank]:
+        for leaf, offset in self.of_rank[rank]:
             arrays.append(np.empty(leaf.block_shape, leaf.dtype))
             read_block(file, start + offset, arrays[-1])
         return arrays

@@ -136,7 +136,7 @@ class CallerService:
                 case Reply():
                     self._waiting.popleft().put(MeshcutError(action.error) if action.error else action)
                 case SendOrder(channel, ranks, order, arguments):
-                    blocks = self.parcels.of(order, ranks).pack(arguments or ())
+                    blocks = self.parcels.of(order, ranks).arguments.blocks(arguments or ())
                     sending = send_pieces(channel, order, (block.reshape(-1).view(np.uint8).data for block in blocks))
                     self._tasks.add(task := self._loop.create_task(sending))
                     task.add_done_callback(self._sent)

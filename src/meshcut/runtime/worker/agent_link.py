@@ -144,8 +144,9 @@ class AgentLink:
                 self._changed.notify_all()
 
     def record(self, event: str, fields: dict[str, Any]) -> None:
-        """Adds an event to this machine's history."""
-        append_lines(events_dir_of(self._setup), encode_event(event, fields), self._run_id)
+        """Adds an event to this machine's history, if it has one."""
+        if folder := events_dir_of(self._setup):
+            append_lines(folder, encode_event(event, fields), self._run_id)
 
     def apply(self, event: LeaseEvent) -> None:
         """Passes an event to the lease's state machine, and carries out the effects."""

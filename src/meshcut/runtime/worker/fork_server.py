@@ -28,7 +28,6 @@ ORPHAN_GRACE_S = 3.0
 
 _MODULES = {
     "worker": "meshcut.runtime.worker.train_loop",
-    "caller": "meshcut.runtime.worker.call_loop",
     "loader": "meshcut.runtime.input.loader",
     "auditor": "meshcut.runtime.input.auditor",
 }

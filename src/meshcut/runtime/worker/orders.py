@@ -13,7 +13,7 @@ import numpy as np
 
 from meshcut.backends.interface import Block, Device
 from meshcut.runtime.input.block_files import read_block
-from meshcut.runtime.input.parcels import Parcel, Parcels, read_order
+from meshcut.runtime.input.parcels import ORDER_BYTES, Parcel, Parcels, read_order
 from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.calls import Order
 from meshcut.runtime.protocol.messages import Join
@@ -36,13 +36,14 @@ class WorkerOrders:
         with self._opened() as (file, _, parcel):
             parcel.write_results(file, self._join.rank, map(self._device.view, metrics), (0, 0))
 
-    def call(self, state: Sequence[Block]) -> None:
-        """Carries out the ordered call, and writes its results for the caller."""
+    def call(self, state: Sequence[Block]) -> int:
+        """Carries out the ordered call, writes its results for the caller, and returns the worker's peak memory."""
         device, sent_before = self._device, self._device.sent_bytes()
         with self._opened() as (file, order, parcel):
             results = device.call(order.function, [*state, *self._arguments(file, parcel)])
-            costs = device.sent_bytes() - sent_before, processes.peak_resident_bytes()
+            costs = device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM")
             parcel.write_results(file, self._join.rank, map(device.view, results), costs)
+        return costs[1]
 
     @contextlib.contextmanager
     def _opened(self) -> Iterator[tuple[int, Order, Parcel]]:
@@ -57,6 +58,6 @@ class WorkerOrders:
 
     def _arguments(self, file: int, parcel: Parcel) -> list[Block]:
         return [
-            self._device.fill(leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, offset))
-            for leaf, offset in zip(parcel.arguments, parcel.argument_offsets(self._join.rank), strict=True)
+            self._device.fill(leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, ORDER_BYTES + offset))
+            for leaf, offset in parcel.arguments.of_rank[self._join.rank]
         ]

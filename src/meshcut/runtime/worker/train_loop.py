@@ -24,20 +24,17 @@ from meshcut import checkpoint
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.shards.reuse import ShardWriter
-from meshcut.errors import BadInput, MeshcutError, NoPort
+from meshcut.errors import MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input.parcels import Parcels
 from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
-from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
-from meshcut.runtime.worker.device import fault_of, open_device
-from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
+from meshcut.runtime.worker.agent_link import AgentLink
+from meshcut.runtime.worker.device import open_device
 from meshcut.runtime.worker.nan_count import NanCounter
-from meshcut.runtime.worker.orders import WorkerOrders
+from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot
@@ -46,26 +43,18 @@ CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
 
 
-class Worker:
+class Worker(Participant):
     """Holds one rank's blocks of the state, and runs the compiled functions on them."""
 
     def __init__(self, agent_link: AgentLink, setup: ChildSetup, device: Device, program: Program) -> None:
-        self._agent_link = agent_link
-        self._setup = setup
-        self._device = device
-        self._program = program
-        self._bundle = bundle = program.bundle
+        super().__init__(agent_link, setup, device, program)
+        bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._sets = SetBatches(agent_link, setup, program.set_lengths)
-        self._rank: int | None = None
-        self._state: list[Block] = []
-        self._orders: WorkerOrders | None = None
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
         """A moving average of the time that a step takes, not counting waits for other workers."""
-        device.load(bundle)
-        self._memory = MemoryGuard(bundle, self._refused_memory)
         self._recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
         storage = checkpoint.storage_of(setup.run_dir, program.etcd)
@@ -75,42 +64,14 @@ class Worker:
         self._shards = storage.shards(self._disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
 
-    def serve(self) -> None:
-        """Takes part in one generation after another. It never returns."""
-        while True:
-            self._agent_link.tell(m.Ready(self._device.endpoint))
-            join = self._agent_link.next_request()
-            assert isinstance(join, m.Join)
-            generation = join.lease.generation
-            try:
-                self._run_generation(generation, join)
-            except GenerationOver:
-                pass
-            except IdleMemoryTooLarge as error:
-                self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
-                self._agent_link.wait(lambda: None)  # This never returns.
-            except Exception as error:
-                if fault := self._memory.failed_allocation(error):
-                    self._refused_memory(fault)
-                    self._agent_link.wait(lambda: None)  # This never returns.
-                self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
-            self._state = []
-            if not self._device.survives_abort:
-                self._agent_link.tell(m.NeedsRestart())
-                self._agent_link.wait(lambda: None)  # This never returns.
-
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
         rank, start = join.rank, join.start
-        self._rank, self._shards.owner = rank, start.identity
+        self._shards.owner = start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
-        if self._program.caller_port:
-            self._orders = WorkerOrders(self._setup.orders_path, Parcels(self._bundle), join, self._device)
         self._recorder.rank, span = rank, self._recorder.span
-        may_block = self._agent_link.blocking_io if self._device.connect_may_block else contextlib.nullcontext
-        with may_block(), span("connect", start.step + 1):
-            self._device.connect(self._program.id, generation, rank, start.endpoints, join.machine_ranks.index(rank))
-        self._memory.start()
+        with span("connect", start.step + 1):
+            self._connect(generation, join)
         with span("restore", start.step + 1):
             if start.checkpoint:
                 self._restore(generation, rank, start.checkpoint)
@@ -135,10 +96,8 @@ class Worker:
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s)
-            elif isinstance(turn, m.Returned) and self._orders:
-                self._orders.call(self._state)
-                self._check_memory(generation, processes.peak_resident_bytes())
-                self._agent_link.apply(turn)
+            elif isinstance(turn, m.Returned):
+                self._make_call(turn)
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
@@ -277,20 +236,6 @@ class Worker:
         with self._agent_link.blocking_io():
             yield
 
-    def _check_memory(self, generation: int, held_bytes: int) -> None:
-        """Reports an overrun. The worker goes on, so that the steps that have been granted can be committed."""
-        if reason := self._memory.overrun(held_bytes):
-            self._agent_link.tell(m.OverBound(generation, reason))
-
-    def _refused_memory(self, fault: Fault) -> None:
-        """Aborts the generation and asks to be replaced.
-
-        The calling thread may be stuck inside XLA, and whatever filled this process would also stop the replay.
-        """
-        if lease := self._agent_link.lease.current:
-            self._agent_link.apply(m.Failed(lease.generation, msgspec.structs.replace(fault, suspect=self._rank)))
-        self._agent_link.tell(m.NeedsRestart())
-
     def _may_be_base(self, save: checkpoint.Save) -> bool:
         """Waits, on the thread that saves, to hear what has become of an earlier save."""
         lease = self._agent_link.lease
@@ -306,17 +251,6 @@ class Worker:
         self._agent_link.tell(saved)
         self._agent_link.wake()
 
-    def _diagnose(self, join: m.Join, error: Exception) -> Fault:
-        """Classifies an exception. If the device has seen a fault, the exception is only its consequence."""
-        generation, rank = join.lease.generation, join.rank
-        if isinstance(error, checkpoint.Unreachable):
-            # On a shared file system it is this machine that cannot read. With local disks it is some other one.
-            return Fault(Cause.MACHINE, str(error), None if join.start.placement and join.start.checkpoint else rank)
-        if isinstance(error, checkpoint.Damaged | BadInput):
-            return Fault(Cause.DAMAGE, str(error), rank)
-        reason = f"worker {rank}: {type(error).__name__}: {error}"
-        return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
-
 
 def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:
     """Opens the device, and waits for a port if it must. The command has checked that there were enough at first."""
@@ -330,17 +264,16 @@ def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:
 
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
-    """Runs a training worker in a process that the fork server has just made."""
+    """Runs a worker in a process that the fork server has just made."""
     agent_link = AgentLink(sock, setup)
     if setup.workers_per_core > 1:
         os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
         agent_link.device = device = _open_when_possible(agent_link, setup)
         agent_link.next_request()  # The first is a Load, which says that the program file is ready.
-        program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
-        worker = Worker(agent_link, setup, device, program)
+        while True:
+            program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
+            (Participant if program.is_stateless else Worker)(agent_link, setup, device, program).serve()
     except MeshcutError as error:
         agent_link.tell(m.CannotLoad(str(error), error.exit_code))
         agent_link.wait(lambda: None)  # This never returns.
-    else:
-        worker.serve()

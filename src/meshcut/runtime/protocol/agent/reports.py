@@ -35,6 +35,8 @@ def has_news(last: m.Status, status: m.Status, progress: MachineProgress | None)
     has_batches = status.batches_until != last.batches_until or status.batch_hashes.keys() - last.batch_hashes.keys()
     if has_batches and progress and progress.are_batches_awaited:
         return True
+    if progress and progress.is_whole_mesh:  # It needs no grant for a call.
+        status = msgspec.structs.replace(status, call=last.call)
     return last != msgspec.structs.replace(status, batches_until=last.batches_until, batch_hashes=last.batch_hashes)
 
 
@@ -48,7 +50,7 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
     step = max(progress.grant.finished, progress.grant.computed) + 1
     is_starting = progress.grant.run_until <= progress.start.step
     judged, workers = progress.start.step if is_starting else step, processes.by_rank.values()
-    call = progress.grant.call if progress.grant.call == progress.orders.call else 0
+    call = progress.granted_call
     lasted_s, since = processes.stall(now, judged, call)
     may_overrun = any(child.may_overrun and not child.is_past(judged, call) for child in workers)
     is_idle = bool(is_starting or call) and all(child.is_past(judged, call) for child in workers)

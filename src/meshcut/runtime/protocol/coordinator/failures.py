@@ -33,7 +33,7 @@ class Failures:
 
     def note_progress(self, running: GenerationState) -> None:
         """Forgets the failures that the run has got past."""
-        self._retries.progress(self._commits.step or 0, running.window.finished)
+        self._retries.progress(self._commits.step or 0, running.window.finished, running.granted_call)
 
     def take_unhandled(self, failed: GenerationState | None, generation: int) -> tuple[Fault, int] | None:
         """Returns the fault and the step of the generation before this one, unless it has done so before.

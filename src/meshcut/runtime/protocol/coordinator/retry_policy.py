@@ -38,7 +38,7 @@ class RetryPolicy:
     def __init__(self) -> None:
         self._counts: dict[Cause, int] = {}
         self._first_at = 0.0
-        self._furthest = (-1, -1)
+        self._furthest = (-1, -1, 0)
 
     @property
     def keeps_failing(self) -> bool:
@@ -57,11 +57,11 @@ class RetryPolicy:
             return STORAGE_BACKOFF_S
         return 0.0 if cause in ALLOWED else min(max(0.5 * (self.count(cause) - 2), 0.0), MAX_BACKOFF_S)
 
-    def progress(self, committed: int, finished: int) -> None:
-        """Resets the counts if the run has committed or finished a step that it had never reached. Replay does not
-        count.
+    def progress(self, committed: int, finished: int, call: int = 0) -> None:
+        """Resets the counts if the run has committed or finished a step, or begun a call, that it had never reached.
+        Replay does not count.
         """
-        furthest = (max(committed, self._furthest[0]), max(finished, self._furthest[1]))
+        furthest = (max(committed, self._furthest[0]), max(finished, self._furthest[1]), max(call, self._furthest[2]))
         if furthest != self._furthest:
             self._furthest = furthest
             self._counts.clear()

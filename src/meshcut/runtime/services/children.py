@@ -1,0 +1,75 @@
+"""Carries out an agent's effects on its child processes, and turns what they say and suffer into its events."""
+
+import asyncio
+from collections.abc import Callable
+
+from meshcut import rpc
+from meshcut.runtime.config import ChildSetup
+from meshcut.runtime.os import processes
+from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import FromChild
+from meshcut.runtime.services.event_loop import EventLoop
+from meshcut.runtime.telemetry.timeline import Traced
+
+
+class Children:
+    """A fork server, and the connections to the processes that it has made.
+
+    If the server dies, they all go with it, and `on_loss` is told whether it crashed by itself.
+    """
+
+    def __init__(
+        self,
+        setup: ChildSetup,
+        service: EventLoop,
+        on_loss: Callable[[bool], None],
+        on_trace: Callable[[Traced], None] = lambda _: None,
+    ) -> None:
+        self.forks = ForkServer(setup, self._on_notice)
+        self._service, self._on_loss, self._on_trace = service, on_loss, on_trace
+        self._channels: dict[int, rpc.Channel] = {}
+        self._sockets: dict[int, asyncio.Task[rpc.Channel]] = {}
+
+    def perform(self, effect: s.Effect) -> None:
+        """Carries out one effect, unless its child has gone."""
+        match effect:
+            case s.ToChild(child, message) if child in self._channels:
+                self._channels[child].send(message)
+            case s.Probe(child) if child in self.forks.pids:
+                pid = self.forks.pids[child]
+                self._service.feed(s.Probed(child, *processes.activity(pid), paused=processes.is_paused(pid)))
+            case s.Spawn(child, role):
+                adopting = rpc.adopt(self.forks.fork(child, role.value), FromChild | Traced)
+                self._sockets[child] = self._service.spawn(adopting)
+            case s.HangUp(child) if child in self._channels:
+                self._channels[child].close()
+            case s.Kill(child):
+                self.forks.kill(child)
+
+    def close(self) -> None:
+        """Ends the server and every child."""
+        self.forks.close()
+        for channel in self._channels.values():
+            channel.close()
+
+    def _on_notice(self, notice: Notice | None) -> None:
+        match notice:
+            case Forked(child) | Exited(child) if child < 0:
+                pass  # An auditor's keeper goes by its channel.
+            case Forked(child, pid):
+                self._service.spawn(self._listen_to(child, pid))
+            case Exited(child, how):
+                self._service.feed(s.ChildExited(child, how))
+            case None:
+                self._on_loss(not self.forks.was_killed())
+
+    async def _listen_to(self, child: int, pid: int) -> None:
+        self._channels[child] = channel = await self._sockets.pop(child)
+        self._service.feed(s.ChildStarted(child, pid))
+        async for message in channel:
+            if isinstance(message, Traced):
+                self._on_trace(message)
+            else:
+                self._service.feed(s.ChildSaid(child, message))
+        del self._channels[child]

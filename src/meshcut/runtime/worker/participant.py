@@ -1,0 +1,108 @@
+"""What every worker does with a program: join generations, connect, stay within its memory, and explain its faults."""
+
+import contextlib
+import time
+
+import msgspec
+
+from meshcut import checkpoint
+from meshcut.backends.interface import Block, Device
+from meshcut.errors import BadInput
+from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.input.parcels import Parcels
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
+from meshcut.runtime.worker.device import fault_of
+from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
+from meshcut.runtime.worker.orders import WorkerOrders
+
+
+class Participant:
+    """A worker that holds no state, and only makes a caller's calls. train_loop.py adds the state and the steps."""
+
+    def __init__(self, agent_link: AgentLink, setup: ChildSetup, device: Device, program: Program) -> None:
+        self._agent_link = agent_link
+        self._setup = setup
+        self._device = device
+        self._program = program
+        self._bundle = program.bundle
+        self._rank: int | None = None
+        self._state: list[Block] = []
+        self._orders: WorkerOrders | None = None
+        device.load(program.bundle)
+        self._memory = MemoryGuard(program.bundle, self._refused_memory)
+
+    def serve(self) -> None:
+        """Takes part in one generation after another. It returns only if it is told to load another program."""
+        while True:
+            self._agent_link.tell(m.Ready(self._device.endpoint))
+            join = self._agent_link.next_request()
+            if not isinstance(join, m.Join):
+                return
+            generation = join.lease.generation
+            try:
+                self._run_generation(generation, join)
+            except GenerationOver:
+                pass
+            except IdleMemoryTooLarge as error:
+                self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
+                self._agent_link.wait(lambda: None)  # This never returns.
+            except Exception as error:
+                if fault := self._memory.failed_allocation(error):
+                    self._refused_memory(fault)
+                    self._agent_link.wait(lambda: None)  # This never returns.
+                self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
+            self._state = []
+            if not self._device.survives_abort:
+                self._agent_link.tell(m.NeedsRestart())
+                self._agent_link.wait(lambda: None)  # This never returns.
+
+    def _run_generation(self, generation: int, join: m.Join) -> None:
+        """Works until the generation is aborted, which raises GenerationOver or the device's own error."""
+        link = self._agent_link
+        self._connect(generation, join)
+        link.tell(m.HasState(generation))
+        while True:
+            call = link.wait(lambda: link.lease.due_call(time.monotonic(), generation) or None, generation)
+            self._make_call(m.Returned(generation, call))
+
+    def _connect(self, generation: int, join: m.Join) -> None:
+        """Takes a rank among the generation's workers."""
+        self._rank, program, slot = join.rank, self._program, join.machine_ranks.index(join.rank)
+        if program.caller_port or program.is_stateless:
+            parcels = Parcels(self._bundle, program.is_stateless)
+            self._orders = WorkerOrders(self._setup.orders_path, parcels, join, self._device)
+        with self._agent_link.blocking_io() if self._device.connect_may_block else contextlib.nullcontext():
+            self._device.connect(program.id, generation, join.rank, join.start.endpoints, slot)
+        self._memory.start()
+
+    def _make_call(self, report: m.Returned) -> None:
+        assert self._orders
+        self._check_memory(report.generation, self._orders.call(self._state))
+        self._agent_link.apply(report)
+
+    def _check_memory(self, generation: int, held_bytes: int) -> None:
+        """Reports an overrun. The worker goes on, so that the steps that have been granted can be committed."""
+        if reason := self._memory.overrun(held_bytes):
+            self._agent_link.tell(m.OverBound(generation, reason))
+
+    def _refused_memory(self, fault: Fault) -> None:
+        """Aborts the generation and asks to be replaced.
+
+        The calling thread may be stuck inside XLA, and whatever filled this process would also stop the replay.
+        """
+        if lease := self._agent_link.lease.current:
+            self._agent_link.apply(m.Failed(lease.generation, msgspec.structs.replace(fault, suspect=self._rank)))
+        self._agent_link.tell(m.NeedsRestart())
+
+    def _diagnose(self, join: m.Join, error: Exception) -> Fault:
+        """Classifies an exception. If the device has seen a fault, the exception is only its consequence."""
+        generation, rank = join.lease.generation, join.rank
+        if isinstance(error, checkpoint.Unreachable):
+            # On a shared file system it is this machine that cannot read. With local disks it is some other one.
+            return Fault(Cause.MACHINE, str(error), None if join.start.placement and join.start.checkpoint else rank)
+        if isinstance(error, checkpoint.Damaged | BadInput):
+            return Fault(Cause.DAMAGE, str(error), rank)
+        reason = f"worker {rank}: {type(error).__name__}: {error}"
+        return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)
