@@ -1,5 +1,6 @@
 """Which faults strike which runs. It all follows from the seed."""
 
+import itertools
 import random
 from collections import defaultdict
 from dataclasses import dataclass, replace
@@ -43,6 +44,9 @@ LAYOUTS = {
     "staged-spare": Layout(machines=3, spares=1, job="staged"),
     "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
     "racks": Layout(machines=3, spares=2, local_disks=True, racks="abbcc"),
+    "audited": Layout(machines=3, spares=2, is_audited=True),
+    "shrinking": Layout(machines=3, min_workers=2),
+    "shrinking-local": Layout(machines=3, local_disks=True, min_workers=4),
 }
 STALL_FAULTS = ["stalled-save", "stalled-batch", "stalled-save-past-limit", "stalled-batch-past-limit"]
 LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
@@ -115,7 +119,9 @@ def draw_scenarios(
     stalling = [name for name in ordinary if LAYOUTS[name].stall_limit_s]
     lone = [name for name in ordinary if LAYOUTS[name].coordinators == 1]
     racked = [name for name in ordinary if LAYOUTS[name].racks]
-    ordinary = [name for name in ordinary if name not in stalling + lone + racked]
+    shrinking = [name for name in ordinary if LAYOUTS[name].min_workers]
+    audited = [name for name in ordinary if LAYOUTS[name].is_audited]
+    ordinary = [name for name in ordinary if name not in stalling + lone + racked + audited + shrinking]
     kinds = [kind for kind in INJECTORS if kind not in LATER_FAULTS + LAST_FAULTS + READ_FAULTS + FLIPS]
     kinds = [kind for kind in kinds if kind not in DIRECTORY_FAULTS + MOVE_FAULTS + CUTS_WITH_PAUSES + LOST_DISK_FAULTS]
     kinds = [kind for kind in kinds if kind not in OTHER_FLAGS + PASSING_FAULTS]
@@ -163,8 +169,11 @@ def draw_scenarios(
     scenarios += _in_runs(f"{seed}-passing", outages, passing)
     racks = random.Random(f"{seed}-racks")
     scenarios += _in_runs(str(seed), _draw_singles(RACK_FAULTS, rounds, only, racked, racks), racks)
+    if audited and (not only or "wrong-bit" in only):
+        scenarios += _draw_wrong_bits(seed, rounds)
     if "stall-shared" in stalling:
         scenarios += _draw_bucket_faults(seed, rounds, only)
+    scenarios += _draw_resizes(seed, rounds, only, shrinking)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
     scenarios = _without(NOT_ON_ENGINE[engine], scenarios)
@@ -184,6 +193,17 @@ def _draw_bucket_faults(seed: int, rounds: int, only: list[str] | None) -> list[
     moves = [[kind] for kind in BUCKET_FAULTS if not only or kind in only] * rounds
     runs = _in_runs(f"{seed}-bucket", {"stall-shared": moves}, random.Random(f"{seed}-bucket"))
     return [replace(scenario, in_bucket=True) for scenario in runs]
+
+
+def _draw_resizes(seed: int, rounds: int, only: list[str] | None, layouts: list[str]) -> list[Scenario]:
+    """A second fault strikes as a run shrinks or grows. Shared storage is a bucket in every other round."""
+    draws, scenarios = random.Random(f"{seed}-resizes"), []
+    for turn, layout in itertools.product(range(rounds), layouts):
+        is_local = LAYOUTS[layout].local_disks
+        moves = [["lost-machine" if is_local else "split-cluster"], ["lost-machine", draws.choice(SECOND_FAULTS)]]
+        moves = [move for move in moves if not only or move[0] in only]
+        scenarios.append(Scenario(f"{seed}-{layout}-{turn}", layout, moves, not is_local and turn % 2 == 0))
+    return scenarios
 
 
 def _without(kinds: set[str], scenarios: list[Scenario]) -> list[Scenario]:
@@ -211,6 +231,15 @@ def _draw_slow_machines(seed: int, rounds: int, layouts: list[str]) -> list[Scen
     return [
         Scenario(f"{seed}-move-{run}", places[(first + run + run // 2) % len(places)], [move])
         for run, move in enumerate(moves if places else [])
+    ]
+
+
+def _draw_wrong_bits(seed: int, rounds: int) -> list[Scenario]:
+    """In each round one machine is barred undisturbed, and one while a second fault strikes."""
+    seconds = random.Random(f"{seed}-audited").choices(["kill-worker", "pause-worker", "kill-coordinator"], k=rounds)
+    return [
+        Scenario(f"{seed}-audited-{run}", "audited", [["wrong-bit"], [second], ["wrong-bit", second]])
+        for run, second in enumerate(seconds)
     ]
 
 

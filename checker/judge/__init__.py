@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from checker.judge import aborts, commits, liveness, memory, results, stalls
+from checker.judge import aborts, arithmetic, commits, liveness, memory, resizes, results, stalls
 from checker.judge.verdict import Verdict
 from checker.record import Record
 
@@ -12,6 +12,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     verdict = Verdict(faults=Counter(fault.name for fault in record.faults))
     results.check_against_one_device(record, verdict)
     results.check_same_bits(record, undisturbed or Record([]), verdict)
+    arithmetic.check_corruption(record, verdict)
     memory.check_bounds(record, undisturbed, verdict)
     memory.check_growth(record, verdict)
     commits.check_resumes(record, verdict)
@@ -27,6 +28,7 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     aborts.check_reports(record, verdict)
     aborts.check_no_false_aborts(record, verdict)
     stalls.check_stalls(record, verdict)
+    resizes.check_resizes(record, verdict)
     liveness.check_progress(record, verdict)
     liveness.check_exits(record, verdict)
     liveness.check_refusals(record, verdict)

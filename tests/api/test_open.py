@@ -1,8 +1,12 @@
 """`meshcut.open` on one machine: a loop around it computes what a loop over `jax.jit` does."""
 
+import contextlib
+import multiprocessing
 import os
 import signal
+import sys
 import threading
+import warnings
 
 import jax
 import jax.numpy as jnp
@@ -12,6 +16,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.checkpoint.locks import is_live
 from meshcut.runtime import read_events
 from tests.runtime.commands import JOB, is_gone
 
@@ -165,3 +170,31 @@ def test_only_the_batches_after_the_last_given_one_are_checked_on_a_resume(tmp_p
     with pytest.raises(meshcut.MeshcutError, match=r"batch\(4\), which step 5 trained on"):
         meshcut.open(changed_at(4), run_dir=tmp_path).close()
     assert meshcut.open(changed_at(2), run_dir=tmp_path).close().committed_step == 6
+
+
+def test_a_process_that_is_forked_in_the_loop_does_not_keep_the_run(tmp_path):
+    with contextlib.ExitStack() as stack:
+        with meshcut.open(job(), run_dir=tmp_path) as run, warnings.catch_warnings(action="ignore"):
+            pool = stack.enter_context(multiprocessing.get_context("fork").Pool(1))
+            run.step(pool.apply(dict, [batch(0)]))
+        assert not is_live(tmp_path)
+
+
+JOB_WITH_A_MODULE = """
+import meshcut, numpy as np, settings_of_an_open_job as settings
+def build(mesh):
+    batch = lambda step: np.int32(step * settings.SCALE)
+    return meshcut.Job(mesh, lambda key: np.int32(0), batch, lambda state, batch: (state, (batch, settings.SCALE)))
+"""
+
+
+def test_the_batches_of_a_job_file_see_what_its_step_sees_of_an_assignment(tmp_path, monkeypatch):
+    (tmp_path / "settings_of_an_open_job.py").write_text("SCALE = 1")
+    (tmp_path / "job_with_a_module.py").write_text(JOB_WITH_A_MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr("settings_of_an_open_job.SCALE", 5)
+    try:
+        with meshcut.open(tmp_path / "job_with_a_module.py", {"a": 1}, run_dir=tmp_path / "run") as run:
+            assert [run.step(), run.step()] == [(0, 5), (5, 5)]
+    finally:
+        del sys.modules["settings_of_an_open_job"], sys.modules["job_with_a_module"]

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.input.parcels import Answer
-from meshcut.runtime.launch.prepare import with_bucket_client
+from meshcut.runtime.launch.plans import uses_bucket, with_bucket_client
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.result import TrainResult
@@ -66,7 +66,7 @@ class DrivenRun:
     def load(self, bundle: Bundle, name: str) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
         own = self.prepared.program
-        bundle = with_bucket_client(bundle, self._launched.training.run_dir, own.weights, own.parent)
+        bundle = with_bucket_client(bundle, uses_bucket(self._launched.training.run_dir, own.weights, own.parent))
         self._service.offer(program := replace(own, id=f"{own.id}-{name}", bundle=bundle))
         return program.id
 
@@ -127,6 +127,8 @@ def _check_drivable(training: Training, cluster: Cluster) -> None:
         )
     if training.eval_every not in (UNSET, None):
         raise BadInput("`open` runs only what you ask for. Leave out eval_every, and evaluate with run.call.")
+    if training.min_workers not in (UNSET, None) or training.meshes_from:
+        raise BadInput("`open` plans your functions for one mesh. Leave out min_workers and meshes_from.")
     if training.from_step is not None:
         step = training.from_step
         raise BadInput(f"`open` goes on from the latest commit. First run `train --from-step {step} --steps {step}`.")

@@ -30,14 +30,16 @@ from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.repeats import Run
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink
 from meshcut.runtime.worker.device import open_device
 from meshcut.runtime.worker.nan_count import NanCounter
 from meshcut.runtime.worker.participant import Participant
+from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import SetBatches
-from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -87,6 +89,7 @@ class Worker(Participant):
         self._agent_link.tell(m.HasState(generation))
         self._snapshot.prepare()
         writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
+        self._repeater = self._begin_repeating(generation, join, batches)
         step = start.step
         while True:
             with span("wait", step + 1):
@@ -95,7 +98,9 @@ class Worker(Participant):
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
-                    self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s)
+                    self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
+            elif turn == "again":
+                self._repeater.run_third(step)
             elif isinstance(turn, m.Returned):
                 self._make_call(turn)
             else:
@@ -108,6 +113,33 @@ class Worker(Participant):
                 self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
                 del metrics  # They refer to the step's arrays, which the bound does not count during the next.
 
+    def _begin_repeating(self, generation: int, join: m.Join, batches: BatchReader) -> Repeater[list[Block]]:
+        """Returns what runs this generation's steps. Those that it repeats start again from the snapshot."""
+        device, snapshot, start = self._device, self._snapshot, join.start
+
+        def keep_state(step: int) -> int:
+            restored = start.checkpoint if step == start.step else None
+            if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
+                self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
+                snapshot.keep(map(device.view, self._state))
+            return hash_blocks(snapshot.blocks)
+
+        def run_with_trail(step: int, from_snapshot: bool) -> tuple[list[Block], Run]:
+            if from_snapshot:
+                self._state = []  # It is freed first, so that the memory bound holds.
+                self._state = [device.put(block) for block in snapshot.blocks]
+            device.begin_trail()
+            try:
+                results = self._run_step(step, batches)
+            finally:
+                trail = device.take_trail()
+            state, metrics = (hash_blocks(map(device.view, blocks)) for blocks in (self._state, results))
+            return results, Run(trail, state, metrics)
+
+        stepper = Stepper(partial(self._run_step, batches=batches), keep_state, run_with_trail, device.self_test)
+        state_hash = snapshot.expected_hash if start.checkpoint else None
+        return Repeater(stepper, self._agent_link.tell, generation, join.rank, start.step, state_hash)
+
     def _clocks(self) -> tuple[float, float]:
         """Reads a clock that stops while the device waits for other machines, and one that runs only then.
 
@@ -116,15 +148,17 @@ class Worker(Participant):
         network_wait_s = self._device.network_wait_s()
         return (0.0, 0.0) if network_wait_s is None else (time.monotonic() - network_wait_s, network_wait_s)
 
-    def _await_turn(self, generation: int, step: int) -> Literal["save", "step"] | m.Returned:
+    def _await_turn(self, generation: int, step: int) -> Literal["save", "step", "again"] | m.Returned:
         """Waits until the lease lets the worker save `step`, if that is due, or else make a call or run the next step.
 
         For a call it returns the report that is to follow it.
         """
         lease = self._agent_link.lease
 
-        def turn() -> Literal["save", "step"] | m.Returned | None:
+        def turn() -> Literal["save", "step", "again"] | m.Returned | None:
             now = time.monotonic()
+            if step in lease.repeats.steps:  # The leader has yet to judge it.
+                return "again" if self._repeater.owes_third_run(step, lease.repeats) else None
             if lease.owes_save(step):
                 return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
             if call := lease.due_call(now, generation):
@@ -135,6 +169,14 @@ class Worker(Participant):
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
+        report = StepReport(self._bundle, self._device, rank)
+        report.add_step(self._repeater.step(step, self._agent_link.lease.repeats))
+        if self._program.evaluates_after(step):
+            self._evaluate(step, batches, report)
+        return report.message(step)
+
+    def _run_step(self, step: int, batches: BatchReader) -> list[Block]:
+        """Runs a step once, which replaces the state, and returns its other results."""
         device, count = self._device, len(self._state)
         sent_before, stalled_before_s, began_at = device.sent_bytes(), device.stalled_s(), time.monotonic()
         results = self._call("step", step, batches)
@@ -144,12 +186,7 @@ class Worker(Participant):
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
-        report = StepReport(self._bundle, device, rank)
-        report.add_step(results[count:])
-        del results
-        if self._program.evaluates_after(step):
-            self._evaluate(step, batches, report)
-        return report.message(step)
+        return results[count:]
 
     def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""

@@ -21,6 +21,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         call=progress.orders.call,
         metrics=tuple(metrics for metrics in progress.metrics if metrics.step <= progress.finished),
         nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
+        checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
         save_retries=progress.grant.save_retries,
         is_healed=progress.is_healed and not progress.is_refilling,
@@ -58,7 +59,8 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
         processes.silent_link(),
         (processes.traffic, processes.unanswered_link(), processes.feared_traffic(now)),
     )
-    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s)
+    extra_run = None if call else processes.extra_run_stall(now, judged, offset_s)
+    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s, extra_run)
 
 
 def slowdowns(
