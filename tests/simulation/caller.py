@@ -101,7 +101,11 @@ class CallerProcess(Process):
         while (done := self.core.steps_done) < world.setup.last_step:
             sleep(random.choice((0.0, 0.0, 0.01, world.setup.thinks_s)))
             if random.random() < 0.5:
-                program = f"{world.PROGRAM}-{next(world.pids)}" if not program or random.random() < 0.1 else program
+                program = (
+                    f"{world.PROGRAM}{calls.WITH_CALLS}{next(world.pids)}"
+                    if not program or random.random() < 0.1
+                    else program
+                )
                 self._call(program, argument=random.randrange(1 << 30))
             elif random.random() < 0.2:
                 self._commit()

@@ -91,7 +91,7 @@ class Run:
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program, self._programs, self._calls_since_step = "", 0, 0
+        self._program, self._calls_since_step = "", 0
         self._has_loaders = bool(training.job_file) or not cluster.secret_file
         """Whether every machine can make the job's own batches."""
         atexit.register(self._close_after)
@@ -140,8 +140,8 @@ class Run:
             arguments = self._dialect.arguments(args, kwargs, self._calls_since_step)
             found = self._functions.find(function, arguments, self.steps_done)
             if found.name not in self._bundle.functions:
-                bundle, self._programs = self._functions.bundle.with_latest(), self._programs + 1
-                self._program, self._bundle = self._driven.load(bundle, f"calls{self._programs}"), bundle
+                bundle = self._functions.bundle.with_latest()
+                self._program, self._bundle = self._driven.load(bundle), bundle
             leaves = self._bundle.functions[found.name].inputs[len(self._bundle.state) :]
             arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
             self._calls_since_step += 1
