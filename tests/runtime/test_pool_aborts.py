@@ -25,6 +25,10 @@ from meshcut.compiler import Options, compile_function
 from meshcut.errors import MeshcutError
 from meshcut.hardware import TARGETS
 from meshcut.runtime import LocalPool
+from meshcut.runtime.protocol import events
+from meshcut.runtime.protocol.alone import LoneMesh
+from meshcut.runtime.protocol.calls import Order, OrderArrived
+from meshcut.runtime.protocol.messages import HasState, Heartbeat, Ready
 from meshcut.target import Link, Target
 from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states
 from tests.runtime.commands import ABORT_BOUND_S, eventually
@@ -238,6 +242,21 @@ def test_a_deadlock_is_found(in_workers, engine):
         workers.call([X])
         with fails_in_time("No worker can go on"):
             workers.call([X])
+
+
+def test_a_deadlock_is_timed_by_the_workers_own_waits():
+    """The one worker briefly waits for a core, and reports no wait for its peers in that heartbeat."""
+    mesh = LoneMesh(0.0, generation=1, workers=1, infers_stalls=False)
+    (worker,) = (effect.child for effect in mesh.handle(0.0, events.Tick()) if isinstance(effect, events.Spawn))
+    mesh.handle(0.0, events.ChildStarted(worker, 1))
+    for message in (Ready(b"address"), HasState(1)):
+        mesh.handle(0.0, events.ChildSaid(worker, message))
+    mesh.handle(0.0, OrderArrived(Order(1, 0, 1, "call")))
+    for beat, stuck_s in enumerate([*(each / 2 for each in range(12)), 0.0, 6.5], 1):
+        assert not mesh.fault
+        mesh.handle(beat / 2, events.ChildSaid(worker, Heartbeat(beat, beat / 2, stuck_s=stuck_s)))
+        mesh.handle(beat / 2, events.Tick())
+    assert "no worker can go on" in mesh.fault.reason
 
 
 STOPPED_AND_CONTINUED = """
