@@ -23,6 +23,8 @@ BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL |
         "docs/jit.md",
         "docs/open.md",
         "docs/recovery.md",
+        "docs/evaluation.md",
+        "docs/debugging.md",
         "docs/resizing.md",
         "docs/schedules.md",
         "CONTRIBUTING.md",

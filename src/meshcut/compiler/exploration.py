@@ -170,7 +170,8 @@ class Exploration:
         self.solved += [each for each in variants if each not in self.solved]
         for each in variants:
             found = each.solutions.best_found(self.budget_bytes)
-            logger.debug("With %s: %.5g s in %s", each.rewrites, found.seconds, describe_bytes(found.peak_bytes))
+            rewrites = ", ".join(f"{rewrite!r:.80}" for rewrite in each.rewrites)  # A rerolling lists every operation.
+            logger.debug("With (%s): %.5g s in %s", rewrites, found.seconds, describe_bytes(found.peak_bytes))
 
     def _keep(self, entry: Entry) -> None:
         variants = all_that_apply(propose_keeping_activations(entry.variant, self.budget_bytes))
@@ -243,7 +244,9 @@ class Exploration:
         if variant not in self.solved:
             return paid_s
         solutions = variant.solutions
-        return max(paid_s, solutions.least_seconds(self.budget_bytes) - solutions.fastest.seconds)
+        # The prices that other budgets have tried say more than the bound does, and spare solving a loser again.
+        least_s = max(solutions.least_seconds(self.budget_bytes), solutions.likely_least_seconds(self.budget_bytes))
+        return max(paid_s, least_s - solutions.fastest.seconds)
 
     def _unkept_s(self, entry: Entry | None) -> float:
         """Returns how much of what keeping activations promised a variant has not come true."""

@@ -37,9 +37,13 @@ class LoneMesh:
 
     def handle(self, now: float, event: s.Event) -> list[s.Effect]:
         """Applies one event, and all the messages between the two that follow from it."""
-        self._pending.append((self._agent, event))
+        outward = self._deliver(now, self._agent, event)
         if isinstance(event, s.Tick):
-            self._pending.append((self._coordinator, event))
+            outward += self._deliver(now, self._coordinator, event)
+        return outward
+
+    def _deliver(self, now: float, machine: Agent | Coordinator, event: s.Event) -> list[s.Effect]:
+        self._pending.append((machine, event))
         outward = []
         while self._pending:
             machine, event = self._pending.popleft()

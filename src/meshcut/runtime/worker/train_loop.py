@@ -30,11 +30,13 @@ from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.findings import FirstNan, Inspection
 from meshcut.runtime.protocol.repeats import Run
 from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink
 from meshcut.runtime.worker.device import open_device
 from meshcut.runtime.worker.nan_count import NanCounter
+from meshcut.runtime.worker.nan_search import NanSearch
 from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
@@ -53,6 +55,7 @@ class Worker(Participant):
         bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._sets = SetBatches(agent_link, setup, program.set_lengths)
+        self._first_nan: FirstNan | None = None
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -106,6 +109,9 @@ class Worker(Participant):
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
+                self._first_nan = None
+                if self._program.inspection and step == self._program.last_step:
+                    self._first_nan = self._inspect(generation, step, batches, self._program.inspection)
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
                 own_s, network_s = self._clocks()
                 spent_s = own_s - own_began_s, network_s - network_began_s
@@ -173,7 +179,7 @@ class Worker(Participant):
         report.add_step(self._repeater.step(step, self._agent_link.lease.repeats))
         if self._program.evaluates_after(step):
             self._evaluate(step, batches, report)
-        return report.message(step)
+        return report.message(step, self._first_nan)
 
     def _run_step(self, step: int, batches: BatchReader) -> list[Block]:
         """Runs a step once, which replaces the state, and returns its other results."""
@@ -187,6 +193,28 @@ class Worker(Participant):
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
         return results[count:]
+
+    def _inspect(self, generation: int, step: int, batches: BatchReader, inspection: Inspection) -> FirstNan | None:
+        """Evaluates the state, or searches the next step for a NaN. It returns only if that step is to be taken."""
+        device, report, found = self._device, StepReport(self._bundle, self._device, batches.rank), None
+
+        def arguments() -> list[Block]:
+            self._agent_link.wait(lambda: True, generation)
+            return list(map(device.put, (*self._snapshot.blocks, *batches.read(step, "step"))))
+
+        if inspection.gate_times is None:
+            self._evaluate(step, batches, report)
+        else:
+            self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
+            self._snapshot.keep(map(device.view, self._state))
+            self._state = []
+            found = NanSearch(self._bundle, device, arguments).run(inspection.gate_times, inspection.metrics)
+            if inspection.takes_step == "always" or (inspection.takes_step != "never" and not found):
+                self._state = list(map(device.put, self._snapshot.blocks))
+                return found
+        self._check_memory(generation, processes.peak_resident_bytes())
+        self._agent_link.apply(m.StepDone(generation, step, report.message(step, found, is_inspection=True)))
+        return self._agent_link.wait(lambda: None, generation)  # This never returns.
 
     def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
