@@ -15,6 +15,7 @@ from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize
 from .api.training import train as train
+from .checkpoint import Etcd as Etcd
 from .combining import Max as Max
 from .combining import Mean as Mean
 from .combining import Min as Min

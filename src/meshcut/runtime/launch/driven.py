@@ -5,6 +5,7 @@ The run is the one that `train` would start, with no last step, and with a calle
 
 import contextlib
 import dataclasses
+import itertools
 import queue
 import signal
 import threading
@@ -25,7 +26,7 @@ from meshcut.runtime.launch.train import conclude, launch, located
 from meshcut.runtime.os.addresses import open_side_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
-from meshcut.runtime.protocol.calls import NO_LAST_STEP
+from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
 from meshcut.runtime.services.caller import CallerService
 from meshcut.runtime.telemetry.events import Observer
 
@@ -39,6 +40,7 @@ class DrivenRun:
         training, cluster = located(training, cluster)
         _check_drivable(training, cluster)
         self._signals, reporter = Signals(), Reporter(observers, time.time(), has_standbys=False)
+        self._programs = itertools.count()
         self._result: TrainResult | BaseException | None = None
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
@@ -63,11 +65,11 @@ class DrivenRun:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
         return self._unwrap(self._service.ask(request).get())
 
-    def load(self, bundle: Bundle, name: str) -> str:
+    def load(self, bundle: Bundle) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
         own = self.prepared.program
         bundle = with_bucket_client(bundle, uses_bucket(self._launched.training.run_dir, own.weights, own.parent))
-        self._service.offer(program := replace(own, id=f"{own.id}-{name}", bundle=bundle))
+        self._service.offer(program := replace(own, id=f"{own.id}{WITH_CALLS}{next(self._programs)}", bundle=bundle))
         return program.id
 
     def close(self, is_patient: bool = True) -> TrainResult:
