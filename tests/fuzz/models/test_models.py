@@ -27,7 +27,7 @@ def capped(*shares):
 
 
 OCCASIONS = {
-    "DelaySlices": (replace(SCANNED, loss="next_token", depth=1, classes=2000, batch=2), capped(0.6, 0.4)),
+    "DelaySlices": (replace(SCANNED, loss="next_token", depth=1, classes=2000, examples=2), capped(0.6, 0.4)),
     "FuseAttention": (replace(SCANNED, blocks=(("attention", 1),), checkpoint="layer"), capped(4)),
     "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
     "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),

@@ -1,0 +1,34 @@
+"""What XLA makes of a few layers of the jobs in benchmarks/large, for H100s."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+import meshcut
+from meshcut.backends.accelerator import compiler
+from meshcut.hardware import TARGETS
+from meshcut.job import JobSpec, load_job
+
+pytest.importorskip("jax_cuda12_plugin")
+
+JOBS = Path(__file__).parents[2] / "benchmarks" / "large" / "jobs.py"
+
+
+def plan_of(name, microbatches, **changes):
+    settings = {"name": name} | {field: str(value) for field, value in changes.items()}
+    job = load_job(JobSpec(str(JOBS), settings), {"data": 2, "model": 8})
+    return meshcut.plan(job, target="h100", microbatches=microbatches)
+
+
+def test_no_token_is_multiplied_by_every_expert():
+    plan = plan_of("dropless-30b", 1, layers=2, vocab=1024, batch=16)
+    copies_bytes = 2 * 128 * (8 * 4096) * 2048  # What XLA's own lowering makes of one device's rows.
+    assert plan.compiled.peak_bytes < copies_bytes / 2
+
+
+def test_xla_compiles_the_layers_inside_microbatches_only_once():
+    plan = plan_of("dense-8b", 8, layers=6, vocab=1024, batch=64)
+    hlo = compiler.compile_module(plan.stablehlo(), TARGETS["h100"], 16, True).hlo
+    trips = re.findall(r'known_trip_count":{"n":"(\d+)', hlo)
+    assert trips.count("8") == 1 and trips.count("3") <= 2
