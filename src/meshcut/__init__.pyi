@@ -24,6 +24,9 @@ from .errors import MeshcutError as MeshcutError
 from .ir import constrain as constrain
 from .job import Job as Job
 from .job.evaluation import Evaluation as Evaluation
+from .media import Histogram as Histogram
+from .media import Image as Image
+from .media import Text as Text
 from .report.plan import Plan as Plan
 from .rules import Factor as Factor
 from .rules import Rule as Rule

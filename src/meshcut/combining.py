@@ -9,6 +9,8 @@ from typing import Any
 
 import numpy as np
 
+from meshcut.media import kind_of
+
 _SUM, _MAX, _MIN, _MEAN, _WEIGHT = "#sum", "#max", "#min", "#mean", "#weight"
 _COMBINE = {_SUM: np.add, _MAX: np.maximum, _MIN: np.minimum, _MEAN: np.add}
 
@@ -41,10 +43,15 @@ class Totals:
         self._weights: dict[str, np.ndarray] = {}
 
     def add(self, metrics: Mapping[str, np.ndarray], examples: int) -> None:
-        """Takes a batch's metrics by leaf name. One that is not marked is a mean over the batch's examples."""
+        """Takes a batch's metrics by leaf name. One that is not marked is a mean over the batch's examples.
+
+        A histogram, an image or a text is that of the first batch.
+        """
         for leaf, array in metrics.items():
             name, _, mark = leaf.rpartition("/")
-            if mark == _WEIGHT:
+            if kind_of(leaf):
+                self._totals.setdefault(leaf, array.copy())
+            if mark == _WEIGHT or kind_of(leaf):
                 continue
             weight = _widened(metrics[leaf.removesuffix(_MEAN) + _WEIGHT] if mark == _MEAN else np.array(examples))
             name, mark = (name or "value", mark) if mark in _COMBINE else (leaf, _MEAN)

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.effects import Effect, count_arrays
+from meshcut.media import IMAGE, kind_of
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
 
@@ -43,6 +44,11 @@ class Leaf(msgspec.Struct, frozen=True):
     def block_bytes(self) -> int:
         """The size of one device's block."""
         return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
+
+
+def is_reported(name: str, size: int) -> bool:
+    """Returns whether a metric of this many elements is sent. An image has been made small enough already."""
+    return size <= MAX_METRIC_SIZE or kind_of(name) == IMAGE
 
 
 def may_hold_nans(dtype: str) -> bool:
@@ -178,6 +184,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The hash of the per-device `evaluate`. The other hashes leave it out, because a resumed run may change it."""
     effects: dict[str, tuple[Effect, ...]] = {}
     """The prints and checks of each function that has any. Their arrays follow the function's metrics."""
+    arithmetic_s: float = 0.0
+    """The part of `predicted_step_s` that is the step's useful arithmetic."""
 
     @property
     def has_stand_ins(self) -> bool:

@@ -11,11 +11,13 @@ from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import JsonOption
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import MeshcutError
+from meshcut.report.progress import describe_throughput
 from meshcut.report.status import RunStatus, run_status
 from meshcut.sharding import Mesh
 
 STEPS_SHOWN = 12
 NANS_SHOWN = 3
+MACHINES_SHOWN = 8
 STATES = {True: "running", False: "not running", None: "unknown, since you may only read this directory"}
 
 
@@ -60,8 +62,16 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         yield "steps held", f"{', '.join(map(str, run.held_steps))}, until the audit has passed"
         yield "audit", f"has not passed, so the steps after {run.held_steps[0]} may have had other data"
     if run.steps_per_hour and run.goodput_kept and run.median_step_s:
-        speed = f"{run.goodput_kept:.0%} of full speed ({run.median_step_s:.3g} s a step)"
-        yield "goodput", f"{run.steps_per_hour:,.0f} committed steps an hour, {speed}"
+        kept = f"{run.goodput_kept:.0%} of full speed ({run.median_step_s:.3g} s a step)"
+        yield "goodput", f"{run.steps_per_hour:,.0f} committed steps an hour, {kept}"
+    speed = describe_throughput(run.usage, run.median_step_s)
+    if speed := speed + ([f"utilisation {run.utilization:.0%}"] if run.utilization else []):
+        yield "speed", ", ".join(speed)
+    if memory := run.usage.describe_memory():
+        yield "memory", f"{memory}, for the fullest worker"
+    for label, names in (("machines", list(run.machines)), ("spares", run.usage.spares)):
+        if names:
+            yield label, f"{len(names)}: {', '.join(names[:MACHINES_SHOWN])}{', ...' * (len(names) > MACHINES_SHOWN)}"
     if slowest := run.slowest:
         busy = f"busy {slowest.busy_s:.3g} s a step; the fastest {slowest.fastest_busy_s:.3g} s"
         yield "slowest", f"worker {slowest.rank}{f' on {slowest.host}' if slowest.host else ''}, {busy}"

@@ -95,6 +95,7 @@ def train(
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
     ] = "",
     tensorboard: Annotated[Path | None, _watching("Write metrics here for TensorBoard.", metavar="DIR")] = None,
+    wandb: Annotated[str | None, _watching("Send them to Weights & Biases.", metavar="[TEAM/]PROJECT")] = None,
     metrics_port: Annotated[str | None, _watching("Let Prometheus scrape the run.", metavar="[HOST:]PORT")] = None,
     trace: Annotated[
         Path | None, _watching("Write a Perfetto timeline, and name the straggler.", metavar="FILE")
@@ -184,7 +185,7 @@ def train(
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
-    with Monitor(run, tensorboard=tensorboard, metrics_port=metrics_port) as monitor, planning_progress(monitor.say):
+    with Monitor(run, True, tensorboard, metrics_port, wandb) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
     print(

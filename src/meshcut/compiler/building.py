@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.effects import TEXT_BYTES
-from meshcut.backends.executable import EFFECTS, MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes, is_evaluation
+from meshcut.backends.executable import EFFECTS, Bundle, Executable, Leaf, crowded_bytes, is_evaluation, is_reported
 from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -225,7 +225,7 @@ def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
     """Returns the size of the message that carries the metrics, and of the step's metrics during an evaluation."""
 
     def reported_bytes(leaves: Iterable[Leaf]) -> int:
-        return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)
+        return sum(leaf.block_bytes for leaf in leaves if is_reported(leaf.name, math.prod(leaf.shape)))
 
     step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
     if not (outputs := {name: each.outputs for name, each in executables.items() if is_evaluation(name)}):

@@ -13,6 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.job.calls import Dialect
 from meshcut.job.evaluation import Evaluation
 from meshcut.job.user_code import user_code
+from meshcut.media import Decode
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -78,6 +79,8 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    decode: Decode | None = None
+    """Turns a list of token ids into a string, for the metrics that `meshcut.Text` marks."""
     dialect: Dialect | None = None
     """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
     evaluations: Mapping[str, Evaluation] = field(default_factory=dict)

@@ -1,4 +1,4 @@
-"""Shows a run's progress on a terminal: three lines that are redrawn, with notices scrolling by above them."""
+"""Shows a run's progress on a terminal: four lines that are redrawn, with notices scrolling by above them."""
 
 import datetime
 import math
@@ -12,7 +12,7 @@ from rich.spinner import Spinner
 from rich.table import Table
 from rich.text import Text
 
-from meshcut.report.progress import METRICS_SHOWN, describe_metrics, notice_for, status_figures
+from meshcut.report.progress import METRICS_SHOWN, describe_metrics, notice_for, status_figures, usage_figures
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.telemetry.events import Event
 
@@ -105,4 +105,5 @@ class Dashboard:
         grid.add_row(bar, Text(f"step {run.step}/{run.last_step}{left}"))
         grid.add_row(Text(str(self._sparkline), "cyan"), Text(describe_metrics(run.metrics, METRICS_SHOWN), "bold"))
         now = run.stepped_at if self._closed.is_set() else time.time()
-        return Group(grid, Text("  ".join(status_figures(run, now)), "dim"))
+        rows = filter(None, (status_figures(run, now), usage_figures(run)))
+        return Group(grid, *(Text("  ".join(row), "dim") for row in rows))

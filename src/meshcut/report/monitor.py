@@ -1,4 +1,4 @@
-"""Feeds a run's events to the views that the user asked for: progress, TensorBoard and Prometheus."""
+"""Feeds a run's events to the views that the user asked for: progress, charts and Prometheus."""
 
 import contextlib
 import sys
@@ -11,6 +11,7 @@ from meshcut.errors import BadInput
 from meshcut.report.progress import PlainProgress
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
+from meshcut.report.wandb import WeightsAndBiases
 from meshcut.rpc import Address
 from meshcut.runtime.telemetry.events import Event, Observer
 
@@ -27,6 +28,7 @@ class Monitor(contextlib.ExitStack):
         progress: bool = True,
         tensorboard: str | Path | None = None,
         metrics_port: str | int | None = None,
+        wandb: str | None = None,
     ) -> None:
         super().__init__()
         self._lock = threading.Lock()
@@ -34,6 +36,8 @@ class Monitor(contextlib.ExitStack):
         with contextlib.ExitStack() as views:
             if tensorboard is not None:
                 self._add(views, TensorBoard(run, Path(tensorboard)))
+            if wandb is not None:
+                self._add(views, WeightsAndBiases(run, wandb))
             if metrics_port is not None:
                 views.callback(self._open_port(run, str(metrics_port)).close)
             if progress and sys.stderr.isatty():

@@ -7,6 +7,7 @@ from typing import TextIO
 from meshcut.report.run_metrics import RunMetrics, scalars
 from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.telemetry.events import Event
+from meshcut.runtime.telemetry.usage import Usage
 from meshcut.sharding import Mesh
 from meshcut.units import describe_bytes
 
@@ -30,7 +31,8 @@ class PlainProgress:
         if event["event"] == "step" and run.leads and is_due:
             self._shown_at = event["time"]
             parts = [f"step {run.step}/{run.last_step}", describe_metrics(run.metrics, METRICS_SHOWN)]
-            print("  ".join(filter(None, [*parts, *status_figures(run, event["time"])])), file=self._stream, flush=True)
+            parts += [*usage_figures(run), *status_figures(run, event["time"])]
+            print("  ".join(filter(None, parts)), file=self._stream, flush=True)
 
     def close(self) -> None:
         """Does nothing, since every line is flushed as it is printed."""
@@ -109,13 +111,30 @@ def describe_metrics(metrics: dict[str, float], most: int | None = None) -> str:
     return "  ".join(f"{name} {value:.4g}" for name, value in list(metrics.items())[:most])
 
 
+def describe_throughput(usage: Usage, step_s: float | None) -> list[str]:
+    """Returns the tokens and the examples a second, as far as they are known."""
+    rates = {"tokens": usage.tokens_per_s(step_s), "examples": usage.examples_per_s(step_s)}
+    return [f"{rate:,.{0 if rate >= 100 else 1}f} {what}/s" for what, rate in rates.items() if rate]
+
+
+def usage_figures(run: RunMetrics) -> list[str]:
+    """Returns the utilisation, the memory and the machines as short phrases."""
+    usage, parts = run.usage, []
+    if utilization := usage.utilization(run.step_s):
+        parts.append(f"utilisation {utilization:.0%}")
+    if memory := usage.describe_memory():
+        parts.append(f"memory {memory}")
+    if usage.machines and usage.machines + len(usage.spares) > 1:
+        parts.append(f"{usage.machines} machine{'s' * (usage.machines > 1)} + {len(usage.spares)} spare")
+    return parts
+
+
 def status_figures(run: RunMetrics, now: float) -> list[str]:
     """Returns the step time, throughput, goodput, latest commit and failures as short phrases."""
     parts = []
     if step_s := run.step_s:
         parts.append(f"{step_s:.3g} s a step" if step_s >= 1 else f"{step_s * 1e3:.3g} ms a step")
-    if examples_per_s := run.examples_per_s:
-        parts.append(f"{examples_per_s:,.{0 if examples_per_s >= 100 else 1}f} examples/s")
+    parts += describe_throughput(run.usage, step_s)
     if (goodput := run.goodput(now)) is not None:
         parts.append(f"goodput {goodput:.0%}")
     parts.append("no commit yet" if run.committed is None else f"committed {run.committed}")

@@ -47,13 +47,21 @@ class MetricsPort(Collector):
 
 
 def _families(run: RunMetrics) -> Iterator[Metric]:
+    usage, step_s = run.usage, run.step_s
     gauges = [
         ("step", run.step, "The last step that every worker finished"),
         ("target_step", run.last_step, "The step at which the run ends"),
         ("committed_step", run.committed, "The latest commit"),
-        ("step_seconds", run.step_s, "The median of recent steps"),
+        ("step_seconds", step_s, "The median of recent steps"),
         ("last_step_timestamp_seconds", run.stepped_at, "When the last step ended"),
-        ("examples_per_second", run.examples_per_s, "By the batch's first dimension"),
+        ("examples_per_second", usage.examples_per_s(step_s), "By the batch's first dimension"),
+        ("tokens_per_second", usage.tokens_per_s(step_s), "Padding included"),
+        ("utilization_ratio", usage.utilization(step_s), "Useful arithmetic over what the devices sustain in matmuls"),
+        ("worker_memory_bytes", usage.memory_bytes, "The most resident memory that any worker has had"),
+        ("worker_memory_bound_bytes", usage.process_bytes, "The plan's bound on that"),
+        ("device_memory_bound_bytes", usage.device_bytes, "The plan's bound on an accelerator's memory"),
+        ("machines", usage.machines, "Those that have ranks"),
+        ("spare_machines", usage.machines and len(usage.spares), "Those that wait to take over"),
         ("goodput_ratio", run.goodput(time.time()), "The share of the time that went into steps which were kept"),
         ("waiting", run.waiting is not None, "1 while the run waits for machines, its log or a batch"),
         ("leading", run.leads, "0 while this coordinator stands by"),

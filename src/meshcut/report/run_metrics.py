@@ -1,11 +1,15 @@
 """Keeps the live figures of a run, such as step time and goodput. They are computed once for all the views."""
 
+import contextlib
 import statistics
 import time
 from collections import Counter, deque
 from typing import Any
 
+import msgspec
+
 from meshcut.runtime.telemetry.events import Event
+from meshcut.runtime.telemetry.usage import Usage
 
 RECENT_STEPS = 50
 NOT_FINITE = ("nan", "inf", "-inf")
@@ -30,9 +34,11 @@ class RunMetrics:
         self.failed_saves = 0
         self.waiting: str | None = None
         self.stepped_at: float | None = None
+        self.usage = Usage()
+        self.about: dict[str, Any] = {}
+        """The run's identifier, directory, mesh and settings."""
         self._machine = machine
         self._started_at = started_at or time.time()
-        self._examples_per_step: int | None = None
         self._gaps_s: deque[float] = deque(maxlen=RECENT_STEPS)
         self._gap_from: float | None = None
         self._useful_s = 0.0
@@ -63,18 +69,15 @@ class RunMetrics:
             case "leading" if self.has_standbys:
                 self.leads = event["host"] == self._machine
             case "compiled":
-                self._examples_per_step = event["examples_per_step"]
+                self.usage, self.about = msgspec.convert(event, Usage), event.get("about", {})
+            case "usage":
+                with contextlib.suppress(msgspec.ValidationError):
+                    self.usage = msgspec.convert(event, Usage)
 
     @property
     def step_s(self) -> float | None:
         """The median time of the recent steps."""
         return statistics.median(self._gaps_s) if self._gaps_s else None
-
-    @property
-    def examples_per_s(self) -> float | None:
-        """The throughput, taking the first dimension of the batch as the number of examples."""
-        step_s = self.step_s
-        return self._examples_per_step / step_s if self._examples_per_step and step_s else None
 
     @property
     def remaining_s(self) -> float | None:

@@ -11,6 +11,7 @@ from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
+from meshcut.runtime.telemetry.usage import Usage
 
 RECENT_FAILURES = 5
 
@@ -33,6 +34,12 @@ class RunStatus(msgspec.Struct, frozen=True):
     step_time: float | None
     metrics: dict[str, Any] | None
     median_step_s: float | None
+    usage: Usage
+    """The latest `usage` event: the step's size, the workers' memory and the machines."""
+    tokens_per_s: float | None
+    utilization: float | None
+    machines: dict[str, list[int]]
+    """The ranks that were last started on each machine."""
     steps_per_hour: float | None
     """The goodput: committed steps, divided by the time from the run's start to its last event."""
     goodput_kept: float | None
@@ -75,6 +82,10 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         step_time=step_time,
         metrics=history.metrics,
         median_step_s=step_s,
+        usage=history.usage,
+        tokens_per_s=history.usage.tokens_per_s(step_s),
+        utilization=history.usage.utilization(step_s),
+        machines=history.ranks_by_host(),
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
         steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),

@@ -36,6 +36,7 @@ from meshcut.ir.keys import from_stored, to_stored
 from meshcut.job import Job, named_leaves
 from meshcut.job.definition import Original
 from meshcut.job.user_code import user_code
+from meshcut.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
 
 logger = logging.getLogger(__name__)
@@ -139,10 +140,12 @@ class Lockstep:
             Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)
             for name, want, old in zip(self._names(function), wanted, before, strict=True)
         ]
-        leaves = list(range(len(got)))
+        # A last bit can move a value into the next bin or shade, and those leaves only report.
+        leaves = [leaf for leaf, each in enumerate(expected) if kind_of(each.leaf) not in (HISTOGRAM, IMAGE)]
+        expected = [expected[leaf] for leaf in leaves]
         if original:
             theirs, against = original(function, *arguments), f"{stage} against {original.name}"
-            leaves += [leaf for leaf in leaves if expected[leaf].leaf in theirs]
+            leaves += [leaf for leaf, each in zip(leaves, expected, strict=True) if each.leaf in theirs]
             expected += [
                 replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs
             ]

@@ -45,6 +45,7 @@ def open(
     cluster: runtime.Cluster | None = None,
     observers: Sequence[Observer] | None = None,
     tensorboard: str | Path | None = None,
+    wandb: str | None = None,
     metrics_port: str | int | None = None,
     **options: Any,
 ) -> "Run":
@@ -62,7 +63,7 @@ def open(
         raise BadInput("`open` takes no number of steps. Loop until run.steps_done has reached it.")
     figures = RunMetrics(last_step=0)
     with contextlib.ExitStack() as stack:
-        monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port))
+        monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
         training = request.training(monitor.say)
         driven = DrivenRun(training, cluster, [monitor, *([Notices(figures)] if observers is None else observers)])

@@ -111,6 +111,9 @@ class BucketStorage(Storage):
     def write_file(self, name: str, data: bytes) -> None:
         self._bucket.write(name, data)
 
+    def delete_file(self, name: str) -> None:
+        self._bucket.delete(name)
+
 
 @functools.lru_cache(maxsize=16)
 def bucket_storage(url: str) -> BucketStorage:

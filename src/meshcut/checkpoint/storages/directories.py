@@ -65,6 +65,9 @@ class _Directory(Storage):
     def write_file(self, name: str, data: bytes) -> None:
         publish(Disk(), self._path / name, [data], replace=True)
 
+    def delete_file(self, name: str) -> None:
+        (self._path / name).unlink(missing_ok=True)
+
 
 class SharedDirectory(_Directory):
     """One directory that holds everything. On several machines it must be on a file system that they share."""

@@ -157,3 +157,7 @@ class Storage(abc.ABC):
     @abc.abstractmethod
     def write_file(self, name: str, data: bytes) -> None:
         """Durably creates or replaces a file, or raises OSError."""
+
+    @abc.abstractmethod
+    def delete_file(self, name: str) -> None:
+        """Deletes a file of the run's directory or bucket if it is there, or raises OSError."""

@@ -98,7 +98,7 @@ def job(
             model_folder=it.model_folder,
             dialect=TorchDialect(it.code, batches, it.scheduled),
             for_shapes=for_shapes,
-            **options,
+            **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
     return for_shapes(0)

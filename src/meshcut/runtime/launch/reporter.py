@@ -4,13 +4,15 @@ import contextlib
 import time
 from collections.abc import Sequence
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from meshcut.backends.executable import Bundle
+from meshcut.media import Decode, with_lines
 from meshcut.runtime.launch.result import StepTimes, TrainResult
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.plans import BOUNDS, worst
 from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
+from meshcut.runtime.telemetry.usage import Usage
 
 
 class Reporter:
@@ -23,6 +25,7 @@ class Reporter:
         """The directory that holds this machine's events.jsonl."""
         self.until_commit = contextlib.ExitStack()
         """It is closed once the run has made a commit."""
+        self.decode: Decode | None = None
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
@@ -41,10 +44,10 @@ class Reporter:
         """Tells observers something that is meant for the user, and is not kept in events.jsonl."""
         self._tell({"time": time.time(), "event": "note", "text": text})
 
-    def compiled(self, bundle: Bundle) -> None:
-        """Tells observers which plan will run. This is not kept in events.jsonl either."""
-        examples = next((leaf.shape[0] for leaf in bundle.batch if leaf.shape), None)
-        figures = {"plan_hash": bundle.plan_hash, "peak_bytes": bundle.peak_bytes, "examples_per_step": examples}
+    def compiled(self, bundle: Bundle, **about: object) -> None:
+        """Tells observers which plan will run, and what the run is `about`. This is not kept in events.jsonl either."""
+        figures = {"plan_hash": bundle.plan_hash, "peak_bytes": bundle.peak_bytes, **asdict(Usage.of(bundle))}
+        figures["about"] = {**about, "mesh": bundle.mesh.sizes, "plan_hash": bundle.plan_hash}
         self._tell({"time": time.time(), "event": "compiled", **figures})
 
     def record(self, event: str, **fields: object) -> None:
@@ -91,6 +94,8 @@ class Reporter:
         )
 
     def _count(self, event: Event) -> None:
+        if event["event"] in ("step", "eval"):
+            event["metrics"] = with_lines(event["metrics"], self.decode)
         if event["event"] == "step":
             self._step_times.add(event["time"])
             self._metrics = event["metrics"]

@@ -191,7 +191,8 @@ def launch(
     prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
     bundle = prepared.worst_bundle
-    reporter.compiled(bundle)
+    reporter.decode = prepared.decode
+    reporter.compiled(bundle, run=log.run_id, run_dir=training.run_dir, seed=training.seed, settings=source.settings)
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)

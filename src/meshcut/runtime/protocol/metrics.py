@@ -10,10 +10,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from meshcut.backends.executable import MAX_METRIC_SIZE
+from meshcut import media
+from meshcut.backends.executable import is_reported
 
 MAX_JSON_COST = 1 << 20
 """The most numbers in one event. The coordinator renews no lease while it converts them, which takes about 0.2 s."""
+IMAGES_EVERY = 100
+"""The images of `step` are recorded at the first step and then this often, because each takes up to 350 kB."""
 _LIST_COST = 16
 """A list counts as this many numbers, because Python's garbage collector visits it again and again."""
 _COMPLEX_COST = 16
@@ -41,16 +44,24 @@ def to_message(arrays: dict[str, np.ndarray]) -> Metrics:
     for name, array in sorted(arrays.items(), key=lambda item: _json_cost(item[1])):
         if not array.shape:
             converted[name] = _jsonable(array.item())
-        elif array.size <= MAX_METRIC_SIZE and (total_cost := total_cost + _json_cost(array)) <= MAX_JSON_COST:
+        elif is_reported(name, array.size) and (total_cost := total_cost + _json_cost(array)) <= MAX_JSON_COST:
             converted[name] = ArrayMetric(array.shape, array.dtype.name, array.reshape(-1).view(np.uint8).data)
         else:
             converted[name] = f"{array.dtype.name}{list(array.shape)} is too large to report"
     return {name: converted[name] for name in arrays}
 
 
-def to_json(metrics: Metrics) -> dict[str, Any]:
-    """Returns the metrics as numbers, strings and nested lists."""
-    return {name: _nested_lists(value) if isinstance(value, ArrayMetric) else value for name, value in metrics.items()}
+def to_json(metrics: Metrics, step: int = 0) -> dict[str, Any]:
+    """Returns the metrics as numbers, strings, nested lists and media. Give the `step` if they are a step's own."""
+    converted: dict[str, Any] = {}
+    for name, value in metrics.items():
+        if not isinstance(value, ArrayMetric):
+            converted[name] = value
+        elif (kind := media.kind_of(name)) is None:
+            converted[name] = _nested_lists(value)
+        elif kind != media.IMAGE or step == 1 or step % IMAGES_EVERY == 0:
+            converted.update([media.to_event(name, np.frombuffer(value.data, value.dtype).reshape(value.shape))])
+    return converted
 
 
 def _json_cost(array: np.ndarray) -> int:

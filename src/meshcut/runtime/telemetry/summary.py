@@ -18,6 +18,7 @@ import msgspec
 from meshcut.checkpoint import Nan
 from meshcut.runtime.telemetry.bookmark import bookmark_at, read_bookmark, write_bookmark
 from meshcut.runtime.telemetry.events import EventTail, erase_old_damage, events_path, own_directory
+from meshcut.runtime.telemetry.usage import Usage
 
 RECENT_STEPS = 200
 BOOKMARK_EVERY_BYTES = 1 << 20
@@ -98,6 +99,7 @@ class Summary(msgspec.Struct):
     all_hosts: set[str] = set()
     slowest: SlowestWorker | None = None
     waiting: str | None = None
+    usage: Usage = Usage()
 
     def add(self, lines: list[bytes]) -> None:
         """Takes the next lines of the history."""
@@ -142,6 +144,8 @@ class Summary(msgspec.Struct):
             case "abort" if abort := _parse(text, _Abort):
                 if abort.generation not in self.first_aborts or abort.time < self.first_aborts[abort.generation].time:
                     self.first_aborts[abort.generation] = Failure(abort.time, abort.step, abort.reason)
+            case "usage" if usage := _parse(text, Usage):
+                self.usage = usage
             case "slow" if report := _parse(text, SlowMachine):
                 self.slow[report.host] = report
             case "worker_started" if started := _parse(text, _Started):
@@ -184,6 +188,14 @@ class Summary(msgspec.Struct):
             elif generation > aborted_generation:
                 found.append(failure)
                 aborted_generation, awaits_verdict = generation, True
+        return found
+
+    def ranks_by_host(self) -> dict[str, list[int]]:
+        """Returns where the ranks of the present mesh were started last."""
+        found: dict[str, list[int]] = {}
+        for rank, host in sorted(self.hosts.items()):
+            if rank < (self.usage.workers or math.inf):
+                found.setdefault(host, []).append(rank)
         return found
 
     def slow_machines(self) -> list[SlowMachine]:

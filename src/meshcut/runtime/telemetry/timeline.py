@@ -1,7 +1,7 @@
-"""Records what each worker did and when, for a few steps, so that `--trace` can draw it.
+"""Records what each worker did and when, for a few steps, so that `--trace` or `meshcut profile` can draw it.
 
 A worker's `Recorder` sends spans to its agent, which forwards them to the coordinator. The coordinator appends them to
-a file in memory, and `meshcut train` reads that into a `Timeline` when the run ends.
+a file in memory, and `meshcut train` reads that into a `Timeline` when the run ends. profiles.py has the other way.
 """
 
 import contextlib
@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from meshcut.backends.executable import Bundle
 from meshcut.rpc import frames
@@ -53,6 +54,26 @@ class Traced(Message, frozen=True):
     rank: int
     spans: msgspec.Raw
     """The encoded list of spans. Agents and the coordinator pass it on without decoding it."""
+
+
+class TraceSteps(Message, frozen=True):
+    """The leader's request that workers trace these steps too. Agents pass it on."""
+
+    first: int
+    last: int
+    wants_outline: bool = False
+
+
+class Outline(Message, frozen=True):
+    """The bundle that an agent's workers run, without its code. It is enough to name the collectives."""
+
+    bundle: Bundle
+
+    @staticmethod
+    def of(bundle: Bundle) -> "Outline":
+        """Leaves out whatever is large."""
+        bare = {name: replace(each, code=b"", constants=(), greeting=None) for name, each in bundle.functions.items()}
+        return Outline(replace(bundle, functions=bare))
 
 
 class TracedAt(msgspec.Struct):
@@ -96,9 +117,13 @@ class Tracing:
 
     def window(self, bundle: Bundle, committed: int) -> tuple[int, int]:
         """Returns the first and the last step to trace, for a run that resumes from step `committed`."""
-        affordable = DEFAULT_COLLECTIVES // (bundle.mesh.size * max(bundle.collectives, 1))
-        count = min(max(affordable, DEFAULT_STEPS[0]), DEFAULT_STEPS[-1])
-        return self.steps or (committed + 1, committed + count)
+        return self.steps or (committed + 1, committed + affordable_steps(bundle))
+
+
+def affordable_steps(bundle: Bundle) -> int:
+    """Returns how many steps a trace has by default."""
+    affordable = DEFAULT_COLLECTIVES // (bundle.mesh.size * max(bundle.collectives, 1))
+    return min(max(affordable, DEFAULT_STEPS[0]), DEFAULT_STEPS[-1])
 
 
 class Recorder:
@@ -106,12 +131,14 @@ class Recorder:
 
     def __init__(self, window: tuple[int, int] | None, send: Callable[[Traced], None]) -> None:
         self.rank = 0
+        self.requested = range(0)
+        """Further steps, which the leader has asked for."""
         self._steps = range(window[0], window[1] + 1) if window else range(0)
         self._send = send
 
     def wants(self, step: int) -> bool:
         """Returns whether the step is being traced."""
-        return step in self._steps
+        return step in self._steps or step in self.requested
 
     def add(self, spans: list[Span]) -> None:
         """Sends spans that the caller has timed."""
@@ -133,13 +160,18 @@ def append_record(path: str, record: TracedAt) -> None:
 
 
 def read_timeline(path: str, bundle: Bundle) -> Timeline:
-    """Reads that file, and shifts every span to the coordinator's clock."""
+    """Reads that file."""
     records, rest = [], memoryview(Path(path).read_bytes())
     with contextlib.suppress(OSError):  # A coordinator that is killed may leave half a record.
         while len(rest) > frames.LENGTH.size:
             end = frames.LENGTH.size + frames.LENGTH.unpack_from(rest)[0]
             records.append(frames.decode(bytes(rest[frames.LENGTH.size : end]), TracedAt))
             rest = rest[end:]
+    return timeline_of(records, bundle)
+
+
+def timeline_of(records: list[TracedAt], bundle: Bundle) -> Timeline:
+    """Shifts every span to the coordinator's clock."""
     best_offset_s = {record.agent: record.offset_s for record in records}
     timeline = Timeline(bundle, {}, {record.traced.rank: record.machine for record in records})
     for record in records:

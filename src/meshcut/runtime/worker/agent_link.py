@@ -35,7 +35,7 @@ from meshcut.runtime.protocol.messages import (
 )
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
 from meshcut.runtime.telemetry.events import append_lines, encode_event
-from meshcut.runtime.telemetry.timeline import Traced
+from meshcut.runtime.telemetry.timeline import Recorder, Traced, TraceSteps
 from meshcut.runtime.worker.device import fault_of
 from meshcut.threads import start_helper
 
@@ -69,7 +69,8 @@ class AgentLink:
         self._run_id = ""
         self._blocked = False
         self._socket = sock
-        self._channel = BlockingChannel(sock, ToWorker)
+        self._channel = BlockingChannel(sock, ToWorker | TraceSteps)
+        self.recorder: Recorder | None = None
         self._setup = setup
         self._changed = threading.Condition()
         self._requests: list[Load | Join] = []
@@ -200,6 +201,10 @@ class AgentLink:
 
     def _receive(self) -> None:
         message = self._channel.receive()
+        if isinstance(message, TraceSteps):
+            if self.recorder:
+                self.recorder.requested = range(message.first, message.last + 1)
+            return
         if not isinstance(message, Load):
             self.apply(message)
         if isinstance(message, Load | Join):

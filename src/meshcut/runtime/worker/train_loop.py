@@ -68,7 +68,7 @@ class Worker:
         """A moving average of the time that a step takes, not counting waits for other workers."""
         device.load(bundle)
         self._memory = MemoryGuard(bundle, self._refused_memory)
-        self._recorder = Recorder(program.traced_steps, agent_link.tell)
+        self._recorder = agent_link.recorder = Recorder(program.traced_steps, agent_link.tell)
         self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
         storage = checkpoint.storage_of(setup.run_dir, program.etcd)
         agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=not storage.is_shared))

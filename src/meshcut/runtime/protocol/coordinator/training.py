@@ -120,7 +120,9 @@ class Training:
             self._record("check_failed", step=step, text=done.failed_check)
             state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
             return
-        self._record("step", step=step, metrics=to_json(done.metrics), **({"repeated": True} if is_repeated else {}))
+        self._record(
+            "step", step=step, metrics=to_json(done.metrics, step), **({"repeated": True} if is_repeated else {})
+        )
         if done.evaluation is not None:
             self._record("eval", step=step, metrics=to_json(done.evaluation))
         if nan:
