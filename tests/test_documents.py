@@ -21,6 +21,7 @@ BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL |
         "docs/tutorial.md",
         "docs/api.md",
         "docs/jit.md",
+        "docs/monitoring.md",
         "docs/recovery.md",
         "docs/resizing.md",
         "docs/schedules.md",

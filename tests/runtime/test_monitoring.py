@@ -32,16 +32,21 @@ def scrape(port: int) -> dict:
     return {(sample.name, *sample.labels.values()): sample.value for family in families for sample in family.samples}
 
 
-def tensorboard_scalars(directory) -> dict[str, list[tuple[int, float]]]:
-    scalars: dict[str, list] = {}
+def tensorboard_values(directory) -> dict[str, list]:
+    values: dict[str, list] = {}
     for path in directory.iterdir():
         data = path.read_bytes()
         while data:  # A length and its checksum, then a record and its checksum.
             (size,) = struct.unpack_from("<Q", data)
             event, data = Event.FromString(data[12 : 12 + size]), data[16 + size :]
             for value in event.summary.value:
-                scalars.setdefault(value.tag, []).append((event.step, value.simple_value))
-    return scalars
+                values.setdefault(value.tag, []).append((event.step, value))
+    return values
+
+
+def tensorboard_scalars(directory) -> dict[str, list[tuple[int, float]]]:
+    found = tensorboard_values(directory)
+    return {tag: [(step, value.simple_value) for step, value in values] for tag, values in found.items()}
 
 
 def end_of(trace_slice: dict) -> int:

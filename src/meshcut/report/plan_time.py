@@ -2,22 +2,17 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Hashable
-from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
 
+from meshcut.compiler.arithmetic import arithmetic_s
 from meshcut.compiler.planned_function import PlannedFunction
-from meshcut.ir import Barrier, Cond, Op, Region, Source
-from meshcut.ir.control_flow import trips_of
-from meshcut.ir.fingerprint import signature
-from meshcut.passes import FuseAttention, MergeRowSlices, Microbatch, Reroll
-from meshcut.passes.remat.keep_activations import find_recomputations
-from meshcut.rules import rule_for
+from meshcut.ir import Source
+from meshcut.passes import Microbatch
 from meshcut.spmd import Instruction, Reshard
 from meshcut.spmd.timeline import Lane, Timeline
-from meshcut.target import Target, Work
+from meshcut.target import Target
 
 FAR = 2
 """A report says why a step takes more than this multiple of its arithmetic."""
@@ -64,17 +59,8 @@ class TimeSpent(NamedTuple):
 
 def time_spent(function: PlannedFunction) -> TimeSpent:
     """Divides the predicted time of one call."""
-    timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
-    # Rerolling changes no arithmetic, and leaves far fewer operations to count. Fusing drops what is masked.
-    rerolls = len(
-        list(takewhile(lambda each: isinstance(each, Reroll | MergeRowSlices | FuseAttention), function.rewrites))
-    )
-    written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
-    checkpointed = find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []
-    checkpointed_s = sum(target.seconds(each.work) * each.copies * each.trips for each in checkpointed)
+    timeline, (useful_s, planned_s) = function.timeline, arithmetic_s(function)
     busy_s = timeline.busy_s(Lane.ARITHMETIC)
-    planned_s = min(_arithmetic_s(function.problem.graph, target, {}) / devices, busy_s)
-    useful_s = min(max(_arithmetic_s(written, target, {}) - checkpointed_s, 0) / devices, planned_s)
     return TimeSpent(useful_s, planned_s - useful_s, busy_s - planned_s, max(timeline.seconds - busy_s, 0))
 
 
@@ -107,20 +93,6 @@ def describe_seconds(seconds: float) -> str:
     if seconds >= 100:
         return f"{seconds:,.0f} s"
     return f"{seconds:.2f} s" if seconds >= 0.099 else f"{seconds * 1e3:.2g} ms"
-
-
-def _arithmetic_s(region: Region, target: Target, known: dict[Hashable, float]) -> float:
-    """Returns the time that one device would take for all of it. As on the timeline, the costliest branch counts."""
-
-    def seconds(op: Op) -> float:
-        if op.primitive is None:
-            inner = [_arithmetic_s(each, target, known) for each in op.regions]
-            return max(inner) if isinstance(op, Cond) else trips_of(op) * sum(inner)
-        if (key := signature(op)) not in known:
-            known[key] = target.seconds(rule.work if (rule := rule_for(op)) else Work())
-        return known[key]
-
-    return sum(map(seconds, region.ops))
 
 
 def lane_profile(timeline: Timeline, lane: Lane, slices: int) -> list[tuple[float, Source | None]]:

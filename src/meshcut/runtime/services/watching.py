@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from meshcut import rpc
 from meshcut.backends.executable import Bundle
 from meshcut.checkpoint import storage_of
+from meshcut.errors import MeshcutError
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol.messages import Status
 from meshcut.runtime.services.event_loop import FEW_MACHINES
@@ -107,15 +108,16 @@ class LeaderWatch:
         storage, answered = storage_of(self._run_dir), None
         while True:
             await asyncio.sleep(REQUESTS_EVERY_S)
+            self._outline = None  # The run may have gone on to another plan.
             request = await _aside(profiles.read_request, storage) if self._coordinator.window else None
             if request and request != answered and (records := await self._trace(request.steps)) and self._outline:
-                with contextlib.suppress(OSError):
+                with contextlib.suppress(OSError, MeshcutError):
                     answered, timeline = request, await _aside(timeline_of, records, self._outline.bundle)
                     await _aside(profiles.write_answer, storage, request, timeline)
 
     async def _trace(self, steps: int | None) -> list[TracedAt]:
         """Returns the spans of the next steps to be granted, or none if their generation ends first."""
-        window, self._outline = self._coordinator.window, None
+        window = self._coordinator.window
 
         async def until(condition: Callable[[], object]) -> bool:
             while not condition() and self._coordinator.window is window:
@@ -126,7 +128,7 @@ class LeaderWatch:
         if not (window and working):
             return []
         working[0].send(TraceSteps(1, 0, wants_outline=True))
-        if not await until(lambda: self._outline) or not (outline := self._known_outline()):
+        if not await until(lambda: self._outline) or not (outline := self._outline):
             return []
         usual = affordable_steps(outline.bundle)
         first, last = window.run_until + 1, window.run_until + max(min(steps or usual, MOST_STEPS * usual), 1)
@@ -139,9 +141,6 @@ class LeaderWatch:
         self._records = None
         return records if has_ended else []
 
-    def _known_outline(self) -> Outline | None:
-        return self._outline
-
 
 def _is_news(old: Usage, new: Usage) -> bool:
     before, after = old.memory_bytes or 0, new.memory_bytes or 0
@@ -149,11 +148,11 @@ def _is_news(old: Usage, new: Usage) -> bool:
 
 
 def _held_bytes(pid: int) -> int:
-    with contextlib.suppress(OSError, LookupError, StopIteration):  # It may have just ended.
+    with contextlib.suppress(OSError, StopIteration):  # It may have just ended.
         return 1024 * read_status(f"/proc/{pid}/status", "VmHWM")
     return 0
 
 
 async def _aside(function: Callable[..., T], *arguments: object) -> T:
     """Calls a function on a thread of its own, which a dead disk may keep for ever."""
-    return await asyncio.wrap_future(in_background(lambda: function(*arguments), "profile"))
+    return await asyncio.shield(asyncio.wrap_future(in_background(lambda: function(*arguments), "profile")))
