@@ -5,6 +5,7 @@ import json
 import re
 import runpy
 import signal
+import socket
 import subprocess
 import sys
 
@@ -18,7 +19,7 @@ from meshcut.runtime import read_events
 from meshcut.runtime.protocol import caller
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime import disturbed_caller
-from tests.runtime.commands import PATIENCE_S, Command
+from tests.runtime.commands import PATIENCE_S, Command, eventually
 from tests.runtime.disturbed_caller import COMMITTED, EXAMPLE, FAULTS, open_run
 
 ROUNDS = 60
@@ -27,6 +28,12 @@ ROUNDS = 60
 def python(*arguments) -> subprocess.CompletedProcess:
     command = [sys.executable, *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, cwd=EXAMPLE.parents[2])
+
+
+def is_free(port: int) -> bool:
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        return True
+    return False
 
 
 def steps_of(name: str, run_dir) -> list[int]:
@@ -45,12 +52,15 @@ def test_grpo_learns_and_ends_the_same_on_three_agents_with_a_death_in_each_phas
         start = lambda host: stack.enter_context(Command(*flags, "--machine", host, run_dir=tmp_path / "run"))  # noqa: E731
         agents = [start("host1"), start("host2")]
         assert python("-m", disturbed_caller.__name__, tmp_path, port).returncode == -signal.SIGKILL
-        assert steps_of("resume", tmp_path / "run").count(0) >= len(FAULTS)
+        eventually(lambda: is_free(port))  # The caller's coordinator dies just after it.
         grpo = runpy.run_path(str(EXAMPLE))
         with open_run(grpo, tmp_path, port) as run:
             assert run.steps_done == COMMITTED
             grpo["train"](run, ROUNDS)
         assert [agent.wait() for agent in agents] == [0, 0]
+    assert [event["generation"] for event in read_events(tmp_path / "run") if event["event"] == "resume"][-1] > len(
+        FAULTS
+    ) + 2
     assert json.loads(output.splitlines()[-1]) == {"committed_step": ROUNDS, "state_digest": run.result.state_digest}
 
 

@@ -43,15 +43,12 @@ def refusal_of_call(title: str, bundle: Bundle, function: PlannedFunction) -> Do
     assert bundle.cap_bytes is not None
     explanation = Explanation(function.problem, bundle.target, function.strategies, bundle.cap_bytes)
     lines = _describe(f"Beside the state, {title}", explanation, bundle, bundle.cap_bytes, function)
-    lines += captured_warnings({title: function})
+    advice = "Call it on smaller arguments, or open the run with more devices or memory."
     *others, own = bundle.functions.values()
     if own.peak_bytes <= max(each.peak_bytes for each in others):
-        lines[1:] = [
-            "Its arrays would fit. But its constants and message buffers stay, and the step leaves no room for them."
-        ]
-        lines.append("The run goes on. To make room, open it with a larger `memory`, which keeps the step's plan.")
-        return DoesNotFit("\n".join(lines))
-    lines.append("The run goes on. Call it on smaller arguments, or open the run with more devices or memory.")
+        lines[1:] = ["Its arrays would fit, but the step leaves no room for its constants and message buffers."]
+        advice = "Open it with a larger `memory`, under which the step keeps its plan."
+    lines += [*captured_warnings({title: function}), f"The run goes on. {advice}"]
     return DoesNotFit("\n".join(lines))
 
 

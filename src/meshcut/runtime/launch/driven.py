@@ -5,8 +5,8 @@ The run is the one that `train` would start, with no last step, and with a calle
 
 import contextlib
 import dataclasses
-import itertools
 import queue
+import secrets
 import signal
 import threading
 import time
@@ -40,7 +40,6 @@ class DrivenRun:
         training, cluster = located(training, cluster)
         _check_drivable(training, cluster)
         self._signals, reporter = Signals(), Reporter(observers, time.time(), has_standbys=False)
-        self._programs = itertools.count()
         self._result: TrainResult | BaseException | None = None
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
@@ -63,13 +62,17 @@ class DrivenRun:
 
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
-        return self._unwrap(self._service.ask(request).get())
+        replies = self._service.ask(request)
+        while True:
+            with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
+                return self._unwrap(replies.get(timeout=LOOK_EVERY_S))
 
     def load(self, bundle: Bundle) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
         own = self.prepared.program
         bundle = with_bucket_client(bundle, uses_bucket(self._launched.training.run_dir, own.weights, own.parent))
-        self._service.offer(program := replace(own, id=f"{own.id}{WITH_CALLS}{next(self._programs)}", bundle=bundle))
+        name = secrets.token_hex(8)  # Agents outlive a caller that is killed, and keep a program whose id is the same.
+        self._service.offer(program := replace(own, id=f"{own.id}{WITH_CALLS}{name}", bundle=bundle))
         return program.id
 
     def close(self, is_patient: bool = True) -> TrainResult:

@@ -38,10 +38,14 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Piece(Message, frozen=True):
-    """Some bytes of an order's arguments for one machine, or of that machine's results. They are sent in order."""
+    """Some bytes of an order's arguments for one machine, or of that machine's results. They are sent in order.
+
+    Bytes that are sent again after a lost connection may be broken off, once the next order makes them needless.
+    """
 
     order: Order
     data: memoryview
+    is_first: bool
     is_last: bool
 
 

@@ -41,7 +41,7 @@ class CallerService:
         self._leader: rpc.Channel | None = None
         self._waiting: deque[Replies] = deque()
         self._failure: BaseException | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._sending: dict[rpc.Channel, asyncio.Task[None]] = {}
         # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
         self._loop = asyncio.SelectorEventLoop(selectors.PollSelector())
         self._closed = asyncio.Event()
@@ -118,7 +118,8 @@ class CallerService:
                         self._perform(self.machine.hear_leader(message))
                     case Attending():
                         self._perform(self.machine.hear_agent(channel, message))
-                    case Piece(order, data, is_last):
+                    case Piece(order, data, is_first, is_last):
+                        results = bytearray() if is_first else results
                         results += data
                         if is_last:
                             self._perform(self.machine.hear_results(channel, order, results))
@@ -127,6 +128,7 @@ class CallerService:
             self._fail(error)
         finally:
             self.machine.lose_agent(channel)
+            self._stop_sending(channel)
 
     def _perform(self, actions: Iterable[Action]) -> None:
         for action in () if self._failure else actions:
@@ -138,10 +140,14 @@ class CallerService:
                 case SendOrder(channel, ranks, order, arguments):
                     blocks = self.parcels.of(order, ranks).arguments.blocks(arguments or ())
                     sending = send_pieces(channel, order, (block.reshape(-1).view(np.uint8).data for block in blocks))
-                    self._tasks.add(task := self._loop.create_task(sending))
+                    self._stop_sending(channel)
+                    self._sending[channel] = task = self._loop.create_task(sending)
                     task.add_done_callback(self._sent)
 
+    def _stop_sending(self, channel: rpc.Channel) -> None:
+        if task := self._sending.pop(channel, None):
+            task.cancel()
+
     def _sent(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()):
             self._fail(error)

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from meshcut import rpc
-from meshcut.runtime.config import Hello, NewProgram
+from meshcut.runtime.config import AgentSetup, Hello, NewProgram
 from meshcut.runtime.input.parcels import order_header
 from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece, Standing, Wishes
-from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.protocol.events import Record
 from meshcut.runtime.services.downloads import Downloads
 from meshcut.runtime.services.event_loop import EventLoop, connections
 
@@ -19,26 +19,27 @@ PIECE_BYTES = 1 << 19
 
 async def send_pieces(channel: rpc.Channel, order: Order, parts: Iterable[bytes | memoryview]) -> None:
     """Sends bytes in pieces, between which the event loop goes on with its other work."""
-    piece = bytearray()
+    piece, is_first = bytearray(), True
     with contextlib.suppress(rpc.ChannelClosed):
         for part in parts:
             for start in range(0, len(part), PIECE_BYTES):
                 if len(piece) >= PIECE_BYTES:
-                    channel.send(Piece(order, memoryview(piece), is_last=False))
-                    piece = bytearray()
+                    channel.send(Piece(order, memoryview(piece), is_first, is_last=False))
+                    piece, is_first = bytearray(), False
                     await channel.drain()
                     await asyncio.sleep(0)
                 piece += part[start : start + PIECE_BYTES]
-        channel.send(Piece(order, memoryview(piece), is_last=True))
+        channel.send(Piece(order, memoryview(piece), is_first, is_last=True))
 
 
 class OrderDesk:
     """An agent's end. It puts each order in the file that the workers read, and sends back what they write there."""
 
-    def __init__(self, service: EventLoop, secret: rpc.Secret, timing: Timing) -> None:
+    def __init__(self, service: EventLoop, setup: AgentSetup) -> None:
         self.file = MemoryFile("orders")
-        self._service, self._secret, self._timing = service, secret, timing
+        self._service, self._secret, self._timing, self._machine = service, setup.secret, setup.timing, setup.machine
         self._serving: asyncio.Task[None] | None = None
+        self._sending: asyncio.Task[None] | None = None
         self._channel: rpc.Channel | None = None
         self._order: Order | None = None
         """The order that the file holds whole."""
@@ -53,39 +54,41 @@ class OrderDesk:
     def send_results(self, order: Order) -> None:
         """Sends an order's results. If they are lost, the caller gives the order again, and they are sent again."""
         if self._channel:
-            self._service.spawn(send_pieces(self._channel, order, self._results(order)))
-
-    def _results(self, order: Order) -> Iterator[bytes]:
-        for offset in range(self._results_at, os.fstat(self.file.fd).st_size, PIECE_BYTES):
-            if order != self._order:
-                raise rpc.ChannelClosed("the generation is over")
-            yield os.pread(self.file.fd, PIECE_BYTES, offset)
+            offsets = range(self._results_at, os.fstat(self.file.fd).st_size, PIECE_BYTES)
+            parts = (os.pread(self.file.fd, PIECE_BYTES, offset) for offset in offsets)
+            self._sending = self._service.spawn(send_pieces(self._channel, order, parts))
 
     async def _serve(self, caller: rpc.Address, attending: Attending) -> None:
-        async for channel in connections(caller, self._secret, Piece):
-            beating = self._service.spawn(self._beat(channel, attending))
-            try:
+        channels = connections(caller, self._secret, Piece)
+        notice = Record(
+            "waiting", {"reason": f"{self._machine} cannot reach the program that drives the run, at {caller}"}
+        )
+        while True:
+            with contextlib.ExitStack() as stack, contextlib.suppress(rpc.ChannelClosed):
+                complaint = asyncio.get_running_loop().call_later(self._timing.slow_s, self._service.perform, notice)
+                stack.callback(complaint.cancel)
+                channel = stack.enter_context(contextlib.closing(await anext(channels)))
+                complaint.cancel()
+                stack.callback(self._service.spawn(self._beat(channel, attending)).cancel)
                 async for piece in channel:
-                    await self._receive(channel, piece)
-            except rpc.ChannelClosed:
-                continue
-            finally:
-                beating.cancel()
-                channel.close()
+                    self._receive(channel, piece)
+                    await asyncio.sleep(0)
 
-    async def _receive(self, channel: rpc.Channel, piece: Piece) -> None:
-        """Takes an order, from its first piece on. The workers may be using the file of one that comes again."""
-        if is_new := piece.order != self._order:
+    def _receive(self, channel: rpc.Channel, piece: Piece) -> None:
+        """Takes a piece of an order. If the order has come before, the workers may be using its file."""
+        if self._sending:
+            self._sending.cancel()
+        is_new = piece.order != self._order
+        if is_new and piece.is_first:
             self._order = None
             self.file.replace(order_header(piece.order) + piece.data)
-        while not piece.is_last:
-            piece = await channel.receive()
-            os.write(self.file.fd, piece.data if is_new else b"")
-            await asyncio.sleep(0)
-        if is_new:
+        elif is_new:
+            os.write(self.file.fd, piece.data)
+        if is_new and piece.is_last:
             self._order, self._results_at = piece.order, os.fstat(self.file.fd).st_size
-        self._channel = channel
-        self._service.feed(OrderArrived(piece.order))
+        if piece.is_last:
+            self._channel = channel
+            self._service.feed(OrderArrived(piece.order))
 
     async def _beat(self, channel: rpc.Channel, attending: Attending) -> None:
         """Closes a connection that has gone dark. The caller may be busy for long, but its kernel still answers."""
