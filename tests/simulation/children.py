@@ -283,12 +283,11 @@ class WorkerProcess(ChildProcess):
     def _begin_repeating(self, generation: int, rank: int, start: m.Start) -> Repeater:
         """Returns the real Repeater. A state stands for its own hash, and a step returns how it spent its time."""
 
-        def keep_state(step: int) -> int:
+        def keep_state(step: int) -> None:
             save = start.checkpoint.commit.save if start.checkpoint and step == start.step else Save(generation, step)
             if self._snapshot_of != (rank, save):
                 self._wait(lambda: not self._saving, generation)
                 self._snapshot[0], self._snapshot_of, self._expected = self._state, None, None
-            return int(self._snapshot[0])
 
         def run(step: int, from_snapshot: bool = False) -> tuple[tuple[float, float], Run]:
             before = int(self._snapshot[0]) if from_snapshot else self._state
@@ -305,7 +304,7 @@ class WorkerProcess(ChildProcess):
         def self_test() -> int:
             return CPU_ANSWER ^ self._flip("self-test", generation, self._calls)
 
-        stepper = Stepper(lambda step: run(step)[0], keep_state, run, self_test)
+        stepper = Stepper(lambda step: run(step)[0], keep_state, lambda: int(self._snapshot[0]), run, self_test)
         return Repeater(stepper, self.tell, generation, rank, start.step, self._expected if start.checkpoint else None)
 
     def _flip(self, where: str, generation: int, step: int) -> int:

@@ -183,6 +183,12 @@ def test_a_step_with_a_nan_is_repeated_and_only_a_nan_that_recurs_ends_the_run(r
     assert (blamed(world), world.commits[-1]) == (([], 14) if recurs else ([(15, None, None)], 40))
 
 
+def test_each_run_of_a_step_has_the_whole_deadline():
+    world = Scripted(audit=1, step_s=20.0, step_deadline_s=30.0, last_step=2)
+    world.run(90)
+    assert world.commits == [2] and not world.events("abort")
+
+
 def test_on_accelerators_it_is_only_reported():
     world = Scripted(audit=1, hosts=3, last_step=40)
     configure(world, is_on_accelerators=True)

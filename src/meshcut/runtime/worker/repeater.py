@@ -21,8 +21,9 @@ class Stepper(Generic[T]):
 
     run: Callable[[int], T]
     """Runs a step in the ordinary way."""
-    keep_state: Callable[[int], int]
-    """Keeps a copy of the state, which is that of the given step, and returns the copy's hash."""
+    keep_state: Callable[[int], None]
+    """Keeps a copy of the state, which is that of the given step."""
+    hash_kept: Callable[[], int]
     run_with_trail: Callable[[int, bool], tuple[T, Run]]
     """Runs a step and keeps its trail. If the flag is set, the kept state first replaces the present one."""
     self_test: Callable[[], int]
@@ -51,11 +52,13 @@ class Repeater(Generic[T]):
         expected, self.state_hash, self._runs = self.state_hash, None, []
         checks = None
         if step in repeats.steps:
-            kept = self._stepper.keep_state(step - 1)
+            self._stepper.keep_state(step - 1)
+            expected = self._stepper.hash_kept() if expected is None else expected
             self._run(step)
             self._tell(ExtraRunDone(self._generation, step))
             result = self._run(step)
-            checks = replace(compare(self._rank, self._runs), decayed=() if expected in (None, kept) else (self._rank,))
+            is_intact = self._stepper.hash_kept() == expected  # Only now, since both runs may have read a wrong bit.
+            checks = replace(compare(self._rank, self._runs), decayed=() if is_intact else (self._rank,))
         else:
             result = self._stepper.run(step)
         if has_self_test(step, self._start):

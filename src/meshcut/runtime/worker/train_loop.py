@@ -158,12 +158,11 @@ class Worker:
         """Returns what runs this generation's steps. Those that it repeats start again from the snapshot."""
         device, snapshot, start = self._device, self._snapshot, join.start
 
-        def keep_state(step: int) -> int:
+        def keep_state(step: int) -> None:
             restored = start.checkpoint if step == start.step else None
             if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
                 self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
                 snapshot.keep(map(device.view, self._state))
-            return hash_blocks(snapshot.blocks)
 
         def run_with_trail(step: int, from_snapshot: bool) -> tuple[list[Block], Run]:
             if from_snapshot:
@@ -177,7 +176,8 @@ class Worker:
             state, metrics = (hash_blocks(map(device.view, blocks)) for blocks in (self._state, results))
             return results, Run(trail, state, metrics)
 
-        stepper = Stepper(partial(self._run_step, batches=batches), keep_state, run_with_trail, device.self_test)
+        run, hash_kept = partial(self._run_step, batches=batches), partial(hash_blocks, snapshot.blocks)
+        stepper = Stepper(run, keep_state, hash_kept, run_with_trail, device.self_test)
         state_hash = snapshot.expected_hash if start.checkpoint else None
         return Repeater(stepper, self._agent_link.tell, generation, join.rank, start.step, state_hash)
 
