@@ -37,6 +37,8 @@ class Kind:
     """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
     computes_wrongly: bool = False
     """A `corruption` event must name its rank and its host."""
+    resizes: bool = False
+    """The run must go on with a smaller mesh, and later with its own again."""
 
 
 KILLED = (-9, 137)
@@ -136,4 +138,6 @@ KINDS = {
     "lost-answers": HARMLESS,
     "cut-from-bucket": Kind(Abort.MAY),
     "replace-every-machine": _MACHINE_DIES,
+    "lost-machine": Kind(Abort.MUST, Victims.DEAD, KILLED, resizes=True),
+    "split-cluster": Kind(Abort.MUST, resizes=True),
 }
