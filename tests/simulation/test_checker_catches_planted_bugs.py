@@ -56,7 +56,7 @@ BUGS = {
     ),
     "a shard from another step": Bug(
         "runtime/worker/snapshot.py",
-        {"self._copy(block, source)": "(rank == 1 and save.step % 2 == 0) or self._copy(block, source)"},
+        {"self.keep(state)": "(rank == 1 and save.step % 2 == 0) or self.keep(state)"},
         "single",
         ["kill-worker"] * 2,
         {"whole-steps", "same-bits"},

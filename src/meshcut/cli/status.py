@@ -67,6 +67,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         yield "history", f"events.jsonl lacks {missing:,} of the committed steps, so it may lack failures too"
     for nan in run.nans[-NANS_SHOWN:]:
         yield "NaN", f'the leaf "{nan.leaf}" gained one at step {nan.step}'
+    for bar in run.barred:
+        yield "barred", f"{bar.machine}, which computed step {bar.step} wrongly"
     yield "failures", str(run.failures)
     for failure in run.recent_failures:
         first_line = failure.reason.partition("\n")[0]

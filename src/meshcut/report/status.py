@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
-from meshcut.checkpoint.records import Audit
+from meshcut.checkpoint.records import Audit, Bar
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.telemetry.history import history_of
@@ -41,6 +41,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The number of committed steps that have no event. If there are any, failures may be missing too."""
     nans: list[checkpoint.Nan]
     """The steps at which the state gained a NaN, oldest first, leaving out steps that were later run again."""
+    barred: list[Bar]
+    """The machines that get no ranks because they have computed wrongly."""
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
@@ -53,7 +55,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
     with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
-        run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
+        run, commits, started_at, problem, audit, bars = _read_log(run_dir, etcd)
     was_submitted = Path(run_dir, slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
@@ -79,6 +81,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
         steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),
         nans=history.nans,
+        barred=list(bars),
         failures=len(failures),
         recent_failures=failures[-RECENT_FAILURES:],
         slowest=slowest and msgspec.structs.replace(slowest, host=history.hosts.get(slowest.rank)),
@@ -112,6 +115,7 @@ class _FromLog(NamedTuple):
     started_at: float | None
     problem: str | None
     audit: Audit | None = None
+    bars: tuple[Bar, ...] = ()
 
 
 def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
@@ -120,7 +124,7 @@ def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     for skip_damaged in (False, True):
         try:
             log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit)
+            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit, log.bars)
         except checkpoint.Damaged as damage:
             problem = problem or str(damage)
         except checkpoint.LogUnavailable as error:
