@@ -102,9 +102,9 @@ def flip_once(trial: Trial, draws: random.Random) -> tuple[str, str]:
 
 def flips(args: argparse.Namespace) -> None:
     """A flip that is not reported must have changed nothing, so every commit must be that of an undisturbed run."""
-    draws, tally, flags = random.Random(args.seed), Counter(), ["--commit-every=20", "--workers-per-machine=2"]
+    draws, tally, flags = random.Random(args.seed), Counter(), ["--workers-per-machine=2"]
     with Trial(args.engine) as trial:
-        trial.train(TINY, *flags, f"--steps={ENDLESS}", "--audit=1", "--workers=0")
+        trial.train(TINY, *flags, f"--steps={ENDLESS}", "--commit-every=20", "--audit=1", "--workers=0")
         for _ in range(4):
             trial.add_machine()
         trial.wait(lambda: trial.events("step"))
@@ -117,8 +117,8 @@ def flips(args: argparse.Namespace) -> None:
         alarms = len(trial.events("corruption"))
     for (where, outcome), count in sorted(tally.items()):
         print(f"{args.engine}: {count:4} flips in the {where:6} were {outcome}")
-    with Trial(args.engine) as undisturbed:
-        undisturbed.train(TINY, *flags, f"--steps={max(digests)}", "--audit=0", "--workers=4")
+    with Trial(args.engine) as undisturbed:  # It commits every step, since a run that keeps failing commits early.
+        undisturbed.train(TINY, *flags, f"--steps={max(digests)}", "--commit-every=1", "--audit=0", "--workers=4")
         undisturbed.finish()
         wrong = digests.items() - {(commit["step"], commit["digest"]) for commit in undisturbed.events("commit")}
     print(f"{alarms} alarms in all. {len(wrong)} of {len(digests)} commits differ from those of an undisturbed run.")

@@ -50,8 +50,13 @@ entry adds the latest commit to a list in the log's head, which collection skips
 one of two logs: one without a later commit, from which the next leader replays and finds the NaN again, or one in which the
 commit is protected already. The simulator kills the leader at eight moments after the NaN to check this.
 
-A stop does not replay to commit the step just before the NaN. That state is usually diverging already, and `--commit-every`
-would no longer say which steps exist.
+At first a stop did not commit the step just before the NaN, on the grounds that such a state is usually diverging already. That was a wrong
+guess. In a week's trial a NaN at step 37 left step 8, or nothing, and the step before is the very one that a diagnosis needs.
+
+The step donates its state, and workers run ahead, so by then that state is gone. Keeping a copy at every step would cost every healthy run a pass
+over its state. Instead the first sight of a NaN ends the generation, and the next one replays, commits the step before and runs the bad step again.
+That costs one commit interval, once. It needs no new entry in the log, since a leader that takes over just finds the NaN again. And a NaN that does
+not come back was a machine's fault, so it does not end the run. Other settings still leave earlier commits to go back to.
 
 ## Resuming a state that has NaNs
 

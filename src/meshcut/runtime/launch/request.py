@@ -14,12 +14,13 @@ from msgspec import UNSET, UnsetType
 
 from meshcut import storage
 from meshcut.backends.registry import check_engine
-from meshcut.checkpoint import Etcd, Storage, storage_of
+from meshcut.checkpoint import Etcd, Run, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
-from meshcut.job.jax_settings import callers_settings
+from meshcut.job.jax_settings import JaxSettings, callers_settings
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
+from meshcut.runtime.protocol.findings import Inspection
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
@@ -27,11 +28,13 @@ from meshcut.target import Target
 from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 if TYPE_CHECKING:
+    from meshcut.compiler import Compiled
     from meshcut.job import Job
 
 CHANGES = ("program", "seed", "numerics", "engine", "mesh", "plan", "data", "state")
 """The changes that `--allow-change` can let a resume make."""
 ON_NAN = ("stop", "continue")
+ON_SIGTERM = ("stop", "hand-over")
 SPARE_PORTS = 4
 """A machine needs this many more ports than workers: for its standby worker, for the service that copies shards between
 machines, and for paused workers that still hold theirs."""
@@ -123,6 +126,8 @@ class Training:
     """Where the run begins, if not at the job's `init`. The run remembers it."""
     caller_port: int | None = None
     """The port at which this process gives orders, if it drives the run (see driven.py)."""
+    jax_settings: JaxSettings | None = None
+    """Those that the job is built under, if that happens in the user's own process."""
     # It keeps a run going that has used up its spares. It is off because the bits then depend on when machines were
     # lost. Set it if a replacement may take longer than you can wait (journal/resizing.md).
     min_workers: int | UnsetType | None = UNSET
@@ -131,6 +136,10 @@ class Training:
     """How long it waits for them first."""
     meshes_from: str | Path | None = None
     """Another run, whose changes of mesh this one makes at the same steps and with the same plans."""
+    like: Run | None = None
+    """A run whose plan and numerics a new one takes, although it begins at none of that run's commits."""
+    inspect: Callable[["Compiled"], tuple["Compiled", Inspection]] | None = None
+    """Makes the last step an inspection, and adds the functions that it needs (see inspecting/)."""
 
     @property
     def job_file(self) -> str | None:
@@ -142,7 +151,13 @@ class Training:
         """What another process needs in order to build the job."""
         accelerator = self.compiler_options.get("target", Target()).accelerator
         path, sizes = self.job_file or "", Mesh.of(self.mesh).sizes
-        return JobSource(path, dict(self.settings), sizes, accelerator=accelerator, jax_settings=callers_settings)
+        return JobSource(
+            path,
+            dict(self.settings),
+            sizes,
+            accelerator=accelerator,
+            jax_settings=self.jax_settings or callers_settings,
+        )
 
     @property
     def weights(self) -> tuple[Weights, ...] | UnsetType:
@@ -205,7 +220,7 @@ class Cluster:
     """This machine's part in a run. With the defaults, all of the run is on this machine, on loopback."""
 
     listen: Address = field(default_factory=Address)
-    """The address at which this machine's coordinator listens for agents."""
+    """The address at which this machine's coordinator listens for agents. It may be given as "HOST:PORT"."""
     coordinators: tuple[Address, ...] = ()
     """The addresses of all coordinators, in the same order on every machine. By default there is only this one."""
     secret_file: str | Path | None = None
@@ -230,6 +245,10 @@ class Cluster:
     """With etcd, how long this machine waits after SIGTERM for another that can take its copies."""
     rehearsal: bool = field(default_factory=storage.is_rehearsal)
     """Whether to accept storage that would not survive: a run directory in memory, or copies that share a host."""
+    # "hand-over" lets a coordinator's machine be drained with no step lost. It is off because whoever stops a command
+    # by hand means the run. Turn it on where a scheduler drains single machines (journal/launchers.md).
+    on_sigterm: str = "stop"
+    """Whether SIGTERM to a leader is to "stop" the whole run, or to "hand-over" to a standby."""
 
     @property
     def has_standbys(self) -> bool:
@@ -253,11 +272,18 @@ class Cluster:
         self.storage(run_dir).check(self.rehearsal)
 
     def __post_init__(self) -> None:
+        listen, *others = (
+            Address.parse(x) if isinstance(x, str) else Address(*x) for x in (self.listen, *self.coordinators)
+        )
+        object.__setattr__(self, "listen", listen)
+        object.__setattr__(self, "coordinators", tuple(others))
         storage.refuse_url(self.secret_file or "")  # Whoever can read a bucket must not be able to join its run.
         if self.copies is not UNSET and self.copies < 1:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
+        if self.on_sigterm not in ON_SIGTERM:
+            raise BadInput(f"--on-sigterm is {self.on_sigterm!r}. Choose among: {', '.join(ON_SIGTERM)}.")
         if not self.drain_wait_s >= 0:
             raise BadInput(f"--drain-wait is {self.drain_wait_s:g}. Give it in seconds, 0 or more.")
         if self.workers is not None and self.workers < 0:

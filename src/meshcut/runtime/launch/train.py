@@ -25,6 +25,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
+from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
@@ -93,7 +94,7 @@ def train(
     """
     training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals()
+    signals = Signals(hands_over_on_sigterm=cluster.on_sigterm == "hand-over")
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             launched = launch(training, cluster, reporter, signals, stack)
@@ -153,6 +154,7 @@ def launch(
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
+    stack.enter_context(kept_from_forks(listener.fileno()))
     admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
     stack.enter_context(no_refusals(lambda: os.path.getsize(admitted.path)))
     own_agent = stack.enter_context(contextlib.ExitStack())
