@@ -48,6 +48,7 @@ void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
 ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, Start lhs_start, Start rhs_start, Start out_start,
                     ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth,
                     bool accumulate) {
+  if (*out_start.typed_data() < 0) return ffi::Error::Success();  // The sum is not wanted.
   Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth);
   advance(contraction.lhs, *lhs_start.typed_data(), lhs);
   advance(contraction.rhs, *rhs_start.typed_data(), rhs);

@@ -45,11 +45,16 @@ CollectiveQueue::CollectiveQueue(QueueOptions options, Channels channels, AbortF
 void CollectiveQueue::enqueue(const MessagePlan& plan, Call call, Buffers buffers) {
   std::lock_guard lock(running_);
   ++sequence_;
-  ++header_.sequence;
+  header_.sequence += call.half == Half::kBoth;
   header_.key = call.key;
   header_.site = call.site;
+  Header header = header_;
+  if (call.half != Half::kBoth) {
+    header.sequence = 0;
+    header.invocation = call.half == Half::kSend ? ++sends_ : ++receives_;
+  }
   if (recycled_.empty()) recycled_.emplace_back();
-  recycled_.front().prepare(plan, buffers, header_, channels_);
+  recycled_.front().prepare(plan, buffers, header, channels_, call.half);
   pending_.splice(pending_.end(), recycled_, recycled_.begin());
   if (pending_.size() == 1) begin_span();
 }
@@ -195,6 +200,8 @@ void CollectiveQueue::check_unexpected_messages() {
     Header found, expected = oldest;
     std::memcpy(&found, waiting.data(), sizeof found);
     expected.sender = peer;
+    // A half has no place in the order of the collectives. Its own receive checks it.
+    if (found.is_intact() && (found.sequence == 0 || oldest.sequence == 0)) continue;
     bool same_call = found.key == oldest.key && found.site == oldest.site;
     auto order = std::pair(found.invocation, found.sequence) <=> std::pair(oldest.invocation, oldest.sequence);
     if (!found.is_intact() || order < 0 || (order == 0 && !same_call)) {

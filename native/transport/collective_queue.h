@@ -84,6 +84,7 @@ class CollectiveQueue {
   // Completed collectives are recycled, so that a step allocates nothing.
   std::list<PendingCollective> pending_, recycled_;
   Header header_;
+  uint32_t sends_ = 0, receives_ = 0;
   // The timing of the oldest collective, counted from when it became the oldest.
   CollectiveSpan span_{};
   int64_t longest_wait_ns_ = 0;

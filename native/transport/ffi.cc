@@ -51,12 +51,13 @@ bool is_wanted(ffi::RemainingArgs operands, size_t moves) {
 }
 
 // Runs a collective on the calling thread. The results are the destinations, and then the scratch buffer.
+template <Half half>
 ffi::Error transfer(Token token, ffi::RemainingArgs operands, ffi::Result<Token>, ffi::RemainingRets results,
                     uint64_t key, uint32_t site) {
   size_t moves = results.size() - 1;
   if (!is_wanted(operands, moves)) return ffi::Error::Success();
   return on_generation(token, [&](Generation& generation) {
-    return generation.transfer({key, site}, buffers(operands, moves, results));
+    return generation.transfer({key, site, half}, buffers(operands, moves, results));
   });
 }
 
@@ -122,9 +123,12 @@ ffi::Error close_stream(Token token, ffi::RemainingArgs operands, ffi::Result<To
 }
 
 auto signature() { return ffi::Ffi::Bind().Arg<Token>().RemainingArgs().Ret<Token>().RemainingRets(); }
+auto with_call() { return signature().Attr<uint64_t>("key").Attr<uint32_t>("site"); }
 
-XLA_FFI_DEFINE_HANDLER(kTransfer, transfer, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
-XLA_FFI_DEFINE_HANDLER(kBegin, begin, signature().Attr<uint64_t>("key").Attr<uint32_t>("site"));
+XLA_FFI_DEFINE_HANDLER(kTransfer, transfer<Half::kBoth>, with_call());
+XLA_FFI_DEFINE_HANDLER(kSend, transfer<Half::kSend>, with_call());
+XLA_FFI_DEFINE_HANDLER(kReceive, transfer<Half::kReceive>, with_call());
+XLA_FFI_DEFINE_HANDLER(kBegin, begin, with_call());
 XLA_FFI_DEFINE_HANDLER(kFinish, finish, signature());
 XLA_FFI_DEFINE_HANDLER(kRejoin, rejoin, signature());
 XLA_FFI_DEFINE_HANDLER(
@@ -147,6 +151,8 @@ void bind_token(int32_t token, std::shared_ptr<Generation> generation) {
 
 std::map<std::string, void*> ffi_targets() {
   return {{"meshcut_transfer", reinterpret_cast<void*>(kTransfer)},
+          {"meshcut_send", reinterpret_cast<void*>(kSend)},
+          {"meshcut_receive", reinterpret_cast<void*>(kReceive)},
           {"meshcut_begin", reinterpret_cast<void*>(kBegin)},
           {"meshcut_finish", reinterpret_cast<void*>(kFinish)},
           {"meshcut_rejoin", reinterpret_cast<void*>(kRejoin)},

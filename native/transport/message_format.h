@@ -23,11 +23,16 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
+// A pipeline's hop may be done in two calls. The first sends the messages of the first round, and the second does the
+// rest. Other collectives may come in between, if they involve other peers.
+enum class Half { kBoth, kSend, kReceive };
+
 // Identifies a collective: `key` is a hash of what it moves, and `site` is the number of its call in the program's
 // text.
 struct Call {
   uint64_t key;
   uint32_t site;
+  Half half = Half::kBoth;
 };
 
 // The start of every message. It says where the sender is in its program, which reveals a worker that has diverged.
@@ -36,10 +41,10 @@ struct Header {
   uint32_t checksum;
   int32_t sender;
   Identity identity;
-  // The number of collectives that the queue has begun in this invocation, including this one.
+  // The number of collectives that the queue has begun in this invocation, including this one. It is 0 for a half.
   uint32_t sequence;
   // The number of times that a function, such as the step, has been called in this generation. In the foreground,
-  // each Generation::rejoin() counts as a call too.
+  // each Generation::rejoin() counts as a call too. For a half, it counts the halves of that kind.
   uint32_t invocation;
   uint64_t key;
   uint32_t site;

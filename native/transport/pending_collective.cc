@@ -6,7 +6,8 @@
 namespace meshcut {
 
 void PendingCollective::prepare(const MessagePlan& plan, Buffers buffers, const Header& header,
-                                const Channels& channels) {
+                                const Channels& channels, Half half) {
+  half_ = half;
   plan_ = &plan;
   channels_ = &channels;
   buffers_ = buffers;
@@ -19,16 +20,17 @@ void PendingCollective::prepare(const MessagePlan& plan, Buffers buffers, const 
 bool PendingCollective::advance(const IsFree& is_free) {
   if (is_complete_) return false;
   if (header_.round == plan_->rounds().size()) return wait_for_release();
+  const Half half = header_.round == 0 ? half_ : Half::kBoth;
   const Round& round = plan_->rounds()[header_.round];
   if (!in_round_) {
-    if (header_.round == 0) plan_->fill_padding(buffers_);
-    round_.start(round, buffers_, header_, *channels_);
+    if (header_.round == 0 && half != Half::kSend) plan_->fill_padding(buffers_);
+    round_.start(round, buffers_, header_, *channels_, half);
     in_round_ = true;
   }
   if (!round_.done()) return round_.advance(is_free);
-  for (const auto& [peer, regions] : round.outgoing) sent_bytes_ += regions.bytes();
+  for (const auto& [peer, regions] : round.outgoing) sent_bytes_ += half == Half::kReceive ? 0 : regions.bytes();
   in_round_ = false;
-  ++header_.round;
+  header_.round = half == Half::kSend ? plan_->rounds().size() : header_.round + 1;
   return true;
 }
 

@@ -10,7 +10,7 @@ class PendingCollective {
  public:
   // Sets up a collective without touching its buffers. `header` is that of its messages, except for the round and the
   // size.
-  void prepare(const MessagePlan& plan, Buffers buffers, const Header& header, const Channels& channels);
+  void prepare(const MessagePlan& plan, Buffers buffers, const Header& header, const Channels& channels, Half half);
   // Does a bounded amount of work, and returns whether anything moved.
   bool advance(const IsFree& is_free);
   // Returns whether the collective has ended. No thread or peer uses its buffers after that.
@@ -32,6 +32,7 @@ class PendingCollective {
   const Channels* channels_ = nullptr;
   Buffers buffers_;
   Header header_{};
+  Half half_ = Half::kBoth;
   PendingRound round_;
   bool in_round_ = false, is_complete_ = false;
   std::optional<Blocker> unreleased_;

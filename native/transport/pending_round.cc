@@ -22,26 +22,29 @@ auto* unfinished(Messages& messages, int peer) {
 
 }  // namespace
 
-void PendingRound::start(const Round& round, Buffers buffers, const Header& header, const Channels& channels) {
+void PendingRound::start(const Round& round, Buffers buffers, const Header& header, const Channels& channels,
+                         Half half) {
+  static const Round& nothing = *new Round;
+  const Round &sent = half == Half::kReceive ? nothing : round, &received = half == Half::kSend ? nothing : round;
   round_ = &round;
   header_ = header;
-  outgoing_.resize(round.outgoing.size());
-  incoming_.resize(round.incoming.size());
+  outgoing_.resize(sent.outgoing.size());
+  incoming_.resize(received.incoming.size());
   receive_cursors_.clear();
   local_copies_.clear();
 
   auto outgoing = outgoing_.begin();
-  for (const auto& [peer, regions] : round.outgoing) {
+  for (const auto& [peer, regions] : sent.outgoing) {
     open(*outgoing, channels, peer, regions.bytes());
     (outgoing++)->payload = Cursor(regions, buffers);
   }
   auto incoming = incoming_.begin();
-  for (const auto& [peer, message] : round.incoming) {
+  for (const auto& [peer, message] : received.incoming) {
     open(*incoming, channels, peer, message.bytes);
     incoming->header_checked = false;
     (incoming++)->receives = message.receives;
   }
-  for (const Receive& receive : round.receives) {
+  for (const Receive& receive : received.receives) {
     ReceiveCursors& cursors = receive_cursors_.emplace_back(Cursor(receive.destination, buffers), Cursor());
     for (const Term& term : receive.terms) {
       if (const Regions* local = std::get_if<Regions>(&term)) cursors.local = Cursor(*local, buffers);

@@ -32,7 +32,7 @@ using IsFree = std::function<bool(int peer, Need need)>;
 class PendingRound {
  public:
   // Begins a round. `header` is that of the outgoing messages, except for the size.
-  void start(const Round& round, Buffers buffers, const Header& header, const Channels& channels);
+  void start(const Round& round, Buffers buffers, const Header& header, const Channels& channels, Half half);
   // Does a bounded amount of work, and returns whether anything moved.
   bool advance(const IsFree& is_free);
   bool done() const { return unfinished_ == 0; }

@@ -65,7 +65,8 @@ def import_job(job: Job, ignore_constraints: bool, platform: str, loaded: Collec
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
+    traced = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves))
+    functions["step"] = replace(traced, owns_state=True)
 
     evaluate = None
     if job.evaluate and job.eval_batch:

@@ -13,7 +13,7 @@ step. Such a node may also hold one of the user's annotations, as a `Constraint`
 """
 
 import random
-from collections.abc import Hashable, Sequence
+from collections.abc import Container, Hashable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -38,6 +38,11 @@ class Constraint(NamedTuple):
     origin: str = ""
     """The annotation behind the requirement, as reports should name it."""
 
+    def by_stage(self, stages: SubAxes) -> "Constraint":
+        """Returns the constraint with the stages' sub-axes in its first dimension, and in no other."""
+        others = (dim and tuple(each for each in dim if each not in stages) for dim in self.dims[1:])
+        return self._replace(dims=(stages, *others))
+
 
 @dataclass(frozen=True)
 class Boundary:
@@ -47,6 +52,14 @@ class Boundary:
     outputs: Sequence[Constraint]
     carried: int = 0
     """The number of state leaves. That many leading results replace the leading arguments, in the same shardings."""
+
+    def by_stage(self, leaves: Container[int], stages: SubAxes) -> "Boundary":
+        """Returns the boundary with some leaves of the state split by pipeline stage."""
+        inputs, outputs = (
+            [each.by_stage(stages) if stages and index in leaves else each for index, each in enumerate(constraints)]
+            for constraints in (self.inputs, self.outputs)
+        )
+        return Boundary(inputs, outputs, self.carried)
 
 
 @dataclass(eq=False, slots=True)
@@ -177,10 +190,10 @@ class Problem:
                     self.nodes.append(Node(rule, values, trips, op.source, op, self._on_stages(rule)))
 
     def _constraint(self, op: Constrain) -> Constraint:
-        origin, stages = op.name_in_reports, self.stage_sub_axes
+        origin = op.name_in_reports
         dims = op.spec.resolve(self.mesh, origin)
         if op.is_staged:
-            dims = (stages, *(dim and tuple(each for each in dim if each not in stages) for dim in dims))
+            return Constraint((None, *dims), origin).by_stage(self.stage_sub_axes)
         return Constraint(dims, origin)
 
     def _on_stages(self, rule: Rule) -> Constraint | None:

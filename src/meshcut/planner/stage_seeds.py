@@ -29,8 +29,10 @@ def stage_seeds(
     left_over = [(), inside, mesh.sub_axes_of(mesh.axes[-1][0])]
     annotated = [index for index, node in enumerate(nodes) if node.is_annotated]
     in_stages = [index for index in annotated if nodes[index].op]
+    residents = [index for index in annotated if nodes[index].required[0] == problem.stage_sub_axes]
+    waves = [in_stages, residents, annotated]
     for splitting in dict.fromkeys(tuple(each for each in others if each not in kept) for kept in left_over):
-        strategies = propagate([_split_examples(node, splitting) for node in nodes], edges, [in_stages, annotated])
+        strategies = propagate([_split_examples(node, splitting) for node in nodes], edges, waves)
         _keep_sums_partial(nodes, edges, strategies)
         yield strategies
 

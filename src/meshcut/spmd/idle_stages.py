@@ -33,7 +33,7 @@ def mark_idle_loops(program: Program) -> None:
     streamed = {array for each in program.main.walk() if isinstance(each, AsyncStart) for array in each.results}
     for loop in program.main.walk():
         if isinstance(loop, ScanLoop) and not loop.outflow and streamed.isdisjoint(loop.operands):
-            loop.only_if = _busy_flag(loop)
+            loop.only_if = loop.only_if or _busy_flag(loop)
 
 
 def _busy_flag(loop: ScanLoop) -> BusyFlag | None:
@@ -44,14 +44,14 @@ def _busy_flag(loop: ScanLoop) -> BusyFlag | None:
     stages = mark.strategy[0]
     if num_shards(stages) != mark.op.results[0].shape[0]:
         return None  # A device serves several stages.
-    if not all(_stays_in_stage(each, stages) for each in body.walk()):
+    if not all(stays_in_stage(each, stages) for each in body.walk()):
         return None
     if not _of_one_stage(body, (), stages).issuperset(body.results):
         return None
     return BusyFlag(body.params.index(mark.operands[1]), Fraction(*mark.op.params["busy_ticks_of"]))
 
 
-def _stays_in_stage(instruction: Instruction, stages: SubAxes) -> bool:
+def stays_in_stage(instruction: Instruction, stages: SubAxes) -> bool:
     """Returns whether an instruction involves only devices of one stage, and only the foreground."""
     if isinstance(instruction, AsyncStart) or needs_agreement(instruction):
         return False

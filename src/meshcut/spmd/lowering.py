@@ -2,6 +2,7 @@
 
 from meshcut.planner import ShardedGraph
 from meshcut.spmd.bucketing import bucket_reshards
+from meshcut.spmd.handovers import split_hops
 from meshcut.spmd.idle_stages import mark_idle_loops
 from meshcut.spmd.overlap import overlap
 from meshcut.spmd.partitioner import partition
@@ -17,5 +18,6 @@ def lower(sharded: ShardedGraph, overlaps: bool) -> Program:
         overlap(program, sharded.target)
     bucket_reshards(program)
     mark_idle_loops(program)
+    split_hops(program)
     verify(program, whole_paths=not overlaps)
     return program

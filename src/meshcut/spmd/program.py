@@ -76,6 +76,8 @@ class Compute:
     """The communication that the rule does itself, such as halo exchanges, in order."""
     stream: "QueueStream | None" = None
     """Another way to do that communication, which a backend with streams takes (overlap/queues.py)."""
+    handover: "Handover | None" = None
+    """Set on a hop that a backend may split in two, and on the instruction that needs what the hop brings."""
 
     @property
     def buckets(self) -> list[list[TypedTransfer]]:
@@ -209,6 +211,8 @@ class ScanLoop(Control):
     """The outgoing stream that takes some of the outputs away as they are written."""
     only_if: "BusyFlag | None" = None
     """Set if the devices of an idle pipeline stage may skip the whole loop (idle_stages.py)."""
+    fills_bubbles: bool = False
+    """Whether it is a part of a pipeline's slot for which no other stage waits (overlap/slots.py)."""
 
 
 class BusyFlag(NamedTuple):
@@ -217,6 +221,18 @@ class BusyFlag(NamedTuple):
     position: int
     busy_fraction: Fraction
     """The part of the ticks in which it does, which is the same for all stages."""
+
+
+@dataclass(eq=False, slots=True)
+class Handover:
+    """A hop as two halves: `hop` only sends, and in the next tick `reader` first receives `held` (handovers.py)."""
+
+    hop: Compute
+    reader: Compute
+    held: Array
+    is_busy: Array
+    """Says whether this device's stage does either half in the present tick."""
+    busy_fraction: Fraction
 
 
 @dataclass(eq=False, slots=True)

@@ -24,7 +24,7 @@ import numpy as np
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
 from meshcut.planner.exposure import straggling
-from meshcut.sharding import Kind, Transfer, collective_plan, num_shards
+from meshcut.sharding import Kind, SubAxes, Transfer, collective_plan, num_shards
 from meshcut.sharding.machine_traffic import leaving_elements, machines_of
 from meshcut.spmd.memory import stored_arrays
 from meshcut.spmd.program import (
@@ -149,6 +149,10 @@ class Costs:
         """Returns the slowest level of link that a collective uses."""
         return Lane.BETWEEN if any(self._crosses(transfer) for transfer, _ in bucket) else Lane.INSIDE
 
+    def sharing_a_machine(self, sub_axes: SubAxes) -> int:
+        """Returns how many of the blocks along some sub-axes are in each machine."""
+        return num_shards(tuple(each for each in sub_axes if each in self._inside))
+
     def _crosses(self, transfer: Transfer) -> bool:
         windowed = (each for dim in compress(transfer.source.dims, transfer.windows) for each in dim)
         active = (*collective_plan.active_sub_axes(transfer), *windowed)
@@ -171,6 +175,14 @@ class _Flight:
     slabs: int = 1
 
 
+class _Running(NamedTuple):
+    """A scan that is being simulated."""
+
+    length: int
+    start_s: float
+    body: Body
+
+
 class _Simulation:
     def __init__(self, costs: Costs):
         self.costs, self.now_s = costs, 0.0
@@ -180,8 +192,7 @@ class _Simulation:
         self.queues = {Lane.INSIDE: [_Flight(0)], Lane.BETWEEN: [_Flight(0)]}
         """The transfers that each link has been given, in order."""
         self.made_s: dict[Array, float] = {}
-        self.scans = [(1, 0.0)]
-        """The length of each scan that is running, and when it began."""
+        self.scans: list[_Running] = []
         self.straggling = 1.0
         self.schedules_itself = costs.target.exposed_fraction < 1
         """Whether the platform's compiler starts every collective as soon as its operands exist, as on GPUs."""
@@ -202,7 +213,9 @@ class _Simulation:
         self._wait_for(body.results)
 
     def _execute(self, instruction: Instruction, trips: float) -> None:
-        if isinstance(instruction, Compute):
+        if isinstance(instruction, Compute) and instruction.op.name == "hop" and self._is_split(instruction):
+            self._hand_over(instruction, trips)
+        elif isinstance(instruction, Compute):
             for bucket in instruction.buckets:
                 self._send_now(instruction, bucket, trips, self._hidden_s(instruction, bucket, trips))
             self._work(instruction, trips * self.costs.compute_s(instruction))
@@ -214,6 +227,23 @@ class _Simulation:
             for body in instruction.bodies:
                 self.run(body, trips * instruction.trips)
 
+    def _is_split(self, hop: Compute) -> bool:
+        return hop.handover is not None and not self.costs.target.accelerator
+
+    def _hand_over(self, hop: Compute, trips: float) -> None:
+        """Only the first microbatch is waited for at each hop, unless the link is slower than the stage's work."""
+        assert hop.handover
+        costs, sends = self.costs, trips * hop.handover.busy_fraction
+        bulk_s, rounds_s = costs.travel_s(hop.transfers)
+        # Where a machine has several stages, only one of their hops leaves it, and that one has the link to itself.
+        lane = costs.lane(hop.transfers)
+        sharing = costs.sharing_a_machine(hop.strategy[0]) if lane is Lane.BETWEEN else 1
+        slot_s = math.fsum(map(costs.compute_s, self.scans[-1].body.instructions))
+        each_s = max(costs.displaced_s(bulk_s), bulk_s / sharing - slot_s)
+        seconds = (trips - sends) * (bulk_s / sharing + rounds_s) / sharing + sends * each_s
+        self.intervals.append(Interval(lane, self.now_s, self.now_s + seconds, hop))
+        self.now_s += seconds
+
     def _hidden_s(self, compute: Compute, bucket: Sequence[TypedTransfer], trips: float) -> float:
         """Returns how much of a pipeline's own traffic travels beside its arithmetic."""
         bulk_s, rounds_s = (trips * seconds for seconds in self.costs.travel_s(bucket))
@@ -223,7 +253,7 @@ class _Simulation:
         if compute.op.name != "hop" or compute.op.params["is_ring"]:
             return 0
         # In an open chain, only the hops of the first microbatch are waited for, unless the link is the slower part.
-        (ticks, start_s), stages = self.scans[-1], compute.results[0].type.shape[0]
+        (ticks, start_s, _), stages = self.scans[-1], compute.results[0].type.shape[0]
         return max(1 - (stages - 1) / ticks, 0) * (min(free_s, self.now_s - start_s) + rounds_s)
 
     def _seconds_alone(self, body: Body) -> float:
@@ -256,10 +286,13 @@ class _Simulation:
         for each in arriving:
             self.now_s = max(self.now_s, each.stop_s - each.seconds * (1 - 1 / each.slabs))
         start_s = self.now_s
-        self.scans.append((scan.trips, start_s))
+        self.scans.append(_Running(scan.trips, start_s, scan.bodies[0]))
         outside = self.straggling
-        if any(isinstance(each, Compute) and each.op.name == "unless_idle" for each in scan.bodies[0].instructions):
+        names = (each.op.name for each in scan.bodies[0].instructions if isinstance(each, Compute))
+        if scan.only_if or "unless_idle" in names:
             self.straggling = straggling(self.costs.target, self.costs.mesh)
+        if scan.only_if and scan.fills_bubbles:
+            trips *= scan.only_if.busy_fraction
         self.run(scan.bodies[0], trips * scan.trips)
         self.straggling = outside
         self.scans.pop()

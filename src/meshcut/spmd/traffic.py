@@ -79,7 +79,7 @@ def traffic(program: Program, target: Target, skips_idle: bool = True) -> Traffi
                 if needs_agreement(instruction):
                     sums += trips * _decisions(instruction) * of_bucket([agreement(mesh)])
             elif isinstance(instruction, Compute | Reshard):
-                sums += trips * sum(map(of_bucket, instruction.buckets))
+                sums += _sends(instruction, trips, skips_idle) * sum(map(of_bucket, instruction.buckets))
         return sums
 
     sent_bytes, machine_sent_bytes, collectives = total(program.main, 1).max(axis=1).tolist()
@@ -105,7 +105,8 @@ def sendings(program: Program, target: Target) -> Iterator[Sending]:
             elif isinstance(instruction, Compute | Reshard):
                 for position, (transfer, dtype) in enumerate(instruction.transfers):
                     if transfer.kind is not Kind.SLICE:
-                        yield Sending(instruction, position, transfer, most_bytes(transfer, dtype), trips)
+                        sends = _sends(instruction, trips, target.accelerator is None)
+                        yield Sending(instruction, position, transfer, most_bytes(transfer, dtype), sends)
 
     return visit(program.main, 1)
 
@@ -113,6 +114,12 @@ def sendings(program: Program, target: Target) -> Iterator[Sending]:
 def _decisions(control: Control) -> int:
     """Returns how many decisions a `while` or a branch is expected to make."""
     return 1 if isinstance(control, Branch) else control.trips + 1
+
+
+def _sends(instruction: Compute | Reshard, trips: int, skips_idle: bool) -> int:
+    """Returns how often a device makes the transfers of an instruction that it reaches `trips` times."""
+    handover = instruction.handover if skips_idle and isinstance(instruction, Compute) else None
+    return int(trips * handover.busy_fraction) if handover else trips
 
 
 def _runs(control: Control, trips: int, skips_idle: bool) -> int:

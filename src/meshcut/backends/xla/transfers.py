@@ -68,7 +68,7 @@ class ShardMapCollectives:
     """Traces transfers as JAX collectives. It must be used inside `axes.on_stacks`."""
 
     streams = None
-    rejoin = None
+    rejoin = half = None
     carries_transfers = False
     reports: Reporting | None = None
 

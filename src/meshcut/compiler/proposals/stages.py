@@ -13,6 +13,7 @@ from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
+from meshcut.passes.stages.residents import find_residents
 from meshcut.planner.exposure import straggling
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
@@ -44,8 +45,8 @@ def proposed_pipeline(variant: Variant, least_gain: float = CLEAR_GAIN) -> Varia
         return None
     try:
         formula = _best_layers(variant, 2, None)
-        machines, layers = mesh.size // _sharing_a_machine(variant), min(scan.layers for scan in formula.scans)
-        choices = [formula.ranked(stages, None) for stages in divisors(machines) if 2 <= stages <= layers]
+        layers = min(scan.layers for scan in formula.scans)
+        choices = [formula.ranked(stages, None) for stages in _stage_counts(variant) if 2 <= stages <= layers]
         best_s = min((formula.seconds(each[0]) for each in choices), default=math.inf)
         if not choices or least_gain * best_s > formula.seconds_without_stages():
             return None
@@ -55,6 +56,12 @@ def proposed_pipeline(variant: Variant, least_gain: float = CLEAR_GAIN) -> Varia
         )
     except PassDoesNotApply:
         return None
+
+
+def _stage_counts(variant: Variant) -> list[int]:
+    """Returns the counts that give each stage whole machines, or each machine whole stages."""
+    machines = variant.mesh.size // _sharing_a_machine(variant)
+    return [count for count in divisors(variant.mesh.size) if machines % count == 0 or count % machines == 0]
 
 
 def _sharing_a_machine(variant: Variant) -> int:
@@ -144,6 +151,7 @@ class _Formula:
     scans: list[_Scan]
     batch: tuple[tuple[int, int], ...]
     examples: int
+    residents: tuple[int, ...]
 
     @staticmethod
     def of(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
@@ -160,7 +168,8 @@ class _Formula:
             sizes = sum(value.type.bytes for value in flowing(scan, split)), stacked_bytes, shared_bytes
             work_s, kernels = scan.length * _work_s(scan.body, variant.target), len(list(scan.body.walk())) // 3
             scans.append(_Scan(scan.length, work_s, *sizes, kernels, bool(stacked_weights(scan, split))))
-        return _Formula(variant, scans, batch, examples)
+        leaves = variant.boundary.carried if variant.function.owns_state else 0
+        return _Formula(variant, scans, batch, examples, find_residents(variant.graph, leaves, split, found))
 
     def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:
         """Returns a few schedules, the best first. Hops cost more than their time: they are what stages are to save."""
@@ -174,16 +183,19 @@ class _Formula:
         """Estimates the time of the pipelines, with that of moving the batch and the weights in and out of them."""
         link, stages, total_s = self.variant.target.between, pipeline.stages, 0.0
         devices, examples = self.variant.mesh.size / stages, math.ceil(self.examples / pipeline.microbatches)
+        machines, bytes_per_s = devices / _sharing_a_machine(self.variant), _machine_bytes_per_s(self.variant)
+        # This is how many times a stage's weights enter a machine. Residents come only from the stage's other machines.
+        fetched = max(1 - 1 / machines, 0) if pipeline.residents else max(1 / machines, 1)
         for scan in self.scans:
-            schedule, batch_s = pipeline.schedule(scan.layers), scan.flowing_bytes / devices / link.bytes_per_s
+            schedule, batch_s = pipeline.schedule(scan.layers), scan.flowing_bytes / max(machines, 1) / bytes_per_s
             slot_s, hop_s = schedule.depth * self._layer_s(scan, examples, devices), batch_s * examples / self.examples
             if schedule.is_ring:
                 total_s += schedule.ticks * (slot_s + hop_s + ROUNDS_PER_TICK * link.latency_s) + 2 * batch_s
             else:
                 filling_s = stages * (slot_s + hop_s + link.latency_s)
                 total_s += filling_s + (pipeline.microbatches - 1) * max(slot_s, hop_s)
-            weight_bytes = scan.stacked_bytes * schedule.rows / scan.layers + scan.shared_bytes
-            total_s += weight_bytes / _machine_bytes_per_s(self.variant)
+            weight_bytes = fetched * scan.stacked_bytes * schedule.rows / scan.layers + scan.shared_bytes
+            total_s += weight_bytes / bytes_per_s
         return total_s
 
     def seconds_without_stages(self) -> float:
@@ -213,7 +225,9 @@ class _Formula:
         counts = {1, *divisors(self.examples), *(stages << power for power in range(most.bit_length()))}
         for count in [microbatches] if microbatches else sorted(count for count in counts if count <= most):
             most_laps = 1 if count % stages else min(scan.layers for scan in self.scans) // stages
-            yield from (PipelineStages(stages, laps, count, self.batch) for laps in range(1, most_laps + 1))
+            yield PipelineStages(stages, 1, count, self.batch, self.residents)
+            # No sharding can give a stage the separate runs of layers that it has in several laps.
+            yield from (PipelineStages(stages, laps, count, self.batch) for laps in range(2, most_laps + 1))
 
 
 def _work_s(region: Region, target: Target) -> float:

@@ -6,6 +6,7 @@ and hands the result to the next stage. There is no branch on the stage, so all 
     pipeline.py  the pass
     layers.py    finds the scans over layers, and splits each into microbatches
     schedule.py  which layer and microbatch each stage works on in each tick
+    residents.py finds the leaves of the state that can stay on their stages between steps
     ticks.py     writes the scan over ticks as one stage sees it, and moves arrays into and out of the stages
     lifting.py   turns the code of one stage into the code of all stages
 """

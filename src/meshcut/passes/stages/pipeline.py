@@ -15,6 +15,7 @@ from meshcut.passes.floats.decisions import Decisions, mark_originals
 from meshcut.passes.remat.keep_activations import keep_forward_values
 from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
 from meshcut.passes.stages.lifting import Lifter, has_stages
+from meshcut.passes.stages.residents import on_stages
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
 from meshcut.passes.tiling import Split
@@ -33,6 +34,8 @@ class PipelineStages(Pass, frozen=True):
     microbatches: int
     batch: tuple[tuple[int, int], ...]
     """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
+    residents: tuple[int, ...] = ()
+    """The positions of the state's leaves that are split by stage between steps, whatever their annotations say."""
 
     def apply(self, graph: Region) -> None:
         self._keep_sums_over_the_batch(graph)
@@ -48,8 +51,10 @@ class PipelineStages(Pass, frozen=True):
             split, ops = splits[scan], list[Op]()
             for level in split.levels:
                 ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
+            for op in write_untiled_results(split, scan, shared[region].wholes):
+                ops += on_stages(op, self.schedule(scan.length), shared[region].lifter) if self.residents else [op]
             position = region.ops.index(scan)
-            region.ops[position : position + 1] = [*ops, *write_untiled_results(split, scan, shared[region].wholes)]
+            region.ops[position : position + 1] = ops
         for region, each in shared.items():
             region.substitute(each.wholes)
         bypass_unchanged_stacks(graph)
@@ -62,10 +67,15 @@ class PipelineStages(Pass, frozen=True):
         idle_fraction = max(self.schedule(scan.length).idle_fraction for scan in scans)
         microbatches = f"{self.microbatches} microbatches" if self.microbatches > 1 else "the whole batch"
         laps = f" in a circular schedule of {self.laps} laps" if self.laps > 1 else ""
-        return (
+        text = (
             f"pipeline the layers at {places} over {self.stages} stages, with {microbatches}{laps}, "
             f"which leaves the stages idle for {idle_fraction:.0%} of that time"
         )
+        if self.residents:
+            last, others = graph.params[self.residents[-1]].name, len(self.residents) - 1
+            leaves = f"{last} and {others} more of the state's leaves" if others else last
+            text += f", and keep {leaves} split by stage between steps"
+        return text
 
     def schedule(self, layers: int) -> Schedule:
         """Returns the schedule for a scan of this length."""

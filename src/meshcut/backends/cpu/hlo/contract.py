@@ -18,11 +18,12 @@ def multiply(
     dims: Sequence[int],
     kind: ir.Type,
     addend: ir.Value | None = None,
-    out_start: int = 0,
+    out_start: int | ir.Value = 0,
 ) -> ir.Value:
     """Inserts a contraction, and returns its result, which has the dimensions `dims` and the element type `kind`.
 
     With an `addend`, the kernel accumulates into that array, beginning `out_start` elements into it.
+    If that is negative, it does nothing.
     """
     if isinstance(kind, ir.ComplexType):
         return _multiply_complex(lhs, rhs, contraction, dims, kind, addend, out_start)
@@ -30,7 +31,7 @@ def multiply(
     if contraction.is_better_swapped():
         lhs, rhs, contraction = rhs, lhs, contraction.swapped()
     operands = [mlir.convert(lhs.array, operand_kind), mlir.convert(rhs.array, operand_kind)]
-    operands += [lhs.start, rhs.start, mlir.index(out_start)]
+    operands += [lhs.start, rhs.start, mlir.index(out_start) if isinstance(out_start, int) else out_start]
     aliases = {}
     if addend is not None:
         aliases[len(operands)] = 0
@@ -48,7 +49,7 @@ def _multiply_complex(
     dims: Sequence[int],
     kind: ir.ComplexType,
     addend: ir.Value | None,
-    out_start: int,
+    out_start: int | ir.Value,
 ) -> ir.Value:
     """Computes (a + bi)(c + di) as four real contractions."""
 

@@ -8,6 +8,7 @@ from jax.extend.mlir.dialects import stablehlo
 from meshcut.backends import mlir
 from meshcut.backends.cpu.contraction import Contraction, Pair, count, dot_contraction
 from meshcut.backends.cpu.hlo import contract, views
+from meshcut.backends.cpu.hlo.accumulation import row_total
 
 MIN_MULTIPLIES = 512
 """This is the number of multiplies in one matrix of a batch below which the kernel's set-up takes most of its time."""
@@ -44,6 +45,9 @@ def _replace(op: ir.Operation) -> None:
 
     absorbed = [op, *transposes]
     last = absorbed[-1].result
+    if total := row_total(op, last):
+        summed = contract.multiply(lhs, rhs, contraction, mlir.shape(total.stack), kind, total.stack, total.start())
+        return mlir.replace_chain([*absorbed, *total.chain], summed)
     addend = _addend(op, last)
     if addend is not None:
         absorbed += mlir.users(last)

@@ -62,6 +62,16 @@ class Collectives:
         )
         return token, destinations
 
+    def half(
+        self, side: str, token: jax.Array, moves: Moves, after: Sequence[jax.Array], when: jax.Array | bool
+    ) -> tuple[jax.Array, list[jax.Array]]:
+        """Does only the "send" or the "receive" of a transfer. Here `when` may differ from device to device."""
+        made, attributes = self._record(moves, background=False)
+        attributes["site"] = np.uint32(self._buckets.index(self._buckets[-1]))  # Both halves must name the same.
+        operands = [*(block for _, block in moves), jnp.asarray(when), placeholder()]
+        token, *destinations, _ = token_call(f"meshcut_{side}", [token], operands, made, attributes)
+        return token, destinations
+
     def begin(
         self, token: jax.Array, moves: Moves, after: Sequence[jax.Array] = (), when: jax.Array | bool = True
     ) -> tuple[jax.Array, Pending]:

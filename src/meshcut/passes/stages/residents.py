@@ -1,0 +1,69 @@
+"""Finds the leaves of the state that can stay on their stages from step to step.
+
+A leaf of shape [48, ...] that is annotated as split along its other dimensions has a part of every layer on every
+machine. Each step would bring a stage's layers together, and deal their gradients out again. If the leaf is split by
+layer instead, along with its optimizer state, neither leaves the stage.
+"""
+
+from collections import defaultdict
+
+import jax.numpy as jnp
+
+from meshcut.ir import Op, Region, Scan, Value, While
+from meshcut.ir.control_flow import Input, Output
+from meshcut.passes.stages.layers import Layers, stacked_weights
+from meshcut.passes.stages.lifting import Lifter
+from meshcut.passes.stages.schedule import Schedule
+from meshcut.passes.tiling import Split
+from meshcut.passes.tracing import call
+
+
+def find_residents(graph: Region, leaves: int, batch: Split, found: list[Layers]) -> tuple[int, ...]:
+    """Returns the positions of the stacks of weights among the first `leaves` parameters, and of what goes with them.
+
+    That is each leaf that operations join to such a stack through arrays which all have a row for each layer. A wrong
+    guess costs only time.
+    """
+    inside = {op for layers in found for op in (layers.scan, *layers.scan.body.walk())}
+    meetings: dict[Value, list[list[Value]]] = defaultdict(list)
+    for op in (op for op in graph.walk() if op not in inside):
+        nested = (value for region in op.regions for value in (*region.params, *region.results))
+        by_rows: dict[tuple[int, ...], list[Value]] = defaultdict(list)
+        for value in (*op.operands, *op.results, *nested):
+            if not batch.made.get(value):
+                by_rows[value.shape[:1]].append(value)
+                meetings[value].append(by_rows[value.shape[:1]])
+    reached: set[Value] = set()
+    waiting = [stack for layers in found for stack in stacked_weights(layers.scan, batch)]
+    while waiting:
+        reached.add(value := waiting.pop())
+        for others in meetings.pop(value, ()):
+            waiting += others
+            others.clear()
+    return tuple(position for position, leaf in enumerate(graph.params[:leaves]) if leaf in reached)
+
+
+def on_stages(op: Op, schedule: Schedule, lifter: Lifter) -> list[Op]:
+    """Returns code in which each stage runs a scan over its own layers, if the scan treats every layer by itself.
+
+    What a layer does to its summed gradients, such as transposing them, is left in such a scan after the pipeline.
+    A scan cannot be split along its trips, so as it stands it would draw the gradients away from their stages.
+    """
+    if not isinstance(op, Scan) or op.carries or any(isinstance(each, While) for each in op.body.walk()):
+        return [op]
+    varying = {row for _, row in op.inputs}
+    for each in (each for each in op.body.ops if not varying.isdisjoint(each.operands) and len(each.results) == 1):
+        varying.update(() if each.regions else each.results)
+    if not varying.issuperset(op.body.results):
+        return [op]
+    ops, outputs = list[Op](), op.outputs
+    op.length = schedule.rows
+    op.rewire(
+        inputs=[Input(lifter.declare(call(schedule.by_stage, [old], op.source, ops)), row) for old, row in op.inputs],
+        outputs=[Output(row, Value(row.type.stacked(schedule.rows))) for row, _ in outputs],
+    )
+    ops += lifter.lift([op])
+    for (_, whole), staged in zip(outputs, op.results, strict=True):
+        call(lambda stack: schedule.by_layer(jnp.swapaxes(stack, 0, 1)), [staged], op.source, ops)
+        ops[-1].results = [whole]
+    return ops
