@@ -225,9 +225,10 @@ class _Formula:
         counts = {1, *divisors(self.examples), *(stages << power for power in range(most.bit_length()))}
         for count in [microbatches] if microbatches else sorted(count for count in counts if count <= most):
             most_laps = 1 if count % stages else min(scan.layers for scan in self.scans) // stages
-            yield PipelineStages(stages, 1, count, self.batch, self.residents)
-            # No sharding can give a stage the separate runs of layers that it has in several laps.
-            yield from (PipelineStages(stages, laps, count, self.batch) for laps in range(2, most_laps + 1))
+            for laps in range(1, most_laps + 1):
+                # No sharding can give a stage the separate runs of layers that it has in several laps.
+                residents = self.residents if laps == 1 else ()
+                yield PipelineStages(stages, laps, count, self.batch, residents, is_compact=True)
 
 
 def _work_s(region: Region, target: Target) -> float:

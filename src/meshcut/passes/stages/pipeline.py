@@ -36,6 +36,8 @@ class PipelineStages(Pass, frozen=True):
     """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
     residents: tuple[int, ...] = ()
     """The positions of the state's leaves that are split by stage between steps, whatever their annotations say."""
+    is_compact: bool = False
+    """Whether idle slots save no activations, which can halve them. Only stored plans lack it (journal/bubbles.md)."""
 
     def apply(self, graph: Region) -> None:
         self._keep_sums_over_the_batch(graph)
@@ -46,7 +48,7 @@ class PipelineStages(Pass, frozen=True):
             remove_dead_code(graph)
             batch, found = self.find(graph)
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
-        shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages)))
+        shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages), self.is_compact))
         for scan, region in found:
             split, ops = splits[scan], list[Op]()
             for level in split.levels:

@@ -68,6 +68,11 @@ class Schedule:
         return self._lap[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
 
     @property
+    def saved_row(self) -> np.ndarray:
+        """For each tick, and each layer of a slot, the row of its activations among those that the stage saves."""
+        return self._done[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
+
+    @property
     def is_busy(self) -> np.ndarray:
         """Whether each slot has a microbatch."""
         return self._done == self._since_start

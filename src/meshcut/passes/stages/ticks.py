@@ -14,7 +14,7 @@ are dropped. What comes before and after the scan still sees whole arrays, sprea
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import jax
@@ -22,7 +22,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.ir import ArrayType, Op, Scan, Value
+from meshcut.ir import ArrayType, Op, Scan, Source, Value
 from meshcut.ir.build import ScanBuilder, constant
 from meshcut.ir.graph import Renaming
 from meshcut.passes.stages.lifting import Lifter, stage_op
@@ -40,12 +40,17 @@ class Shared:
     """What the pipelines of one region share, so that the backward pass finds its arrays on the right stages."""
 
     lifter: Lifter
+    is_compact: bool
+    """Whether stacked outputs have rows only for busy slots. Those of keys, which have no zero, never do."""
     wholes: Renaming = field(default_factory=dict)
     """Maps each result of the old scan to its replacement. A value from the scan's body maps to a stack over layers."""
     weights: Renaming = field(default_factory=dict)
     """For each stack with a row for each layer, the array in which each stage has its own rows."""
     saved: dict[tuple[Value, Tiling | None], Value] = field(default_factory=dict)
-    """The data of each stacked output of a scan, stacked by tick instead. Its tiling is part of the key."""
+    """The data of each stacked output of a scan, stacked by slot instead. Its tiling is part of the key."""
+
+    def packs(self, value: Value) -> bool:
+        return self.is_compact and not value.type.is_key
 
 
 @dataclass
@@ -117,6 +122,17 @@ class PipelineWriter:
         own = self._everywhere(shared.weights[stack], row.stacked(self.schedule.rows))
         return self._stage_op("read_row", [own, self.row], row, self.body.ops)
 
+    @cached_property
+    def _saved_row(self) -> Value:
+        return self._per_layer(self.schedule.saved_row)
+
+    def _saved_tile(self, saved: Value, tile: ArrayType) -> Value:
+        """Returns what an earlier pipeline saved for the present layer and microbatch."""
+        if not self.shared.packs(saved):
+            return self.layers.input(self.ticks.input(saved, Value(tile.stacked(self.schedule.depth))))
+        own = self._everywhere(saved, _without_dim(saved.type, 0))
+        return self._stage_op("read_row", [own, self._saved_row], tile, self.body.ops)
+
     def _completed_earlier(self, value: Value) -> Value:
         return self._row_of(self.shared.wholes[value])
 
@@ -127,8 +143,7 @@ class PipelineWriter:
         for link in (*consts, *inputs):
             (outer,), (param,) = link.operands, link.results
             if link in inputs and (saved := self.shared.saved.get((outer, made.get(param)))):
-                in_slot = Value(tile_type(param, made[param]).stacked(self.schedule.depth))
-                body.tiles[param] = self.layers.input(self.ticks.input(saved, in_slot))
+                body.tiles[param] = self._saved_tile(saved, tile_type(param, made[param]))
                 continue
             whole = self._row_of(outer) if link in inputs else self._everywhere(outer, param.type)
             if tiling := made.get(param):
@@ -203,23 +218,32 @@ class PipelineWriter:
         is_result = value in self.scan.results
         tile = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.tiles[value]
         if tiling:
-            by_tick = self.ticks.output(self.layers.output(tile))
+            if self.shared.packs(tile):
+                rows = self.schedule.busy_ticks * self.schedule.depth
+                saved = self._fill_rows(rows, [self._saved_row, self.is_real, tile], None, site.op.source)
+            else:
+                saved = self.ticks.output(self.layers.output(tile))
             if is_result:
-                self.shared.saved[value, tiling.shifted(-1)] = by_tick
+                self.shared.saved[value, tiling.shifted(-1)] = saved
             in_tile = tiling.shifted(tile.rank - value.rank)
-            return partial(self._join, value, by_tick, in_tile, value.shape[tiling.dim])
+            return partial(self._join, value, saved, in_tile, value.shape[tiling.dim])
         reduce_op = self.split.tiled[site].reduce_op or ReduceOp.SUM
-        total = tile.type.stacked(1 if is_result else self.schedule.rows)
-        fill = partial(lax.full, (self.schedule.stages, *total.shape), identity(reduce_op, total.dtype), total.dtype)
-        initial = self.shared.lifter.declare(self._call(fill, [], self.before))
-        in_tick, in_layer, row = Value(total), Value(total), constant(np.int32(0)) if is_result else self.row
-        operands = [in_layer, row, self.is_real, tile]
-        added = stage_op("update_row", operands, total, site.op.source, self.body.ops, reduce_op=reduce_op)
-        totals = self.ticks.carry(initial, in_tick, self.layers.carry(in_tick, in_layer, added))
+        rows, row = (1, constant(np.int32(0))) if is_result else (self.schedule.rows, self.row)
+        totals = self._fill_rows(rows, [row, self.is_real, tile], reduce_op, site.op.source)
         return partial(self._add_to_carry if is_result else self._order_totals, value, totals)
 
-    def _join(self, value: Value, by_tick: Value, tiling: Tiling, size: int) -> None:
-        """Makes a whole stack of tiles that are stacked by tick. It is dead code if only pipelines read them."""
+    def _fill_rows(self, rows: int, update: list[Value], reduce_op: ReduceOp | None, source: Source) -> Value:
+        """Carries a stack through both loops, and returns it. `update` has the other operands of its "update_row"."""
+        stack = update[-1].type.stacked(rows)
+        start = identity(reduce_op, stack.dtype) if reduce_op else 0
+        fill = partial(lax.full, (self.schedule.stages, *stack.shape), start, stack.dtype)
+        initial = self.shared.lifter.declare(self._call(fill, [], self.before))
+        in_tick, in_layer = Value(stack), Value(stack)
+        updated = stage_op("update_row", [in_layer, *update], stack, source, self.body.ops, reduce_op=reduce_op)
+        return self.ticks.carry(initial, in_tick, self.layers.carry(in_tick, in_layer, updated))
+
+    def _busy_slots(self, by_tick: Value) -> Value:
+        """Drops each stage's idle slots from tiles that are stacked by tick."""
         schedule, lifter, ops = self.schedule, self.shared.lifter, list[Op]()
         own, stage = Value(_without_dim(by_tick.type, lifter.stage_dims.get(by_tick))), constant(np.int32(0))
         busy_ticks = partial(lax.dynamic_slice_in_dim, slice_size=schedule.busy_ticks, allow_negative_indices=False)
@@ -228,11 +252,18 @@ class PipelineWriter:
         for op in ops:
             op.operands = [{own: by_tick, stage: first_ticks}.get(each, each) for each in op.operands]
         self.after += lifter.lift(ops)
+        return busy
+
+    def _join(self, value: Value, saved: Value, tiling: Tiling, size: int) -> None:
+        """Makes a whole stack of tiles that are stacked by slot. It is dead code if only pipelines read them."""
+        schedule, is_packed = self.schedule, self.shared.packs(saved)
 
         def join(busy: jax.Array) -> jax.Array:
+            if is_packed:
+                busy = lax.reshape(busy, (schedule.stages, schedule.busy_ticks, schedule.depth, *busy.shape[2:]))
             return tiling.shifted(1).join(jnp.swapaxes(schedule.by_layer(schedule.by_row(busy)), 0, 1), size)
 
-        self.shared.wholes[value] = self._call(join, [busy], self.after)
+        self.shared.wholes[value] = self._call(join, [saved if is_packed else self._busy_slots(saved)], self.after)
 
     def _order_totals(self, value: Value, totals: Value) -> None:
         source = self.split.sites.producers[value].op.source
