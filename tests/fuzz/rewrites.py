@@ -101,7 +101,8 @@ def _stages(graph: Region, rng: random.Random) -> Pass | None:
         return None
     stages = rng.randint(2, min(longest, MOST_STAGES))
     laps = rng.randint(1, min(longest // stages, MOST_LAPS))
-    return PipelineStages(stages, laps, split.count if laps == 1 else stages * rng.randint(1, 2), split.batch)
+    count = split.count if laps == 1 else stages * rng.randint(1, 2)
+    return PipelineStages(stages, laps, count, split.batch, is_compact=True)
 
 
 def _remat_scans(graph: Region, rng: random.Random) -> Pass | None:

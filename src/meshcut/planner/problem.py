@@ -55,8 +55,9 @@ class Boundary:
 
     def by_stage(self, leaves: Container[int], stages: SubAxes) -> "Boundary":
         """Returns the boundary with some leaves of the state split by pipeline stage."""
+        moved = {index for index in range(self.carried) if stages and index in leaves and self.inputs[index].dims}
         inputs, outputs = (
-            [each.by_stage(stages) if stages and index in leaves else each for index, each in enumerate(constraints)]
+            [each.by_stage(stages) if index in moved else each for index, each in enumerate(constraints)]
             for constraints in (self.inputs, self.outputs)
         )
         return Boundary(inputs, outputs, self.carried)

@@ -133,12 +133,12 @@ def update_row(op: Op) -> Rule:
 
     def lower(context: ShardContext, stack: jax.Array, row: jax.Array, is_wanted: jax.Array, new: jax.Array) -> Any:
         for n in range(len(stack)):
-            old = _row(stack, n, row[n])
+            old = _row(stack, n, own := row[n])
             updated = lax.reshape(_at(new, n), old.shape)
             if reduce_op:
                 updated = COMBINE[reduce_op](old, updated)
             updated = lax.select(is_wanted[n], updated, old)
-            stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, row[n]), allow_negative_indices=False)
+            stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, own), allow_negative_indices=False)
         return stack
 
     return Rule(

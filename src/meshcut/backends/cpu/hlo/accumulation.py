@@ -9,6 +9,7 @@ With small microbatches, writing the product and reading it again would take abo
 """
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from jax.extend.mlir import ir
@@ -50,12 +51,17 @@ def row_total(dot: ir.Operation, result: ir.Value) -> RowTotal | None:
     add, select, update = chain[-3:]
     (is_wanted, _, unchanged), (stack, row, *corner) = select.operands, update.operands
     old = mlir.producer(unchanged, "stablehlo.dynamic_slice")
-    if not old or list(add.operands) != [unchanged, term] or list(old.operands) != [stack, *corner]:
+    if not old or list(add.operands) != [unchanged, term] or _known(old.operands) != _known([stack, *corner]):
         return None
     fits = row == select.result and stack.owner == dot.block and not mlir.shape(is_wanted) and _is_contiguous(old)
     if fits and isinstance(mlir.element(stack), ir.F32Type | ir.F64Type):
         return RowTotal(chain, old, is_wanted) if all(_hoist(each, dot) for each in (is_wanted, *corner)) else None
     return None
+
+
+def _known(values: Iterable[ir.Value]) -> list[ir.Value | int]:
+    """Replaces constants by their numbers, since each use may have a constant of its own."""
+    return [value if (number := mlir.constant(value)) is None else number for value in values]
 
 
 def _is_contiguous(read: ir.Operation) -> bool:
