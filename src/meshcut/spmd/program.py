@@ -213,6 +213,8 @@ class ScanLoop(Control):
     """Set if the devices of an idle pipeline stage may skip the whole loop (idle_stages.py)."""
     fills_bubbles: bool = False
     """Whether it is a part of a pipeline's slot for which no other stage waits (overlap/slots.py)."""
+    handed: int = 0
+    """How many of the last results only later parts of the slot read, which are skipped whenever this one is."""
 
 
 class BusyFlag(NamedTuple):

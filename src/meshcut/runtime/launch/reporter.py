@@ -1,5 +1,6 @@
 """Passes a run's events to the observers of `train`, and builds the result from them."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 
@@ -17,12 +18,15 @@ class Reporter:
         """Whether the latest failure was caused by damaged shards."""
         self.folder = ""
         """The directory that holds this machine's events.jsonl."""
+        self.until_commit = contextlib.ExitStack()
+        """It is closed once the run has made a commit."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
         self._tail: EventTail | None = None
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
+        self._evaluation: dict[str, object] | None = None
         self._failures = 0
 
     @property
@@ -79,12 +83,17 @@ class Reporter:
             measured_process_bytes=outcome.measured_process_bytes,
             failures=self._failures,
             stopped_by=stopped_by,
+            evaluation=self._evaluation,
         )
 
     def _count(self, event: Event) -> None:
         if event["event"] == "step":
             self._step_times.add(event["time"])
             self._metrics = event["metrics"]
+        elif event["event"] == "commit":
+            self.until_commit.close()
+        elif event["event"] == "eval":
+            self._evaluation = event["metrics"]
         elif event["event"] == "failure":
             self._failures += 1
             self.saw_damage = event["cause"] == "damage"

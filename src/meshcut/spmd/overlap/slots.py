@@ -145,7 +145,8 @@ class _Slot:
         operands = [taken.get(param) or self.outer[param] for param in params]
         results = [*(old.results[position] for position in positions), *given.values()]
         op = replace(old.op, num_consts=len(consts), num_carry=len(carries))
-        return ScanLoop(operands, results, old.source, op, [body], only_if=old.only_if._replace(position=0))
+        only_if = old.only_if._replace(position=0)
+        return ScanLoop(operands, results, old.source, op, [body], only_if=only_if, handed=len(given))
 
 
 def _apart(instruction: Instruction) -> list[Instruction]:
