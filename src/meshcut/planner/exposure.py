@@ -68,7 +68,7 @@ def exposed_fractions(problem: Problem, target: Target) -> list[float]:
     """Returns, for each of the problem's edges, the fraction of a reshard's time that the step must wait for."""
     values = [problem.nodes[edge.producer].values[edge.producer_port] for edge in problem.edges]
     if target.exposed_fraction == 1:
-        in_layers, factor = _in_stages_layers(problem.graph), straggling(target, problem.mesh)
+        in_layers, factor = values_beside(problem.graph, "unless_idle"), straggling(target, problem.mesh)
         return [factor if value in in_layers else 1.0 for value in values]
     work_s = {node.op: node.trips * target.seconds(node.rule.work) for node in problem.nodes if node.op}
     hidden = _hidden_in(problem.graph, None, work_s)
@@ -99,8 +99,9 @@ def exposures(problem: Problem, target: Target) -> list[Exposure]:
     return [found.get(value, Exposure.FULL) for value in values]
 
 
-def _in_stages_layers(graph: Region) -> set[Value]:
-    bodies = [region for region in graph.walk_regions() if any(op.name == "unless_idle" for op in region.ops)]
+def values_beside(graph: Region, name: str) -> set[Value]:
+    """Returns the values of each region that has an operation of this name, and of the regions nested in those."""
+    bodies = [region for region in graph.walk_regions() if any(op.name == name for op in region.ops)]
     inner = [region for body in bodies for region in body.walk_regions()]
     return {value for each in inner for value in (*each.params, *(made for op in each.ops for made in op.results))}
 

@@ -8,6 +8,7 @@ node on its way through two nested loops changes at once.
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
+from meshcut.planner.exposure import values_beside
 from meshcut.planner.problem import Constraint, Edge, Node, Problem
 from meshcut.planner.propagation import propagate
 from meshcut.planner.strategies import is_valid
@@ -32,7 +33,9 @@ def stage_seeds(
     residents = [index for index in annotated if nodes[index].required[0] == problem.stage_sub_axes]
     waves = [in_stages, residents, annotated]
     for splitting in dict.fromkeys(tuple(each for each in others if each not in kept) for kept in left_over):
-        strategies = propagate([_split_examples(node, splitting) for node in nodes], edges, waves)
+        seeded = [_split_examples(node, splitting) for node in nodes]
+        strategies = propagate(seeded, edges, waves)
+        _gather_weights_once(seeded, propagate(seeded, edges, waves[:1]), problem, strategies)
         _keep_sums_partial(nodes, edges, strategies)
         yield strategies
 
@@ -45,6 +48,23 @@ def _split_examples(node: Node, sub_axes: SubAxes) -> Node:
         sub_axes = sub_axes[:-1]
     dims = node.constraint.dims
     return replace(node, constraint=Constraint((*dims[:dim], sub_axes, *dims[dim + 1 :])))
+
+
+def _gather_weights_once(
+    nodes: Sequence[Node], by_examples: list[Strategy], problem: Problem, strategies: list[Strategy]
+) -> None:
+    """Undoes what the state's annotations did, inside the pipelines, with the sub-axes that split the examples.
+
+    Otherwise each layer would gather its weights again for every microbatch.
+    """
+    hops = (node for node in nodes if node.op and node.op.name == "hop")
+    taken = {sub_axis for node in hops for slot in node.required[1:] for sub_axis in slot or ()}
+    inside = values_beside(problem.graph, "hop")
+    for index, (node, first) in enumerate(zip(nodes, by_examples, strict=True)):
+        if not inside.isdisjoint(node.values):
+            pairs = zip(strategies[index], first, strict=True)
+            whole = tuple(tuple(each for each in slot if each in own or each not in taken) for slot, own in pairs)
+            strategies[index] = whole if is_valid(node.rule, whole) else first
 
 
 def _keep_sums_partial(nodes: Sequence[Node], edges: Sequence[Edge], strategies: list[Strategy]) -> None:

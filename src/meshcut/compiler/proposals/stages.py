@@ -28,8 +28,10 @@ CLEAR_GAIN = 1.25
 """A pipeline is proposed unasked only if the formula makes it this many times as fast. The search has the last word."""
 ROUNDS_PER_TICK = 2
 """The latencies of a hop in a ring. One is the message's own, and one is the wait for the slower neighbour."""
-PASSES_OVER_WEIGHTS = 3
+PASSES_OVER_WEIGHTS = 2.5
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
+URGENT_IN_BACKWARD = 0.5
+"""The part of a backward slot that lies between its receive and its send, on CPUs (spmd/overlap/slots.py)."""
 COLLECTIVES_PER_LAYER = 4
 """How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
 
@@ -141,6 +143,8 @@ class _Scan:
     """About how many kernels one layer starts."""
     has_weights: bool
     """Whether each trip has weights of its own."""
+    urgent_fraction: float
+    """The part of a slot that the next stage of an open chain waits for."""
 
 
 @dataclass(frozen=True)
@@ -167,7 +171,8 @@ class _Formula:
             )
             sizes = sum(value.type.bytes for value in flowing(scan, split)), stacked_bytes, shared_bytes
             work_s, kernels = scan.length * _work_s(scan.body, variant.target), len(list(scan.body.walk())) // 3
-            scans.append(_Scan(scan.length, work_s, *sizes, kernels, bool(stacked_weights(scan, split))))
+            urgent = URGENT_IN_BACKWARD if scan.source.is_backward and not variant.target.accelerator else 1
+            scans.append(_Scan(scan.length, work_s, *sizes, kernels, bool(stacked_weights(scan, split)), urgent))
         leaves = variant.boundary.carried if variant.function.owns_state else 0
         return _Formula(variant, scans, batch, examples, find_residents(variant.graph, leaves, split, found))
 
@@ -192,8 +197,9 @@ class _Formula:
             if schedule.is_ring:
                 total_s += schedule.ticks * (slot_s + hop_s + ROUNDS_PER_TICK * link.latency_s) + 2 * batch_s
             else:
-                filling_s = stages * (slot_s + hop_s + link.latency_s)
-                total_s += filling_s + (pipeline.microbatches - 1) * max(slot_s, hop_s)
+                # Only the hops that leave a machine are slow.
+                filling_s = scan.urgent_fraction * slot_s + min(machines, 1) * (hop_s + link.latency_s)
+                total_s += (stages - 1) * filling_s + pipeline.microbatches * max(slot_s, hop_s)
             weight_bytes = fetched * scan.stacked_bytes * schedule.rows / scan.layers + scan.shared_bytes
             total_s += weight_bytes / bytes_per_s
         return total_s

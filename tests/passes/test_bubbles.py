@@ -1,0 +1,168 @@
+"""Checks what keeps a pipeline's stages busy: resident state, split hops, split slots, and sums made in place."""
+
+import random
+from dataclasses import replace
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+import pytest
+from jax import lax
+from jax.sharding import NamedSharding
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut.backends.cpu.hlo import matmul
+from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.compiler.frontier import best_candidate
+from meshcut.compiler.proposals.stages import with_stages
+from meshcut.compiler.variant import Variant
+from meshcut.frontend.trace import trace_job
+from meshcut.passes import PipelineStages
+from meshcut.planner.memory_budget import QUICK
+from meshcut.runtime import LocalPool
+from meshcut.sharding import Mesh
+from meshcut.spmd import Compute, ScanLoop, overlap
+from meshcut.spmd.lowering import lower
+from meshcut.spmd.timeline import Costs, Lane, simulate
+from meshcut.spmd.traffic import sendings, traffic
+from meshcut.target import Link, Target
+from tests.passes import test_stages as models
+from tests.passes.support import draw
+from tests.support.native import run_on_workers
+from tests.support.partitioned import assert_all_close, outline, run_on_one_device
+
+MACHINES = Target(2, Link(1e9, 1e-9), Link(1e6, 1e-9), flops_per_s=1e6)
+
+
+@pytest.fixture
+def room(monkeypatch):
+    monkeypatch.setattr(overlap, "MEMORY_FRACTION", 10)
+
+
+@pytest.fixture(scope="module")
+def workers():
+    with LocalPool(reuses_workers=True) as pool:
+        yield pool
+
+
+def two_streams(w, x):
+    def block(carry, w):
+        return (carry[1], models.layer(carry[0], w) * jnp.cos(carry[1])), None
+
+    return sum(lax.scan(jax.checkpoint(block), (x, 2 * x), w)[0])
+
+
+def staged(model, layers, stages, microbatches):
+    function, arguments = models.training(model), (draw(layers, 16, 16) / 4, draw(16, 16))
+    variant = replace(models.variant_of(function, *arguments), target=MACHINES)
+    pipeline = PipelineStages(stages, 1, microbatches, models.BATCH, is_compact=True)
+    return variant.pipelined(pipeline).frozen(), arguments, run_on_one_device(function, arguments)
+
+
+def backward_tick(program):
+    """Returns the order of the loops and the halves of the hops in a tick of the last pipeline."""
+    *_, ticks = (each for each in program.main.instructions if isinstance(each, ScanLoop) and each.trips == 7)
+    order = []
+    for each in ticks.bodies[0].instructions:
+        if isinstance(each, ScanLoop):
+            order.append("filler" if each.fills_bubbles else "layers")
+        elif isinstance(each, Compute) and each.handover:
+            order.append("send" if each is each.handover.hop else "receive")
+    return order
+
+
+@pytest.mark.parametrize(("model", "early"), [(models.checkpointed, ["filler"]), (models.plain, [])])
+def test_recomputation_goes_before_the_receive_and_weight_gradients_after_the_send(model, early, room, monkeypatch):
+    candidate = best_candidate(staged(model, 8, 4, 4)[0], None)
+    program = candidate.lower().program
+    assert backward_tick(program) == [*early, "receive", "layers", "send", "filler"]
+    monkeypatch.setattr(overlap, "split_slots", lambda *_: None)
+    assert simulate(program, MACHINES).seconds < 0.9 * replace(candidate).lower().timeline.seconds
+
+
+def test_a_slot_stays_whole_if_memory_has_no_room_for_its_parts(monkeypatch):
+    monkeypatch.setattr(overlap, "MEMORY_FRACTION", 0)
+    program = best_candidate(staged(models.checkpointed, 8, 4, 4)[0], None).lower().program
+    assert backward_tick(program) == ["receive", "layers", "send"]
+
+
+def test_split_slots_give_the_same_results_where_idle_stages_compute_too(room):
+    variant, arguments, expected = staged(models.checkpointed, 7, 4, 4)
+    assert_all_close(VirtualMesh(best_candidate(variant, None).lower().program)(*arguments), expected, 1e-4, "")
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    ("model", "layers", "stages", "microbatches"),
+    [
+        (models.checkpointed, 7, 4, 4),
+        (models.normalized, 5, 4, 3),
+        (models.shared_weights, 4, 2, 2),
+        (models.balanced_experts, 4, 2, 4),
+        (models.every_layers_output, 5, 2, 4),
+        (models.dropout_and_masks, 3, 2, 3),
+        (models.encoder_and_decoder, 5, 2, 2),
+        (models.nested, 4, 2, 2),
+        (two_streams, 4, 4, 1),
+    ],
+)
+def test_split_slots_and_hops_compute_what_one_device_does(model, layers, stages, microbatches, room, workers):
+    variant, arguments, expected = staged(model, layers, stages, microbatches)
+    best = best_candidate(variant, None).lower().program
+    loops = [each for each in best.main.walk() if isinstance(each, ScanLoop)]
+    assert any(each.fills_bubbles for each in loops) or model is models.nested  # Its inner loop cannot be cut.
+    drawn = lower(variant.problem.sharded(variant.problem.random_strategies(random.Random(0)), MACHINES), True)
+    for program in (best, drawn):
+        assert_all_close(run_on_workers(program, arguments, MACHINES, workers), expected, 1e-4, outline(program))
+        assert workers.sent_bytes == traffic(program, MACHINES).sent_bytes
+
+
+@pytest.mark.processes
+def test_the_kernel_adds_gradients_to_their_totals_except_for_layers_that_do_not_exist(workers, monkeypatch):
+    """The last stage has one layer of its two. The other is a copy of the first layer, and must add nothing."""
+    matches, row_total = [], matmul.row_total
+    monkeypatch.setattr(matmul, "row_total", lambda *ops: matches.append(row_total(*ops)) or matches[-1])
+    variant, arguments, expected = staged(models.plain, 7, 4, 2)
+    program = best_candidate(variant, None).lower().program
+    assert_all_close(run_on_workers(program, arguments, MACHINES, workers), expected, 1e-4, outline(program))
+    assert any(matches)
+
+
+@pytest.mark.parametrize("stages", [2, 4])
+def test_weights_and_their_optimizer_state_never_leave_their_stages(stages):
+    mesh, target, optimizer = {"data": 2, "model": 2}, Target.for_machines(2), optax.adam(0.1)
+
+    def init(key):
+        params = {"blocks": jax.random.normal(key, (12, 256, 256)), "head": jnp.ones((256, 12))}
+        return params, optimizer.init(params)
+
+    def step(state, x):
+        gradient = jax.grad(lambda params: (models.checkpointed(params["blocks"], x) @ params["head"]).var())(state[0])
+        updates, moments = optimizer.update(gradient, state[1])
+        return (optax.apply_updates(state[0], updates), moments), {}
+
+    rules = {"blocks": P(None, "data", "model")}
+    job = meshcut.Job(mesh, init, lambda _: draw(12, 256), step, rules, {"": P("data")})
+    as_written = Variant.as_written(trace_job(job)["step"], Mesh.of(mesh), target, QUICK)
+    planned = best_candidate(with_stages(as_written, stages, 3).frozen(), None).lower()
+    by_stage, carried = planned.problem.stage_sub_axes, planned.function.carried
+    for leaf in planned.program.main.params[:carried]:
+        assert (leaf.sharding.dims[:1] == (by_stage,) and leaf.type.shape[0] == 12) == ("blocks" in leaf.value.name)
+    assert "and 2 more of the state's leaves split by stage" in planned.describe_rewrites()[-1]
+    costs, float32 = Costs(planned.program, target), np.dtype("float32")
+    moves = (each.transfer for each in sendings(planned.program, target))
+    largest = max(np.prod(each.shape) for each in moves if costs.lane([(each, float32)]) is Lane.BETWEEN)
+    assert largest < 256 * 256
+
+
+def test_a_caller_who_holds_the_state_gets_it_back_as_it_was_annotated():
+    mesh = jax.sharding.Mesh(jax.devices()[:2], ["d"])
+    held = NamedSharding(mesh, P(None, "d"))
+
+    def step(w, x):
+        return w - models.training(models.plain)(w, x)[1]
+
+    jitted = meshcut.jit(step, mesh, (held, P("d")), held, donate_argnums=0, stages=2)
+    assert jitted(jax.device_put(draw(4, 4, 4), held), draw(8, 4)).sharding == held
