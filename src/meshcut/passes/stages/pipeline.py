@@ -71,7 +71,7 @@ class PipelineStages(Pass, frozen=True):
         laps = f" in a circular schedule of {self.laps} laps" if self.laps > 1 else ""
         text = (
             f"pipeline the layers at {places} over {self.stages} stages, with {microbatches}{laps}, "
-            f"which leaves the stages idle for {idle_fraction:.0%} of that time"
+            f"which leaves the stages idle for at most {idle_fraction:.0%} of that time"
         )
         if self.residents:
             last, others = graph.params[self.residents[-1]].name, len(self.residents) - 1

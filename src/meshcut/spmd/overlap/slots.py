@@ -29,6 +29,7 @@ from meshcut.spmd.program import (
     OptimizationBarrier,
     Reshard,
     ScanLoop,
+    communicates,
     is_light,
 )
 
@@ -117,7 +118,11 @@ class _Slot:
         parts = dict.fromkeys(order, Part.URGENT)
         if Part.LATE in wanted:
             parts |= dict.fromkeys(_with_descendants((each for each in heavy if each not in awaited), order), Part.LATE)
-        if Part.EARLY in wanted:
+        # A plan gathers weights layer by layer to save memory, which handing on a whole slot's would undo.
+        weights = {*self.consts, *(row for row in self.rows if row.type.rank == 1)}  # These rows pick a layer.
+        for each in order:
+            weights.update(each.results if is_light(each) and weights.issuperset(each.operands) else ())
+        if Part.EARLY in wanted and not any(communicates(each) and each.results[0] in weights for each in order):
             parts |= dict.fromkeys(_with_ancestors((each for each in heavy if each not in waiting), order), Part.EARLY)
         return parts
 
