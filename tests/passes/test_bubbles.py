@@ -16,6 +16,7 @@ import meshcut
 from meshcut.backends.cpu.hlo import matmul
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.frontier import best_candidate
+from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
@@ -86,6 +87,14 @@ def test_a_slot_stays_whole_if_memory_has_no_room_for_its_parts(monkeypatch):
     monkeypatch.setattr(overlap, "MEMORY_FRACTION", 0)
     program = best_candidate(staged(models.checkpointed, 8, 4, 4)[0], None).lower().program
     assert backward_tick(program) == ["receive", "layers", "send"]
+
+
+def test_a_frugal_plan_recomputes_nothing_early_and_replays_so(room):
+    variant = staged(models.checkpointed, 8, 4, 4)[0]
+    frugal = replace(best_candidate(variant, None), is_frugal=True)
+    replayed = FunctionPlan.of(frugal).replay(replace(variant, pipeline=None)).lower()
+    assert backward_tick(replayed.program) == ["receive", "layers", "send", "filler"]
+    assert replayed.hash == frugal.lower().hash
 
 
 def test_split_slots_give_the_same_results_where_idle_stages_compute_too(room):

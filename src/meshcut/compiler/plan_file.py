@@ -50,6 +50,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     may_rewrite: bool = True
     optimality_gap: float = 1.0
     estimated_bytes: float = 0.0
+    is_frugal: bool = False
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -66,6 +67,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             candidate.may_rewrite,
             candidate.optimality_gap,
             candidate.estimated_bytes,
+            candidate.is_frugal,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -86,6 +88,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             optimality_gap=self.optimality_gap,
             may_rewrite=self.may_rewrite,
             earlier_graphs=variant.earlier_graphs,
+            is_frugal=self.is_frugal,
         )
 
     def _strategies_for(self, problem: Problem) -> list[Strategy]:

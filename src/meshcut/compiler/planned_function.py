@@ -42,6 +42,8 @@ class Candidate:
     """Whether the user allows rewrites. The auxiliary functions follow the main one in this."""
     earlier_graphs: tuple[Region, ...] = ()
     """The graph that each rewrite was applied to."""
+    is_frugal: bool = False
+    """Whether a pipeline fills its bubbles only in part. The search sets it after a near miss (journal/bubbles.md)."""
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
@@ -59,9 +61,8 @@ class Candidate:
     @cached_property
     def _lowered(self) -> "PlannedFunction":
         choices = {field.name: getattr(self, field.name) for field in fields(Candidate)}
-        return PlannedFunction(
-            **choices, program=lower(self.problem.sharded(self.strategies, self.target), self.overlaps)
-        )
+        sharded = self.problem.sharded(self.strategies, self.target)
+        return PlannedFunction(**choices, program=lower(sharded, self.overlaps, self.is_frugal))
 
     def describe_rewrites(self) -> list[str]:
         """Says what each rewrite does, for the user."""

@@ -10,12 +10,12 @@ from meshcut.spmd.program import Program
 from meshcut.spmd.verifier import verify
 
 
-def lower(sharded: ShardedGraph, overlaps: bool) -> Program:
+def lower(sharded: ShardedGraph, overlaps: bool, is_frugal: bool = False) -> Program:
     """Returns the program, with transfers between machines beside its arithmetic if `overlaps` is set."""
     program = partition(sharded)
     if overlaps:
         verify(program)
-        overlap(program, sharded.target)
+        overlap(program, sharded.target, is_frugal)
     bucket_reshards(program)
     mark_idle_loops(program)
     split_hops(program)

@@ -6,6 +6,7 @@ layer instead, along with its optimizer state, neither leaves the stage.
 """
 
 from collections import defaultdict
+from collections.abc import Hashable, Iterator
 
 import jax.numpy as jnp
 
@@ -16,6 +17,7 @@ from meshcut.passes.stages.lifting import Lifter
 from meshcut.passes.stages.schedule import Schedule
 from meshcut.passes.tiling import Split
 from meshcut.passes.tracing import call
+from meshcut.rules import rule_for
 
 
 def find_residents(graph: Region, leaves: int, batch: Split, found: list[Layers]) -> tuple[int, ...]:
@@ -27,12 +29,11 @@ def find_residents(graph: Region, leaves: int, batch: Split, found: list[Layers]
     inside = {op for layers in found for op in (layers.scan, *layers.scan.body.walk())}
     meetings: dict[Value, list[list[Value]]] = defaultdict(list)
     for op in (op for op in graph.walk() if op not in inside):
-        nested = (value for region in op.regions for value in (*region.params, *region.results))
-        by_rows: dict[tuple[int, ...], list[Value]] = defaultdict(list)
-        for value in (*op.operands, *op.results, *nested):
+        alike: dict[Hashable, list[Value]] = defaultdict(list)
+        for value, rows in _rows_of(op):
             if not batch.made.get(value):
-                by_rows[value.shape[:1]].append(value)
-                meetings[value].append(by_rows[value.shape[:1]])
+                alike[rows].append(value)
+                meetings[value].append(alike[rows])
     reached: set[Value] = set()
     waiting = [stack for layers in found for stack in stacked_weights(layers.scan, batch)]
     while waiting:
@@ -41,6 +42,16 @@ def find_residents(graph: Region, leaves: int, batch: Split, found: list[Layers]
             waiting += others
             others.clear()
     return tuple(position for position, leaf in enumerate(graph.params[:leaves]) if leaf in reached)
+
+
+def _rows_of(op: Op) -> Iterator[tuple[Value, Hashable]]:
+    """Yields an operation's arrays, each with a key that is equal for those whose rows correspond."""
+    values = [*op.operands, *op.results, *(each for region in op.regions for each in (*region.params, *region.results))]
+    if op.primitive and (rule := rule_for(op)):
+        pairs = zip(values, rule.ports, strict=True)
+        yield from ((value, (value.shape[0], port.dims[0])) for value, port in pairs if value.rank and port.dims[0])
+    else:
+        yield from ((value, value.shape) for value in values)
 
 
 def on_stages(op: Op, schedule: Schedule, lifter: Lifter) -> list[Op]:

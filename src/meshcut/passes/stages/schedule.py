@@ -69,8 +69,12 @@ class Schedule:
 
     @property
     def saved_row(self) -> np.ndarray:
-        """For each tick, and each layer of a slot, the row of its activations among those that the stage saves."""
-        return self._done[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
+        """For each tick, and each layer of a slot, the row of its activations among those that the stage saves.
+
+        Idle slots all use one spare row at the end.
+        """
+        rows = self._done[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
+        return np.where(self.is_busy[:, None], rows, np.int32(self.busy_ticks * self.depth))
 
     @property
     def is_busy(self) -> np.ndarray:

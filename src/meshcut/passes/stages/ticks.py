@@ -219,8 +219,8 @@ class PipelineWriter:
         tile = self.body.operand(site, len(site.operands) - 1) if is_result else self.body.tiles[value]
         if tiling:
             if self.shared.packs(tile):
-                rows = self.schedule.busy_ticks * self.schedule.depth
-                saved = self._fill_rows(rows, [self._saved_row, self.is_real, tile], None, site.op.source)
+                rows, always = self.schedule.busy_ticks * self.schedule.depth + 1, constant(np.True_)
+                saved = self._fill_rows(rows, [self._saved_row, always, tile], None, site.op.source)
             else:
                 saved = self.ticks.output(self.layers.output(tile))
             if is_result:
@@ -260,7 +260,8 @@ class PipelineWriter:
 
         def join(busy: jax.Array) -> jax.Array:
             if is_packed:
-                busy = lax.reshape(busy, (schedule.stages, schedule.busy_ticks, schedule.depth, *busy.shape[2:]))
+                slots = schedule.stages, schedule.busy_ticks, schedule.depth
+                busy = lax.reshape(lax.slice_in_dim(busy, 0, -1, axis=1), (*slots, *busy.shape[2:]))
             return tiling.shifted(1).join(jnp.swapaxes(schedule.by_layer(schedule.by_row(busy)), 0, 1), size)
 
         self.shared.wholes[value] = self._call(join, [saved if is_packed else self._busy_slots(saved)], self.after)

@@ -146,7 +146,7 @@ def update_row(op: Op) -> Rule:
         [[stage, None, *dims]],
         linear=[[0, 3]] if reduce_op is ReduceOp.SUM else [],
         lower=lower,
-        touched={0: 1 / rows, 4: 1 / rows},
+        touched={0: 1 / rows if reduce_op else 0, 4: 1 / rows},
         is_in_place=True,
     )
 

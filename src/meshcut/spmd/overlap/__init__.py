@@ -25,14 +25,14 @@ MEMORY_FRACTION = 0.2
 """The most memory that overlap may add. It is enough for the weights of a layer or two."""
 
 
-def overlap(program: Program, target: Target) -> None:
+def overlap(program: Program, target: Target, is_frugal: bool = False) -> None:
     """Rewrites a program whose reshards are not yet in buckets."""
     estimates = Estimates(Costs(program, target), MEMORY_FRACTION * peak_bytes(program.main))
     _overlap(program.main, estimates)
     if not target.accelerator:  # There all stages keep in step, and so wait for all of each other's work.
         mark_idle_loops(program)
         for loop in [each for each in program.main.walk() if isinstance(each, ScanLoop)]:
-            split_slots(loop, estimates)
+            split_slots(loop, estimates, is_frugal)
 
 
 def _overlap(body: Body, estimates: Estimates) -> None:

@@ -27,6 +27,7 @@ from meshcut.spmd.program import (
     Constant,
     Instruction,
     OptimizationBarrier,
+    Program,
     Reshard,
     ScanLoop,
     communicates,
@@ -47,8 +48,17 @@ class Part(enum.IntEnum):
     LATE = enum.auto()
 
 
-def split_slots(ticks: ScanLoop, estimates: Estimates) -> None:
-    """Cuts up the slot of a loop over ticks in the way that saves most time, if any way does and fits in memory."""
+def early_bytes(program: Program) -> int:
+    """Returns the most that the early part of any slot hands on. A frugal program does without that."""
+    loops = (each for each in program.main.walk() if isinstance(each, ScanLoop) and each.fills_bubbles and each.handed)
+    return max((block_bytes(each.results[-each.handed :]) for each in loops), default=0)
+
+
+def split_slots(ticks: ScanLoop, estimates: Estimates, is_frugal: bool) -> None:
+    """Cuts up the slot of a loop over ticks in the way that saves most time, if any way does and fits in memory.
+
+    If `is_frugal` is set, no work goes early. The late part has most of the gain, for about half of the memory.
+    """
     (tick,), handovers = ticks.bodies, handovers_of(ticks)
     loops = [each for each in tick.instructions if isinstance(each, ScanLoop) and each.only_if]
     if not handovers or len(loops) != 1:
@@ -66,7 +76,8 @@ def split_slots(ticks: ScanLoop, estimates: Estimates) -> None:
         copying_s = PASSES_OVER_HANDED * handed_bytes / estimates.costs.target.memory_bytes_per_s
         return (1 - busy) * moved_s - busy * copying_s if handed_bytes <= estimates.room_bytes else 0
 
-    cuts = filter(None, map(slot.cut, ({Part.EARLY, Part.LATE}, {Part.LATE}, {Part.EARLY})))
+    ways = [{Part.LATE}] if is_frugal else [{Part.LATE}, {Part.EARLY}, {Part.EARLY, Part.LATE}]
+    cuts = filter(None, map(slot.cut, ways))
     if (best := max(cuts, key=gain_s, default=None)) and gain_s(best) > 0:
         early, urgent, late = ([best[part]] if part in best else [] for part in Part)
         first, last = ([each for each in side if each not in (*receiving, *sending)] for side in (before, after))

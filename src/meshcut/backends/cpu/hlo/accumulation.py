@@ -8,9 +8,11 @@ A pipeline adds each microbatch's weight gradients to its totals in this way (`u
 With small microbatches, writing the product and reading it again would take about as long as computing it.
 """
 
+from __future__ import annotations
+
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
@@ -24,19 +26,16 @@ class RowTotal(NamedTuple):
 
     chain: list[ir.Operation]
     """Those from the result to the updated stack. Each is the only user of the one before."""
-    old: ir.Operation
-    is_wanted: ir.Value
+    stack: ir.Value[Any]
+    old: ir.Value[Any]
+    is_wanted: ir.Value[Any]
 
-    @property
-    def stack(self) -> ir.Value:
-        return self.old.operands[0]
-
-    def start(self) -> ir.Value:
+    def start(self) -> ir.Value[Any]:
         """Inserts code for the row's first element. That is -1 if the update is not wanted, and the kernel skips it."""
-        return stablehlo.select(self.is_wanted, views.view_of(self.old.result, slices=True).start, mlir.index(-1))
+        return stablehlo.select(self.is_wanted, views.view_of(self.old, slices=True).start, mlir.index(-1))
 
 
-def row_total(dot: ir.Operation, result: ir.Value) -> RowTotal | None:
+def row_total(dot: ir.Operation, result: ir.Value[Any]) -> RowTotal | None:
     """Matches the users of a dot's result. If they match, the code that picks the row is moved ahead of the dot."""
     chain = []
     while reshape := mlir.only_user(result, "stablehlo.reshape"):
@@ -54,12 +53,13 @@ def row_total(dot: ir.Operation, result: ir.Value) -> RowTotal | None:
     if not old or list(add.operands) != [unchanged, term] or _known(old.operands) != _known([stack, *corner]):
         return None
     fits = row == select.result and stack.owner == dot.block and not mlir.shape(is_wanted) and _is_contiguous(old)
-    if fits and isinstance(mlir.element(stack), ir.F32Type | ir.F64Type):
-        return RowTotal(chain, old, is_wanted) if all(_hoist(each, dot) for each in (is_wanted, *corner)) else None
+    is_wide = isinstance(mlir.element(stack), ir.F32Type | ir.F64Type)
+    if fits and is_wide and all(_hoist(each, dot) for each in (is_wanted, *corner)):
+        return RowTotal(chain, stack, unchanged, is_wanted)
     return None
 
 
-def _known(values: Iterable[ir.Value]) -> list[ir.Value | int]:
+def _known(values: Iterable[ir.Value[Any]]) -> list[ir.Value[Any] | int]:
     """Replaces constants by their numbers, since each use may have a constant of its own."""
     return [value if (number := mlir.constant(value)) is None else number for value in values]
 
@@ -69,7 +69,7 @@ def _is_contiguous(read: ir.Operation) -> bool:
     return all(whole[dim] == part[dim] or math.prod(part[:dim]) == 1 for dim in range(len(part)))
 
 
-def _hoist(value: ir.Value, before: ir.Operation) -> bool:
+def _hoist(value: ir.Value[Any], before: ir.Operation) -> bool:
     """Moves the slices and reshapes that lead to a value ahead of an operation. Returns whether that is enough."""
     if isinstance(value.owner, ir.Block):
         return True
