@@ -5,12 +5,20 @@ from collections.abc import Callable
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
-from meshcut.passes import FuseAttention
+from meshcut.passes import FuseAttention, RouteExperts
 from meshcut.passes.attention import count_plain_attentions
 from meshcut.rules.attention.operation import attention_p
 
 
 def rerolled_and_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
+    """Returns the variant after `reroll`, with its attention fused and its experts routed where they can be."""
+    if not any(op.name == "ragged_dot_general" for op in variant.graph.walk()):
+        return _with_attention_fused(variant, reroll)
+    # Rerolling could cut a layer between its sort and its matmuls, so it comes after routing.
+    return _with_attention_fused(variant.attempt(RouteExperts()) or variant, reroll)
+
+
+def _with_attention_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:
     """Returns the variant after `reroll`, with as much of its attention fused as can be.
 
     Rerolling first leaves only one layer to prove. But it may cut an attention in two, and then fusing goes first.
