@@ -44,6 +44,13 @@ def refusal_of_call(title: str, bundle: Bundle, function: PlannedFunction) -> Do
     explanation = Explanation(function.problem, bundle.target, function.strategies, bundle.cap_bytes)
     lines = _describe(f"Beside the state, {title}", explanation, bundle, bundle.cap_bytes, function)
     lines += captured_warnings({title: function})
+    *others, own = bundle.functions.values()
+    if own.peak_bytes <= max(each.peak_bytes for each in others):
+        lines[1:] = [
+            "Its arrays would fit. But its constants and message buffers stay, and the step leaves no room for them."
+        ]
+        lines.append("The run goes on. To make room, open it with a larger `memory`, which keeps the step's plan.")
+        return DoesNotFit("\n".join(lines))
     lines.append("The run goes on. Call it on smaller arguments, or open the run with more devices or memory.")
     return DoesNotFit("\n".join(lines))
 

@@ -31,6 +31,8 @@ BUCKET_CLIENT_BYTES = 32 << 20
 
 Build = Callable[[dict[str, int]], Job]
 """Builds the job for a mesh."""
+Adapt = Callable[[compiler.Compiled, int, int | None], compiler.Compiled]
+"""Returns what is to run in place of the plan of a range of steps."""
 
 
 def uses_bucket(run_dir: str | Path, weights: InitialWeights | None, parent: ParentCommit | None) -> bool:
@@ -116,7 +118,14 @@ def with_plans(run: Run, plans: OtherPlans, recorded: Run | None) -> Run:
     return replace(run, schedule=schedule, course=course)
 
 
-def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Recipe, script: Script) -> OtherPlans:
+def certify_scheduled(
+    job: Job,
+    build: Build,
+    own: compiler.Compiled,
+    recipe: Recipe,
+    script: Script,
+    adapt: Adapt = lambda compiled, *_: compiled,
+) -> OtherPlans:
     """Compiles every plan that the run is certain to need. It raises if any of them does not fit."""
     ends = dict(zip((0, *job.shape_changes), (*job.shape_changes, None), strict=True))
 
@@ -135,7 +144,7 @@ def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Re
             compiled = _compile_on_other_mesh(
                 build, recipe, replace(shrinkable[shapes].order, mesh=mesh, recorded=recorded)
             )
-        bundle, is_own = recipe.runnable(compiled), compiled is own and not after
+        bundle, is_own = recipe.runnable(adapt(compiled, after, until)), compiled is own and not after
         plan = describe_plan(bundle, after, until, None if is_own else compiled.plan_file)
         scheduled.append(Certified(None, plan, b"" if is_own else msgspec.msgpack.encode(bundle)))
     if script.resizes:  # The job's globals must be those of the run's own mesh again.
