@@ -70,9 +70,8 @@ def import_job(
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
     _require_same_leaves(state, step.result)
     inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    functions["step"] = to_graph(
-        step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves), saved=saved
-    )
+    traced = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves), saved=saved)
+    functions["step"] = replace(traced, owns_state=True)
 
     evaluations = []
     for name, (function, batch) in ({} if saved else _evaluations(job)).items():
