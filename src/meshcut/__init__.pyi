@@ -5,6 +5,8 @@ from . import data as data
 from .api.checking.check import check as check
 from .api.checking.result import CheckResult as CheckResult
 from .api.exporting import export as export
+from .api.inspecting import evaluate as evaluate
+from .api.inspecting import replay as replay
 from .api.jitting.jit import jit as jit
 from .api.jitting.nnx import nnx_jit as nnx_jit
 from .api.opening.run import Run as Run
@@ -13,6 +15,7 @@ from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize
 from .api.training import train as train
+from .checkpoint import Etcd as Etcd
 from .combining import Max as Max
 from .combining import Mean as Mean
 from .combining import Min as Min

@@ -97,8 +97,8 @@ def pixels_of(image: Mapping[str, Any]) -> np.ndarray:
     return np.frombuffer(zlib.decompress(base64.b64decode(image["pixels"])), np.uint8).reshape(image["shape"])
 
 
-def with_lines(metrics: Mapping[str, Any], decode: Decode | None) -> dict[str, Any]:
-    """Returns an event's metrics with the `lines` that each text stands for. A failure of `decode` becomes its line."""
+def texts_of(metrics: Mapping[str, Any], decode: Decode | None) -> dict[str, list[str]]:
+    """Returns the lines that each text among an event's metrics stands for. A failure of `decode` becomes its line."""
 
     def line(ids: list[int]) -> str:
         try:
@@ -107,4 +107,4 @@ def with_lines(metrics: Mapping[str, Any], decode: Decode | None) -> dict[str, A
             return f"The job's decode raised {error!r}"
 
     texts = {name: value["text"] for name, value in metrics.items() if isinstance(value, dict) and "text" in value}
-    return {**metrics, **{name: {"text": {**it, "lines": list(map(line, it["ids"]))}} for name, it in texts.items()}}
+    return {name: list(map(line, text["ids"])) for name, text in texts.items()}

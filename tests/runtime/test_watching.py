@@ -45,7 +45,7 @@ def test_media_reach_tensorboard_and_weights_and_biases(tmp_path, monkeypatch):
         monkeypatch.setenv(f"WANDB_{name}", value)
     flags = "--tensorboard", tmp_path / "curves", "--wandb", "trial", "--eval-every", 3
     with train(tmp_path / "run", *flags, steps=3, mesh="data=2", job=JOB) as run:
-        assert run.result()["metrics"]["said"]["text"]["lines"] == ["cdefg", "hijkl"]
+        assert run.result()["metrics"]["said"]["text"]["ids"] == [list(b"cdefg"), list(b"hijkl")]
         assert "without Weights" not in run.errors
     charts = tensorboard_values(tmp_path / "curves")
     assert_has_media(charts, "train", step=1, batch=0)
@@ -55,6 +55,7 @@ def test_media_reach_tensorboard_and_weights_and_biases(tmp_path, monkeypatch):
     (stored,) = (path.read_bytes() for path in folder.glob("*.wandb"))
     assert all(tag in stored for tag in (b"train/loss", b"train/spread", b"histogram"))
     assert list(folder.rglob("*.png")) and any("cdefg" in path.read_text() for path in folder.rglob("*.html"))
+    assert "agree with the record" in meshcut("replay", JOB, "--run-dir", tmp_path / "run")
 
 
 def test_a_run_that_is_going_shows_its_usage_and_gives_a_profile(bucket, hurry, tmp_path):
@@ -106,7 +107,7 @@ def test_media_are_kept_small_and_refuse_what_they_cannot_show():
     for function, argument in (api.Image, np.zeros((8, 3, 9, 9))), (api.Text, "words"), (api.Histogram, np.zeros(0)):
         with pytest.raises(api.BadInput):
             function(argument)
-    (line,) = media.with_lines({"said": {"text": {"ids": [[300]]}}}, bytes)["said"]["text"]["lines"]
+    (line,) = media.texts_of({"said": {"text": {"ids": [[300]]}}}, bytes)["said"]
     assert "decode raised ValueError" in line
 
 

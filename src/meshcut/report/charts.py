@@ -4,7 +4,7 @@ import abc
 import queue
 import threading
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -69,7 +69,7 @@ class Charts(abc.ABC):
             return  # A step that is replayed has the same metrics again.
         self._written[kind] = event["step"]
         group, numbers = ("train", run.metrics) if kind == "step" else ("eval", run.evaluation)
-        values = {f"{group}/{name}": value for name, value in {**numbers, **_media(event["metrics"])}.items()}
+        values = {f"{group}/{name}": value for name, value in {**numbers, **_media(event)}.items()}
         self._add(event, values | self._run_figures(event["time"]))
 
     def close(self) -> None:
@@ -100,15 +100,14 @@ class Charts(abc.ABC):
             self._waiting.put(Point(event["step"], event["time"], values))
 
 
-def _media(metrics: dict[str, Any]) -> dict[str, Value]:
-    found: dict[str, Value] = {}
-    for name, value in metrics.items():
+def _media(event: Event) -> dict[str, Value]:
+    texts = event.get("texts", {}).items()
+    found: dict[str, Value] = {name: "\n\n".join(lines).encode(errors="replace").decode() for name, lines in texts}
+    for name, value in event["metrics"].items():
         match value:
             case {"histogram": bins} if any(bins["counts"]):
                 edges = np.linspace(bins["min"], bins["max"], len(bins["counts"]) + 1).tolist()
                 found[name] = Bins(bins["counts"], edges, bins["sum"], bins["sum_squares"])
             case {"image": image}:
                 found[name] = pixels_of(image)
-            case {"text": {"lines": lines}}:
-                found[name] = "\n\n".join(lines).encode(errors="replace").decode()
     return found

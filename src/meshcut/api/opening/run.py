@@ -16,6 +16,7 @@ import numpy as np
 from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree
 from meshcut.api.opening.jax_dialect import JaxDialect
+from meshcut.api.opening.job_files import as_this_process_sees_it
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput, MeshcutError
@@ -59,13 +60,15 @@ def open(
     `observers` are called on another thread. By default, only failures and waits are printed.
     """
     refuse_url(tensorboard or "")
+    if "trace" in options:
+        raise BadInput("`open` takes no trace. Use `meshcut.train` for one of the step.")
     if "steps" in options:
         raise BadInput("`open` takes no number of steps. Loop until run.steps_done has reached it.")
     figures = RunMetrics(last_step=0)
     with contextlib.ExitStack() as stack:
         monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
-        training = request.training(monitor.say)
+        training = as_this_process_sees_it(request.training(monitor.say))
         driven = DrivenRun(training, cluster, [monitor, *([Notices(figures)] if observers is None else observers)])
         return Run(driven, training, cluster or runtime.Cluster(), stack.pop_all())
 
@@ -89,7 +92,7 @@ class Run:
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program, self._programs, self._calls_since_step = "", 0, 0
+        self._program, self._calls_since_step = "", 0
         self._has_loaders = bool(training.job_file) or not cluster.secret_file
         """Whether every machine can make the job's own batches."""
         atexit.register(self._close_after)
@@ -117,12 +120,13 @@ class Run:
     def step(self, batch: Any = _OWN_BATCH) -> Any:
         """Takes one step, on this batch or else on the job's own, and returns its metrics."""
         with self._using():
-            step, self._calls_since_step = self.steps_done, 0
+            step = self.steps_done
             if batch is _OWN_BATCH and self._has_loaders:
                 request = caller.Step(None)
             else:
                 arrays = self._arrays_of(batch, step)
                 request = caller.Step(arrays, sum(array.nbytes for array in arrays))
+            self._calls_since_step = 0
             return as_pytree(self._metric_shapes, self._ask(request).arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -137,8 +141,8 @@ class Run:
             arguments = self._dialect.arguments(args, kwargs, self._calls_since_step)
             found = self._functions.find(function, arguments, self.steps_done)
             if found.name not in self._bundle.functions:
-                bundle, self._programs = self._functions.bundle.with_latest(), self._programs + 1
-                self._program, self._bundle = self._driven.load(bundle, f"calls{self._programs}"), bundle
+                bundle = self._functions.bundle.with_latest()
+                self._program, self._bundle = self._driven.load(bundle), bundle
             leaves = self._bundle.functions[found.name].inputs[len(self._bundle.state) :]
             arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
             self._calls_since_step += 1

@@ -8,7 +8,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.backends.cpu import attention
+from meshcut.backends.cpu import attention, sorting
 from meshcut.backends.cpu.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.cpu.hlo.ordering import placeholder
 from meshcut.ir.settings import LONG_DIMENSION
@@ -84,9 +84,17 @@ def materialize(block: jax.Array) -> jax.Array:
     return jax.ffi.ffi_call("meshcut_store", result, input_output_aliases={0: 0})(block)
 
 
+def unfilled(array: jax.ShapeDtypeStruct, after: jax.Array) -> jax.Array:
+    """Returns a block that holds anything. It is made after another array, so XLA cannot move it out of a loop."""
+    token = placeholder()
+    return jax.ffi.ffi_call("meshcut_fence", [token, array])(after, token)[1]
+
+
 KERNELS: dict[str, Callable[..., Any]] = {
     **attention.KERNELS,
+    "unfilled": unfilled,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
+    "sort": sorting.sort,
     "threefry2x32": threefry2x32,
 }

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import asdict, replace
 
 from meshcut.backends.executable import Bundle
-from meshcut.media import Decode, with_lines
+from meshcut.media import Decode, texts_of
 from meshcut.runtime.launch.result import StepTimes, TrainResult
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.plans import BOUNDS, worst
@@ -94,8 +94,8 @@ class Reporter:
         )
 
     def _count(self, event: Event) -> None:
-        if event["event"] in ("step", "eval"):
-            event["metrics"] = with_lines(event["metrics"], self.decode)
+        if event["event"] in ("step", "eval") and (texts := texts_of(event["metrics"], self.decode)):
+            event["texts"] = texts  # Only this process has the job's `decode`, so events.jsonl lacks them.
         if event["event"] == "step":
             self._step_times.add(event["time"])
             self._metrics = event["metrics"]

@@ -18,6 +18,7 @@ from meshcut.checkpoint import storage_of
 from meshcut.errors import MeshcutError
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol.messages import Status
+from meshcut.runtime.services.children import Children
 from meshcut.runtime.services.event_loop import FEW_MACHINES
 from meshcut.runtime.telemetry import profiles
 from meshcut.runtime.telemetry.timeline import Outline, TracedAt, TraceSteps, affordable_steps, timeline_of
@@ -39,25 +40,30 @@ MOST_STEPS = 8
 class AgentWatch:
     """An agent's end."""
 
-    def __init__(self, slots: int) -> None:
-        self.workers: set[int] = set()
-        """Those of the agent's children that are workers."""
-        self.outline: Outline | None = None
-        self._slots = slots
+    def __init__(self, children: Children, slots: int) -> None:
+        self._children, self._slots = children, slots
+        self._outline: Outline | None = None
 
     def follow(self, bundle: Bundle) -> None:
         """Takes the program that the agent has fetched."""
-        self.outline = Outline.of(bundle)
+        self._outline = Outline.of(bundle)
 
-    async def keep_reporting(self, pids: Mapping[int, int], coordinators: Mapping[int, rpc.RedundantChannel]) -> None:
+    def trace(self, request: TraceSteps, leader: rpc.RedundantChannel) -> None:
+        """Passes the leader's request on to the workers."""
+        if request.wants_outline and self._outline:
+            leader.send(self._outline)
+        for channel in self._children.workers().values():
+            channel.send(request)
+
+    async def keep_reporting(self, coordinators: Mapping[int, rpc.RedundantChannel]) -> None:
         """Tells each coordinator this machine's usage, and then each change. A large mesh does so less often."""
         told: dict[rpc.RedundantChannel, Usage] = {}
         while True:
-            machines = self.outline.bundle.mesh.size / self._slots if self.outline else 0
+            machines = self._outline.bundle.mesh.size / self._slots if self._outline else 0
             await asyncio.sleep(USAGE_EVERY_S * max(machines / FEW_MACHINES, 0.5))
-            if self.outline:
-                held_bytes = max((_held_bytes(pids[child]) for child in self.workers & pids.keys()), default=0)
-                usage = replace(Usage.of(self.outline.bundle), memory_bytes=held_bytes or None)
+            if self._outline:
+                held_bytes = max(map(_held_bytes, self._children.workers()), default=0)
+                usage = replace(Usage.of(self._outline.bundle), memory_bytes=held_bytes or None)
                 told = {group: told.get(group, Usage()) for group in coordinators.values()}
                 for group in [group for group in told if _is_news(told[group], usage)]:
                     group.send(MachineUsage(usage))
