@@ -37,6 +37,8 @@ from meshcut.runtime.protocol.policy import Policy
 
 MOST_WASTED = 5
 """A job ends once this many allocations in a row have committed nothing."""
+PLANNING_PATIENCE_S = 600.0
+"""A run that should have shrunk has this long to find a plan. Then its job goes back to the queue."""
 RETRY_S = 2.0
 
 T = TypeVar("T")
@@ -100,6 +102,14 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         """Returns how far an open audit has come, or None if there is none."""
         audit = self.open_log().audit
         return audit.checked if audit and audit.is_open else None
+
+    def goes_on_with(self, nodes: int, workers: int, waited_s: float) -> bool:
+        """Returns whether the run has taken a mesh that fits what is left of its allocation, or may yet."""
+        run = self.open_log().run
+        policy = Policy.of(run)
+        if not (run and policy.min_workers and policy.min_workers <= workers and nodes >= self.copies()):
+            return False
+        return run.saved_schema.mesh.size <= workers or waited_s < policy.shrink_after_s + PLANNING_PATIENCE_S
 
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""

@@ -107,6 +107,9 @@ class _Script:
         self._allocation = Allocation(run, job, restarts_of(job), nodes, bool(run.etcd) and not args.keep_nodelist)
         self._coordinators: list[_JobStep] = []
         self._steps: list[_JobStep] = []
+        self._may_shrink = any(argument.startswith("--min-workers") for argument in args.train)
+        self._shrinking: dict[int, tuple[float, float, bool]] = {}
+        """For each number of nodes, since when only so many are left, and the log's last answer with its time."""
 
     def run(self) -> int:
         """Runs the allocation to its end, and returns the batch script's exit code."""
@@ -209,7 +212,7 @@ class _Script:
             losses = sum(not report.has_ended_well for report in gone.values())
             if any(step in gone for step in self._coordinators):
                 losses = len(gone)  # The other coordinator may be frozen, with nobody left to work for it.
-            if is_over or losses > self._args.spares:
+            if is_over or (losses > self._args.spares and not self._goes_on_with(len(self._steps) - losses)):
                 deadline = min(deadline, time.monotonic() + SETTLE_S)
         led = [report for step, report in gone.items() if step in self._coordinators]
         finished = next((report for report in led if report.result), None)
@@ -220,6 +223,18 @@ class _Script:
         if led and led[-1].is_diagnosis and has_ended_the_run:
             return led[-1]
         raise _Unfinished(", ".join(f"{step.node} {report}" for step, report in gone.items()))
+
+    def _goes_on_with(self, nodes: int) -> bool:
+        """Returns whether the run has shrunk to fit this many nodes, or may yet. The log is asked once in a while."""
+        if not self._may_shrink:
+            return False
+        now = time.monotonic()
+        since, asked_at, answer = self._shrinking.get(nodes, (now, -math.inf, False))
+        if now - asked_at >= SETTLE_S:
+            with contextlib.suppress(checkpoint.LogUnavailable):
+                answer = self._allocation.run.goes_on_with(nodes, nodes * int(self._args.workers), now - since)
+            self._shrinking[nodes] = since, now, answer
+        return answer
 
     def _dismiss(self) -> None:
         for step in self._steps:
