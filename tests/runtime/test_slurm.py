@@ -14,6 +14,7 @@ from meshcut.deploy.slurm.commands import ask_slurm, job_name, job_state, queued
 from meshcut.deploy.slurm.job import SETTLE_S
 from meshcut.runtime import read_events
 from tests.checkpoint.support import meshcut, meshcut_json
+from tests.deploy.support import assert_no_credentials
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.runtime.test_audited_resume import JOB as AUDITED_JOB
 from tests.support.needs import needs_slurm
@@ -101,6 +102,16 @@ def test_what_cannot_run_is_refused_before_it_queues(slurm, tmp_path):
     script = refusal("--dry-run", "--failure-domain", "$(cat /etc/rack)", exit_code=0)
     assert "'--failure-domain=$(cat /etc/rack)'" in script and "export MESHCUT_REHEARSAL=1" in script
     assert not (tmp_path / "run").exists() and slurm.run("squeue", "--noheader", "--states=all") == ""
+
+
+def test_a_run_in_a_bucket_keeps_its_script_in_the_working_directory(slurm, bucket, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    slurm.environment["AWS_ENDPOINT_URL"] = os.environ["AWS_ENDPOINT_URL"]
+    run = Submitted(slurm, bucket, *MESH, "--spares", 0, steps=5)
+    run.run_dir = tmp_path / job_name(bucket)
+    assert run.result()["committed_step"] == open_log(bucket).latest.step == 5
+    assert {path.name for path in tmp_path.glob("*/*")} == {"job.sbatch", "secret", "slurm.log"}
+    assert_no_credentials(run.output, (run.run_dir / "job.sbatch").read_text(), bucket=bucket)
 
 
 @pytest.mark.needs("other users")
