@@ -13,7 +13,7 @@ from meshcut import checkpoint, rpc
 from meshcut.job import named_leaves
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime import job as job_file
-from tests.runtime.commands import Command, eventually, train
+from tests.runtime.commands import JOB, Command, eventually, train
 
 STEPS = 3000
 
@@ -25,8 +25,20 @@ class Machines(contextlib.ExitStack):
         rpc.Secret.generate().write(root / "secret")
         address = f"127.0.0.1:{free_ports(1)}"
         self._common = "--coordinators", address, "--secret-file", root / "secret", "--engine", engine
-        self.job_flags = "--set", f"hurry={self.hurry}", "--engine", engine
-        self._flags = *self._common, *self.job_flags, "--listen", address, "--workers", 0, "--commit-every", 5, *flags
+        self.job_flags = "--set", f"hurry={self.hurry}", "--engine", engine, "--eval-every", 3
+        self._flags = (
+            *self._common,
+            *self.job_flags,
+            "--listen",
+            address,
+            "--workers",
+            0,
+            "--commit-every",
+            5,
+            "--keep",
+            0,
+            *flags,
+        )
 
     def train(self, *flags, steps: int = STEPS) -> Command:
         self.run = self.enter_context(train(self.root / "run", *self._flags, *flags, mesh=self.mesh, steps=steps))
@@ -37,15 +49,15 @@ class Machines(contextlib.ExitStack):
             flags = *self._common, "--workers", 1, "--machine", f"host{host}"
             self.agents[host] = self.enter_context(Command("agent", *flags, run_dir=self.root / "run"))
 
-    def await_commit_on(self, is_wanted) -> None:
-        """Waits for a commit on a mesh of a size that is wanted."""
+    def await_commit_on(self, workers: int) -> None:
+        """Waits for a commit on a mesh of this size."""
 
         def has_one() -> bool:
             assert self.run.process.poll() is None, self.run.errors
             resized, commits = self.run.events("resized"), self.run.events("commit")
             return (
                 resized
-                and is_wanted(math.prod(resized[-1]["mesh"].values()))
+                and math.prod(resized[-1]["mesh"].values()) == workers
                 and commits[-1]["step"] > resized[-1]["step"]
             )
 
@@ -79,7 +91,7 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
         run.await_event("commit", run.await_event("step", began_at)["time"])
         for left, host in ((2, 0), (1, 2)):
             machines.agents[host].kill_all()
-            machines.await_commit_on(lambda size, left=left: size <= left)
+            machines.await_commit_on(left)
         run.kill_all()
 
         began_at = time.time()
@@ -88,10 +100,11 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
         assert "--min-workers 1 --shrink-after 1" in run.errors
         eventually(lambda: "With 2 workers (data=2,model=1): a predicted" in run.errors)
         machines.start(0, 2)
-        machines.await_commit_on(lambda size: size == 3)
+        machines.await_commit_on(3)
         result = machines.stop()
 
         commits = [event["step"] for event in run.events("commit")]
+        last_shrunk_step = run.events("resized")[-1]["step"]
         assert commits == sorted(commits) and {event["step"] for event in run.events("resized")} <= set(commits)
         assert result["measured_process_bytes"] <= result["process_bytes"]
 
@@ -100,3 +113,5 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
     flags = *machines.job_flags, "--meshes-from", tmp_path / "run"
     with train(tmp_path / "again", *flags, mesh=machines.mesh, steps=steps) as again:
         assert again.result()["state_digest"] == result["state_digest"]
+    with Command("replay", JOB, "--step", last_shrunk_step, "--json", run_dir=tmp_path / "run") as replay:
+        replay.result()

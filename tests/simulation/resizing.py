@@ -39,6 +39,8 @@ class ResizingSetup(Setup):
     shape_changes: tuple[int, ...] = ()
     rows: int = WORDS
     """A step is predicted to take as long as its worker with the most of these."""
+    peer_s: float = 0.0
+    """What each worker is predicted to add to that."""
     planning_s: float = 2.0
     """How long a coordinator needs for the smaller plans."""
 
@@ -153,7 +155,10 @@ class ResizingWorld(World):
         self.plans: dict[str, Plan] = {}
         for after, until in zip((0, *setup.shape_changes), (*setup.shape_changes, None), strict=True):
             for size in range(setup.ranks, (setup.min_workers or setup.ranks) - 1, -1):
-                plan = Plan({"data": size}, tuple(range(size)), after, until, ceil_div(setup.rows, size))
+                rows = ceil_div(setup.rows, size)
+                plan = Plan(
+                    {"data": size}, tuple(range(size)), after, until, rows + setup.peer_s * size, rows / setup.rows
+                )
                 if after or size < setup.ranks:
                     stored = StoredPlan(after, plan.mesh, "program", f"plan{size}", b"{}")
                     plan = msgspec.structs.replace(plan, stored=stored, schema=_schema(size))

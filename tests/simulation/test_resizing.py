@@ -82,6 +82,14 @@ def test_it_takes_the_smallest_mesh_that_is_as_fast_and_the_others_become_spares
         assert is_committing(world) and world.sizes == [6]
 
 
+def test_it_gives_up_no_machine_because_the_links_are_said_to_be_slow():
+    with ResizingWorld(replace(FOUR, peer_s=1000)) as world:
+        world.run(10)
+        strike(world, faults.power_loss, 0, 1000)
+        world.run(20)
+        assert world.sizes == [3]
+
+
 def test_it_never_goes_below_the_minimum_and_says_so():
     with ResizingWorld(replace(FOUR, min_workers=3)) as world:
         world.run(10)

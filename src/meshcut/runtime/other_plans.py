@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from meshcut.backends.executable import Bundle
+from meshcut.backends.executable import Bundle, Leaf
 from meshcut.checkpoint import Schema
 from meshcut.checkpoint.course import Course, StoredPlan
 from meshcut.runtime.protocol.plans import BOUNDS, Plan, worst
@@ -15,15 +15,23 @@ from meshcut.sharding.smaller import smaller_meshes
 from meshcut.units import describe_bytes
 
 
+def _largest_leaf(bundle: Bundle) -> Leaf | None:
+    """Returns the leaf of the batch whose first dimension is taken for its rows."""
+    arrays = (each for each in bundle.batch if each.shape and each.shape[0])
+    return max(arrays, key=lambda each: math.prod(each.shape), default=None)
+
+
 def describe_plan(bundle: Bundle, after: int = 0, until: int | None = None, plan_file: bytes | None = None) -> Plan:
     """Returns what a coordinator must know of a bundle. Only the run's own plan comes without its `plan_file`."""
-    mesh = bundle.mesh
+    mesh, leaf = bundle.mesh, _largest_leaf(bundle)
+    padding = leaf.block_shape[0] * num_shards(leaf.sharding.dims[0]) / leaf.shape[0] if leaf else 1.0
     return Plan(
         mesh.sizes,
         tuple(bundle.target.placement(mesh)),
         after,
         until,
         bundle.predicted_step_s,
+        share=padding / mesh.size,
         bounds={name: getattr(bundle, name) for name in BOUNDS},
         batch={leaf.name: leaf.shape for leaf in bundle.batch},
         has_stages=bundle.has_stages,
@@ -96,9 +104,9 @@ class Shrinkable(msgspec.Struct, frozen=True):
 
     @staticmethod
     def of(bundle: Bundle, plan_file: bytes, after: int, until: int | None) -> "Shrinkable":
-        """Describes a plan. The rows are those of the batch's largest leaf."""
+        """Describes a plan for the run's own mesh."""
         order = PlanOrder(after, until, bundle.mesh.sizes, plan_file, bundle.predicted_step_s)
-        leaf = max((each for each in bundle.batch if each.shape), key=lambda each: math.prod(each.shape), default=None)
+        leaf = _largest_leaf(bundle)
         if leaf is None or not (split := leaf.sharding.dims[0]):
             return Shrinkable(order, None, 0)
         axis = max(split, key=lambda each: each.axis_size).axis
@@ -147,9 +155,8 @@ class OtherPlans(msgspec.Struct, frozen=True):
         return sorted(needed, key=lambda order: (order.after, order.workers != present, -order.workers))
 
 
-class PlanOrders(msgspec.Struct, frozen=True):
+class PlannerSetup(msgspec.Struct, frozen=True):
     """What the planner's process starts with."""
 
     program: bytes
     recipe: bytes
-    orders: list[PlanOrder]

@@ -1,6 +1,7 @@
 """Chooses the smaller meshes that are worth planning for, in case a run loses machines."""
 
 from collections.abc import Iterator, Sequence
+from functools import cache
 
 from meshcut.sharding.mesh import Mesh, ceil_div, divisors
 
@@ -10,7 +11,8 @@ ALWAYS_KEPT = 2
 """This many of the largest are planned in any case, since they are the likeliest to be needed, and to fit."""
 
 
-def smaller_meshes(mesh: Mesh, fewest: int, per_machine: int, batch_axis: str | None, rows: int) -> list[Mesh]:
+@cache
+def smaller_meshes(mesh: Mesh, fewest: int, per_machine: int, batch_axis: str | None, rows: int) -> Sequence[Mesh]:
     """Returns meshes of whole machines with at least `fewest` devices, the largest first.
 
     `rows` of the batch are split along `batch_axis`, which shrinks by choice. A step takes as long as its device with

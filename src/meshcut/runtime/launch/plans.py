@@ -3,7 +3,8 @@
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from io import BufferedIOBase
 from pathlib import Path
 
 import jax
@@ -19,10 +20,13 @@ from meshcut.checkpoint.course import Course, Resize, StoredPlan
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
-from meshcut.runtime.config import ParentCommit
+from meshcut.job.target_devices import on_host
+from meshcut.runtime.config import ParentCommit, Program
+from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
-from meshcut.runtime.other_plans import Certified, OtherPlans, PlanOrder, Shrinkable, describe_plan
+from meshcut.runtime.other_plans import Certified, OtherPlans, PlannerSetup, PlanOrder, Shrinkable, describe_plan
+from meshcut.runtime.services.plan_keeper import read_records, write_record
 from meshcut.sharding import Mesh
 from meshcut.storage import bucket_url, locate
 
@@ -147,11 +151,26 @@ def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Re
     return OtherPlans(tuple(scheduled), may_shrink, per_machine, msgspec.msgpack.encode(recipe))
 
 
-def certify_smaller(build: Build, recipe: Recipe, orders: Sequence[PlanOrder]) -> Iterator[Certified]:
+def serve_orders(coordinator: BufferedIOBase) -> None:
+    """Answers a coordinator's orders until it hangs up."""
+    for setup in read_records(coordinator, PlannerSetup):
+        program = msgspec.msgpack.decode(setup.program, type=Program)
+        for result in certify_smaller(program, setup.recipe, read_records(coordinator, PlanOrder)):
+            write_record(coordinator, result)
+
+
+def certify_smaller(program: Program, encoded_recipe: bytes, orders: Iterable[PlanOrder]) -> Iterator[Certified]:
     """Yields the result of each order. A mesh that is refused is one that the run will not shrink to."""
+    recipe = msgspec.msgpack.decode(encoded_recipe, type=Recipe)
+
+    def build(mesh: dict[str, int]) -> Job:
+        assert program.code
+        return build_from_file(replace(program.job, mesh=mesh), program.code)
+
     for order in orders:
         try:
-            bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
+            with on_host():
+                bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
         except MeshcutError as refusal:
             yield Certified(order, refusal=str(refusal))
         else:

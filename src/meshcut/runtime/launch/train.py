@@ -122,7 +122,7 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
-    from meshcut.runtime.launch.planner import answer_orders
+    from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
@@ -132,7 +132,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
-        for result in answer_orders(prepared.program, plans.recipe, orders):
+        for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
     return prepared.worst_bundle
 

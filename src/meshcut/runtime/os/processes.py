@@ -54,6 +54,13 @@ def wait_readable(fds: Sequence[int], timeout_s: float | None = None) -> list[in
     return [fd for fd, _ in poller.poll(None if timeout_s is None else 1000 * timeout_s)]
 
 
+def has_hung_up(fd: int, timeout_s: float) -> bool:
+    """Returns whether the other end of a socket is closed, or closes within this time."""
+    poller = select.poll()
+    poller.register(fd, select.POLLRDHUP)
+    return any(events & select.POLLRDHUP for _, events in poller.poll(1000 * timeout_s))
+
+
 def open_standard_streams() -> None:
     """Opens /dev/null in place of any standard stream that is closed, as some daemons and launchers leave them.
 

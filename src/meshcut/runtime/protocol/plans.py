@@ -30,6 +30,8 @@ class Plan(msgspec.Struct, frozen=True):
     until: int | None = None
     """It is for the steps after `after`, up to this one."""
     predicted_step_s: float = 0.0
+    share: float = 0.0
+    """The part of a step's work that falls to each worker, counting the padding of an uneven batch."""
     bounds: dict[str, int] = {}
     batch: dict[str, tuple[int, ...]] = {}
     """The shape of each leaf of its batches."""

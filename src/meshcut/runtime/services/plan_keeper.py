@@ -5,17 +5,22 @@ are kept in a file of the command's, where a coordinator that has been restarted
 """
 
 import asyncio
-import os
+import contextlib
+import socket
 import struct
-from collections.abc import Callable, Iterator
-from typing import BinaryIO
+from collections import Counter
+from collections.abc import Iterator
+from functools import partial
+from io import BufferedIOBase
+from typing import TypeVar
 
 import msgspec
 
 from meshcut.checkpoint.course import Course
 from meshcut.runtime.config import CoordinatorSetup
 from meshcut.runtime.os import processes
-from meshcut.runtime.other_plans import Certified, PlanOrder, PlanOrders
+from meshcut.runtime.other_plans import Certified, PlannerSetup, PlanOrder
+from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.services.event_loop import TICK_S, EventLoop
@@ -26,19 +31,52 @@ MOST_DEATHS = 3
 """A mesh gets no plan if the planner has died this often over it, as when it runs out of memory."""
 _LENGTH = struct.Struct("<Q")
 
+T = TypeVar("T")
 
-def write_record(file: BinaryIO, record: Certified) -> None:
-    """Appends a result to a pipe or a file. It may be larger than a channel's frame."""
+
+def write_record(file: BufferedIOBase, record: msgspec.Struct) -> None:
+    """Appends a record to a socket or a file. It may be larger than a channel's frame."""
     data = msgspec.msgpack.encode(record)
     file.writelines((_LENGTH.pack(len(data)), data))
     file.flush()
 
 
-def _read_records(file: BinaryIO) -> Iterator[Certified]:
-    """Yields the results that are whole. A writer that was killed may have left half of one."""
+def read_records(file: BufferedIOBase, kind: type[T]) -> Iterator[T]:
+    """Yields the records that are whole. A writer that was killed may have left half of one."""
     while len(head := file.read(_LENGTH.size)) == _LENGTH.size:
         if len(data := file.read(size := _LENGTH.unpack(head)[0])) == size:
-            yield msgspec.msgpack.decode(data, type=Certified)
+            yield msgspec.msgpack.decode(data, type=kind)
+
+
+class _Planner:
+    """One process that answers orders, one at a time."""
+
+    def __init__(self, setup: PlannerSetup) -> None:
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            self._process = processes.start_module(PLANNER, [theirs.fileno()], {"JAX_PLATFORMS": "cpu"})
+            self._stream = ours.makefile("rwb")
+        self._unsent: list[msgspec.Struct] = [setup]
+
+    def ask(self, order: PlanOrder) -> Certified | None:
+        """Waits for the result of an order. It returns None if the process has died."""
+        records, self._unsent = (*self._unsent, order), []
+        try:
+            for record in records:
+                write_record(self._stream, record)
+            return next(read_records(self._stream, Certified), None)
+        except ConnectionError:
+            return None
+
+    def close(self) -> None:
+        """Hangs up, which ends the process. No order may be under way."""
+        with contextlib.suppress(ConnectionError):
+            self._stream.close()
+        in_background(self._process.wait, "plans")
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.wait()
 
 
 class PlanKeeper:
@@ -47,11 +85,12 @@ class PlanKeeper:
     def __init__(self, setup: CoordinatorSetup, service: EventLoop) -> None:
         self._setup, self._plans, self._service = setup, setup.plans, service
         self._orders = setup.plans.orders(setup.policy.min_workers, setup.plans.course, setup.plans.step)
+        self._planner: _Planner | None = None
         self._results: list[Certified] = []
         if path := self._plans.results_path:
             with open(path, "r+b") as file:
                 ends = [0]
-                for result in _read_records(file):
+                for result in read_records(file, Certified):
                     self._results.append(result)
                     ends.append(file.tell())
                 file.truncate(ends[-1])
@@ -66,17 +105,32 @@ class PlanKeeper:
         self._orders = self._plans.orders(min_workers, course, step)
         self._offer()
 
-    async def keep_planning(self, is_due: Callable[[], bool]) -> None:
-        """Runs the planner whenever plans are missing and `is_due`."""
-        deaths = 0
+    async def keep_planning(self, coordinator: Coordinator) -> None:
+        """Runs the planner whenever plans are missing."""
+        deaths = Counter[tuple[int, int]]()
         self._offer()
         while True:
             await asyncio.sleep(TICK_S)
-            if (missing := self._missing) and is_due():
-                code = await self._run_planner(missing)
-                deaths = deaths + 1 if self._result_of(missing[0]) is None else 0
-                if deaths >= MOST_DEATHS:
-                    await self._add(Certified(missing[0], refusal=f"The planner {processes.describe_exit(code)}."))
+            if self._service.done.done() or not (self._missing and coordinator.may_plan_ahead):
+                continue
+            planner = self._planner = _Planner(PlannerSetup(self._setup.program, self._plans.recipe))
+            while order := self._most_urgent(coordinator.slots):
+                result = await asyncio.wrap_future(in_background(partial(planner.ask, order), "plans"))
+                deaths[order.after, order.workers] += result is None
+                if result or deaths[order.after, order.workers] >= MOST_DEATHS:
+                    await self._add(result or Certified(order, refusal="The process that plans it keeps dying."))
+                if result is None:
+                    break
+            planner.close()
+
+    def close(self) -> None:
+        """Ends the planner, so that it does not outlive the command even for a moment."""
+        if self._planner:
+            self._planner.kill()
+
+    def _most_urgent(self, slots: int) -> PlanOrder | None:
+        """Returns the next plan to make. One that the machines could fill now comes before a larger one."""
+        return min(self._missing, key=lambda order: (order.after, order.workers > slots), default=None)
 
     @property
     def _missing(self) -> list[PlanOrder]:
@@ -88,20 +142,6 @@ class PlanKeeper:
     def _offer(self) -> None:
         ready = (result.plan for order in self._orders if (result := self._result_of(order)) and result.plan)
         self._service.feed(s.SmallerPlans(tuple(ready), tuple((each.after, each.workers) for each in self._missing)))
-
-    async def _run_planner(self, orders: list[PlanOrder]) -> int:
-        request, (ours, theirs) = processes.MemoryFile("plan-orders"), os.pipe()
-        message = PlanOrders(self._setup.program, self._plans.recipe, orders)
-        await asyncio.to_thread(lambda: request.replace(msgspec.msgpack.encode(message)))
-        planner = processes.start_module(PLANNER, [request.fd, theirs], {"JAX_PLATFORMS": "cpu"})
-        request.close()
-        os.close(theirs)
-        with open(ours, "rb") as pipe:
-            results = _read_records(pipe)
-            for _ in orders:  # The job's code may have left a process that holds the pipe open.
-                if result := await asyncio.wrap_future(in_background(lambda: next(results, None), "plans")):
-                    await self._add(result)
-        return await asyncio.wrap_future(in_background(planner.wait, "plans"))
 
     async def _add(self, result: Certified) -> None:
         def keep() -> None:

@@ -7,7 +7,6 @@ import contextlib
 import gc
 import importlib
 import os
-import select
 import signal
 import socket
 import sys
@@ -102,7 +101,7 @@ class Server:
             os.set_inheritable(fd, False)
             importlib.import_module(_MODULES[role]).main(socket.socket(fileno=fd), self._setup)
         except BaseException:
-            if not _has_hung_up(fd):  # Otherwise it only tripped over what its agent took along.
+            if not processes.has_hung_up(fd, 0.1):  # Otherwise it only tripped over what its agent took along.
                 traceback.print_exc()
             os._exit(1)
         os._exit(0)
@@ -127,12 +126,6 @@ class Server:
         while self._pids and time.monotonic() < deadline:
             time.sleep(0.02)
             self._reap()
-
-
-def _has_hung_up(fd: int) -> bool:
-    poller = select.poll()
-    poller.register(fd, select.POLLRDHUP)
-    return any(events & select.POLLRDHUP for _, events in poller.poll(100))
 
 
 def main() -> None:

@@ -149,6 +149,11 @@ class Resizing:
             self._attendance.watch(now, self._config, sizes)
 
     @property
+    def slots(self) -> int:
+        """How many workers the machines could run now."""
+        return self._attendance.slots
+
+    @property
     def lacks_machines(self) -> bool:
         """Whether the run's own mesh has lacked machines for longer than they take to start."""
         return self._attendance.lacked_s(self._whole) >= min(self._config.shrink_after_s, SETTLE_S)
@@ -244,12 +249,19 @@ class Resizing:
         return next((plan for plan in self._ready(step) if plan.workers == self._workers), None)
 
     def _best(self, step: int, slots: int) -> Plan | None:
-        """Returns the run's own mesh if the slots fill it, or else the smallest that is as fast as any that they do."""
+        """Returns the run's own mesh if the slots fill it, or else the smallest that is as fast as any that they do.
+
+        No plan is believed to beat perfect scaling from the run's own. Otherwise links that are described as slower
+        than they are would make a run that has lost one machine give up many more.
+        """
         filled = [plan for plan in self._ready(step) if plan.workers <= slots]
         if not filled or slots >= self._whole:
             return next(iter(filled), None)
-        limit_s = AS_FAST * min(plan.predicted_step_s for plan in filled)
-        return min((plan for plan in filled if plan.predicted_step_s <= limit_s), key=lambda plan: plan.workers)
+        whole = self._scheduled_after(step)
+        work_s = whole.predicted_step_s / whole.share if whole.share else 0.0
+        timed = [(max(plan.predicted_step_s, work_s * plan.share), plan) for plan in filled]
+        limit_s = AS_FAST * min(step_s for step_s, _ in timed)
+        return min((plan for step_s, plan in timed if step_s <= limit_s), key=lambda plan: plan.workers)
 
     def _larger(self, step: int) -> Plan | None:
         best = self._best(step, self._attendance.steady_slots) if self._workers < self._whole else None
