@@ -200,7 +200,8 @@ class Cluster:
             mended = self.machines if self.steps < ENDLESS else []  # The last steps have no spares.
             train += ["--audit=1", f"--readmit={','.join(each.name for each in mended)}"]
         if self.layout.min_workers:
-            train += [f"--min-workers={self.layout.min_workers}", f"--shrink-after={SHRINK_AFTER_S}"]
+            wait_s = SHRINK_AFTER_S if self.steps == ENDLESS else PATIENCE_S  # No machine may miss the last steps.
+            train += [f"--min-workers={self.layout.min_workers}", f"--shrink-after={wait_s}"]
         if self.layout.racks:
             common.append(f"--failure-domain={self.rack_of(machine)}")
             train.append(f"--keep-every={self.workload.commit_every}")

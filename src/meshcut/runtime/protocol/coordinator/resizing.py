@@ -161,7 +161,10 @@ class Resizing:
     @property
     def has_machines_to_shrink(self) -> bool:
         """Whether the run may shrink, and the machines that are left are enough for that."""
-        return bool(self._membership.min_workers) and self._membership.can_fill(self._attendance.slots)
+        if not self._membership.min_workers:
+            return False
+        sizes = (*self._pending(self.plan.after), *(plan.workers for plan in self._ready(self.plan.after)))
+        return min(sizes) <= self.slots and self._membership.can_fill(self.slots)
 
     @property
     def may_have_rival(self) -> bool:
@@ -232,6 +235,8 @@ class Resizing:
             return ". The plans for smaller meshes are still being made"
         if not self._best(step, slots):
             return ". No smaller mesh that the others can fill has a plan"
+        if self.may_have_rival:
+            return ". The run goes on without them once the commit log shows that they are not training by themselves"
         return f". After {self._config.shrink_after_s:g} s the run goes on without them"
 
     def _scheduled_after(self, step: int) -> Plan:
