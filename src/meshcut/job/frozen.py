@@ -102,6 +102,17 @@ class JobCode(msgspec.Struct, frozen=True):
         sys.meta_path.insert(0, _FrozenFinder(self))
 
 
+def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:
+    """Returns the files of the user's modules that a job's import statements lead to and that this process has."""
+    loaded, found, unread = _loaded_specs(), dict[str, str](), [("", SourceFile.of(job_file, text))]
+    while unread:
+        for name in _names_imported_by(*unread.pop()) - found.keys():
+            if file := _users_file(name, loaded.get(name) or _find_without_importing(name)):
+                found[name] = str(file)
+                unread.append((name, SourceFile.read(file)))
+    return {name: file for name, file in found.items() if name in loaded}
+
+
 @contextlib.contextmanager
 def keeping_source() -> Iterator[None]:
     """Runs a block in which each module of the user's that is imported keeps the text that it ran."""

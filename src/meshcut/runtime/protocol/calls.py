@@ -20,6 +20,8 @@ from meshcut.runtime.protocol.messages import Message
 
 NO_LAST_STEP = 2**62
 """The last step of a run whose caller has not said where it ends."""
+WITH_CALLS = "+calls"
+"""In the id of a program that has a caller's functions, this follows the id of the run's own."""
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
