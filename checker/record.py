@@ -85,7 +85,10 @@ class Record:
 
     @classmethod
     def read(cls, directory: Path) -> "Record":
-        paths = sorted([*directory.rglob("*.jsonl"), *directory.rglob("*.jsonl.gz")])
+        return cls.of_files(sorted([*directory.rglob("*.jsonl"), *directory.rglob("*.jsonl.gz")]))
+
+    @classmethod
+    def of_files(cls, paths: list[Path]) -> "Record":
         return cls([line for path in paths for line in _lines_of(path)])
 
     def events(self, name: str) -> list[Line]:

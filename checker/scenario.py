@@ -191,7 +191,9 @@ def main(out: Path) -> None:
     if layout.min_workers:  # What it must equal is a run without faults that takes the same meshes.
         flag = f"--meshes-from={RUN_URL if cluster.store else cluster.machines[0].run_dir}"
         replay = dataclasses.replace(scenario.workload, flags=(flag,))
-        record_undisturbed(system, replay, [Record.read(out)], out.with_name(f"undisturbed-{out.name}"), lanes=2)
+        record_undisturbed(
+            system, replay, [Record.of_files([out / "record.jsonl"])], out.with_name(f"undisturbed-{out.name}"), lanes=2
+        )
 
 
 if __name__ == "__main__":

@@ -637,6 +637,24 @@ class LeftBehind(Exception):
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=LeftBehind)
+def test_a_job_that_may_shrink_keeps_its_allocation_when_it_loses_a_node(tmp_path):
+    with Site(tmp_path, None) as site:
+        slurm = site.start(3)
+        flags = "--workers-per-machine", 1, "--spares", 0, "--min-workers", 2, "--shrink-after", 1
+        job = Job(site, "--mesh", "data=3,model=1", *flags)
+        job.until(lambda: any(event["rank"] == 2 for event in job.events("worker_started")))
+        job.await_commit()
+        slurm.power_off("cpu2")
+        slurm.mark_down("cpu2")
+        job.until(lambda: job.events("resized") and "is left with 2 nodes" in job.output)
+        time.sleep(SETTLE_S)  # Without the flag it would have gone back to the queue by then.
+        job.await_commit()
+        assert job.field("RestartCnt") == "0"
+        with job.requeued():
+            slurm.power_off("cpu1")
+            slurm.mark_down("cpu1")
+
+
 def test_no_process_outlives_submit(tmp_path):
     with Site(tmp_path, None) as site:
         site.start(3).run("scontrol", "update", "PartitionName=normal", "State=DOWN")

@@ -130,10 +130,10 @@ class ResizingOracle(Oracle):
         return state.tolist()
 
     def savers_of(self, step: int) -> range:
-        return range(ceil_div(WORDS, ceil_div(WORDS, self._meshes(step)[-1])))
+        return range(ceil_div(WORDS, ceil_div(WORDS, self._meshes(step)[-1])) if step else 1)
 
     def has_right_shards(self, commit: Commit) -> bool:
-        return len(commit.by_rank) == self._meshes(commit.step)[-1]
+        return not commit.step or len(commit.by_rank) == self._meshes(commit.step)[-1]
 
     def finished(self, outcome: m.Outcome) -> None:
         super().finished(outcome)

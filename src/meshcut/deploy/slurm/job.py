@@ -232,6 +232,8 @@ class _Script:
         if now - asked_at >= SETTLE_S:
             with contextlib.suppress(checkpoint.LogUnavailable):
                 answer = self._allocation.run.goes_on_with(nodes, nodes * int(self._args.workers), now - since)
+            if answer and nodes not in self._shrinking:
+                say(f"the job is left with {nodes} nodes, and keeps them for a smaller mesh.")
             self._shrinking[nodes] = since, now, answer
         return answer
 
