@@ -107,7 +107,8 @@ class Submission:
     @property
     def fewest_machines(self) -> int:
         """How many machines it can train on, which is fewer if it has --min-workers."""
-        workers = int(flag_value(self.train_arguments, "--min-workers") or self.workers)
+        given = flag_value(self.train_arguments, "--min-workers") or "all"
+        workers = self.workers if given == "all" else int(given)
         return max(math.ceil(workers / self.workers_per_machine), self.copies)
 
     @property
