@@ -36,7 +36,9 @@ iteration's own gradients, where no arithmetic is left to hide them.
 """
 
 
-def emit_skippable_scan(loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration) -> tuple[Any, list[Any]]:
+def emit_skippable_scan(
+    loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration, unfilled: Callable[..., Block] | None
+) -> tuple[Any, list[Any]]:
     """Emits a scan that makes no trips unless its stage is busy. Under a `cond`, XLA would copy its carries."""
     assert loop.only_if
     length, (consts, carries, stacks) = loop.op.length, loop.op.split_operands(blocks)
@@ -50,7 +52,14 @@ def emit_skippable_scan(loop: ScanLoop, blocks: list[Block], token: Any, iterati
         return token, carried, list(map(write, outputs, made))
 
     trips = jnp.where(blocks[loop.only_if.position][0], jnp.int32(length), jnp.int32(0))
-    start = token, carries, _zeros(loop.op.split_results(loop.results)[1])
+    handed = loop.results[len(loop.results) - loop.handed :]
+
+    def blank(stack: Array) -> Block:
+        if unfilled and stack in handed and not (stack.type.is_key or stack.type.is_packed):
+            return unfilled(jax.ShapeDtypeStruct(*stack.block_type), trips)
+        return jnp.zeros(*stack.block_type)
+
+    start = token, carries, list(map(blank, loop.op.split_results(loop.results)[1]))
     token, carried, outputs = lax.fori_loop(jnp.int32(0), trips, one_iteration, start)
     return token, [*carried, *outputs]
 
