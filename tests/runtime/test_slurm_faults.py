@@ -636,7 +636,6 @@ class LeftBehind(Exception):
     """A process has outlived its command."""
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=LeftBehind)
 def test_a_job_that_may_shrink_keeps_its_allocation_when_it_loses_a_node(tmp_path):
     with Site(tmp_path, None) as site:
         slurm = site.start(3)
@@ -655,7 +654,7 @@ def test_a_job_that_may_shrink_keeps_its_allocation_when_it_loses_a_node(tmp_pat
             slurm.mark_down("cpu1")
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=LeftBehind)
 def test_no_process_outlives_submit(tmp_path):
     with Site(tmp_path, None) as site:
         site.start(3).run("scontrol", "update", "PartitionName=normal", "State=DOWN")
