@@ -10,10 +10,11 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.effects import TEXT_BYTES
-from meshcut.backends.executable import EFFECTS, MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes, is_evaluation
+from meshcut.backends.executable import EFFECTS, Bundle, Executable, Leaf, crowded_bytes, is_evaluation, is_reported
 from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
+from meshcut.compiler.arithmetic import arithmetic_s
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.frontier import FIRST_BUDGET
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
@@ -139,6 +140,7 @@ class Builder:
         mesh, target = main.problem.mesh, main.target
         sent = traffic(main.program, target, skips_idle=self.engine == "native")
         rewrites = tuple(main.describe_rewrites())
+        useful_s, _ = arithmetic_s(main)
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
         bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
@@ -158,6 +160,7 @@ class Builder:
             machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.timeline.seconds,
+            arithmetic_s=useful_s,
             optimality_gap=main.optimality_gap,
             rewrites=rewrites,
             has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),
@@ -233,7 +236,7 @@ def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
     """Returns the size of the message that carries the metrics, and of the step's metrics during an evaluation."""
 
     def reported_bytes(leaves: Iterable[Leaf]) -> int:
-        return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)
+        return sum(leaf.block_bytes for leaf in leaves if is_reported(leaf.name, math.prod(leaf.shape)))
 
     step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
     if not (outputs := {name: each.outputs for name, each in executables.items() if is_evaluation(name)}):

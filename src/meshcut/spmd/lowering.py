@@ -2,6 +2,7 @@
 
 from meshcut.planner import ShardedGraph
 from meshcut.spmd.bucketing import bucket_reshards
+from meshcut.spmd.handovers import split_hops
 from meshcut.spmd.idle_stages import mark_idle_loops
 from meshcut.spmd.overlap import overlap
 from meshcut.spmd.partitioner import partition
@@ -9,13 +10,14 @@ from meshcut.spmd.program import Program
 from meshcut.spmd.verifier import verify
 
 
-def lower(sharded: ShardedGraph, overlaps: bool) -> Program:
+def lower(sharded: ShardedGraph, overlaps: bool, is_frugal: bool = False) -> Program:
     """Returns the program, with transfers between machines beside its arithmetic if `overlaps` is set."""
     program = partition(sharded)
     if overlaps:
         verify(program)
-        overlap(program, sharded.target)
+        overlap(program, sharded.target, is_frugal)
     bucket_reshards(program)
     mark_idle_loops(program)
+    split_hops(program)
     verify(program, whole_paths=not overlaps)
     return program

@@ -30,6 +30,12 @@ class Children:
         self._service, self._on_loss, self._on_trace = service, on_loss, on_trace
         self._channels: dict[int, rpc.Channel] = {}
         self._sockets: dict[int, asyncio.Task[rpc.Channel]] = {}
+        self._workers: set[int] = set()
+
+    def workers(self) -> dict[int, rpc.Channel]:
+        """Returns the connection to each worker that is running, by its process id."""
+        running = self._workers & self._channels.keys() & self.forks.pids.keys()
+        return {self.forks.pids[child]: self._channels[child] for child in running}
 
     def perform(self, effect: s.Effect) -> None:
         """Carries out one effect, unless its child has gone."""
@@ -42,6 +48,8 @@ class Children:
             case s.Spawn(child, role):
                 adopting = rpc.adopt(self.forks.fork(child, role.value), FromChild | Traced)
                 self._sockets[child] = self._service.spawn(adopting)
+                if role is s.Role.WORKER:
+                    self._workers.add(child)
             case s.HangUp(child) if child in self._channels:
                 self._channels[child].close()
             case s.Kill(child):
@@ -73,3 +81,4 @@ class Children:
             else:
                 self._service.feed(s.ChildSaid(child, message))
         del self._channels[child]
+        self._workers.discard(child)
