@@ -74,6 +74,9 @@ WRONG_COMBINES = {
     "backwards": lambda y, order, gates: _weighted(y[jnp.argsort(-order)], gates),
     "off_by_one": lambda y, order, gates: _weighted(y[jnp.argsort(order) - 1], gates),
     "gates_unsorted": lambda y, order, gates: _by_segments(y * gates.reshape(-1, 1), order, gates),
+    "unless_in_place": lambda y, order, gates: _weighted(
+        jnp.where((order == jnp.arange(len(y)))[:, None], y, 0)[jnp.argsort(order)], gates
+    ),
     "last_wins": lambda y, order, gates: jnp.zeros((len(gates), WIDTH)).at[order // gates.shape[1]].set(y),
 }
 

@@ -19,5 +19,6 @@ def output(command, *flags):
 @pytest.mark.processes
 @pytest.mark.parametrize("flags", [(), ("--engine", "jax")], ids=["kernels", "slots"])
 def test_workers_match_one_device_when_experts_are_empty_or_get_every_token(flags):
-    assert "all_to_all in expert_block" in output("plan", *flags)
+    plan = output("plan", *flags)
+    assert "4-way expert parallelism" in plan and "all_to_all in expert_block" in plan
     assert json.loads(output("check", "--steps", 3, "--no-force-rewrites", "--json", *flags).splitlines()[-1])["passed"]

@@ -36,6 +36,8 @@ MOST_MOVES = 60
 """The same limit for small functions, in moves."""
 MOST_LEVELS = 4
 """The most openings. The usual ones recompute nothing, each layer, groups of layers, and tiles of a layer."""
+MEMORY_BOUND, NEGLIGIBLE_S = 0.2, 5e-3
+"""A step that fits is still solved with recomputation if reading and writing take this part of it, and this long."""
 
 
 @dataclass(eq=False)
@@ -82,6 +84,16 @@ class VariantTree:
                 yield level
             else:  # Gradients need accumulators too, so the count that the activations need may be one step short.
                 yield from self._fitting(start, count, depth) or self._fitting(start, 2 * count, depth)
+        # Even if all fits, recomputing what is cheap spares an accelerator many trips through memory.
+        touching_s = start.variant.least_s - start.variant.work_s
+        is_memory_bound = touching_s > max(MEMORY_BOUND * start.variant.least_s, NEGLIGIBLE_S)
+        if (
+            len(levels) == 1
+            and is_memory_bound
+            and start.variant.target.accelerator
+            and not start.variant.recomputations
+        ):
+            yield from (start.made.get(propose_remat) or self.move(start, propose_remat))[:1]
         # Selective recomputation keeps all that is costly. The counts below its own keep a part, and send less.
         for variant in islice((each.variant for each in levels if may_make_room(each.variant)), 1):
             count = (variant.least_bytes + keepable_bytes(variant) - fixed_bytes) / room_bytes

@@ -80,7 +80,7 @@ class _Tables:
         if value.constant is not None:
             _require(value.type.size <= MOST_KEYS)
             return _Table(np.asarray(value.constant)[None])
-        if (op := self._index.producer(value)) is None:
+        if (op := self._index.producer(value)) is None or op in self._integers.opaque:
             raise _NotACount
         if op.name == "iota":
             shape = [size if dim == op.params["dimension"] else 1 for dim, size in enumerate(value.shape)]

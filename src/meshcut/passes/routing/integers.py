@@ -79,6 +79,8 @@ class Integers:
     def __init__(self, index: Index, skipped: Collection[Op], assumed: Mapping[Value, Known] | None = None):
         self.index, self._skipped, self._may_split_cases = index, skipped, assumed is None
         self._known = dict(assumed or {})
+        self.opaque: set[Op] = set()
+        """Operations that go on reading the sorts' true results, so that nothing can be said of their own."""
 
     def of(self, value: Value) -> Known:
         """Returns what is certain about an array of integers or booleans."""
@@ -103,7 +105,7 @@ class Integers:
     def _derive(self, value: Value) -> Known | None:
         if value.constant is not None:
             return _of_constant(value)
-        if (op := self.index.producer(value)) is None:
+        if (op := self.index.producer(value)) is None or op in self.opaque:
             return None
         if same := self._same_as(op, value):
             return self.of(same) if is_integer(same) else None

@@ -70,6 +70,7 @@ class Order:
                     self._record(result, permuted)
             elif all(index.origin(each) in results for each in op.operands if self._of(each)):
                 self.other_readers.append(op)
+                self.integers.opaque.add(op)
             else:
                 raise DependsOnOrder(f'the "{op.name}" at {op.source} may depend on the order of the sorted rows')
 

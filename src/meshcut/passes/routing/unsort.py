@@ -68,6 +68,9 @@ def _find_orders(graph: Region) -> tuple[list[Order], dict[Source, str]]:
     for sorts in (each for each in alike.values() if taken.isdisjoint(each)):
         try:
             order = Order(index, sorts)
+        except RecursionError:
+            reasons[sorts[0].source] = "its rows depend on too long a chain of operations"
+            continue
         except DependsOnOrder as refusal:
             maker = index.producer(integers.of(sorts[0].operands[0]).source)
             if not (maker and maker.name == "sort" and maker.operands[0].shape in shapes):

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from meshcut.ir import Value
 from meshcut.planner.explain.explanation import Explanation
-from meshcut.planner.problem import Problem
+from meshcut.planner.problem import Node, Problem
 from meshcut.rules.factors import StageFactor
 from meshcut.sharding import SubAxes, num_shards
 
@@ -52,18 +52,26 @@ def describe_parallelism(plan: Explanation) -> list[str]:
     work_s: dict[_Parallelism, float] = defaultdict(float)
     weights: dict[_Parallelism, list[str]] = defaultdict(list)
     for index, node in enumerate(plan.problem.nodes):
-        operands = node.values[: node.num_operands]
-        is_weight = [value in leaves for value in operands[:2]]
-        if node.rule.is_heavy and not node.source.is_backward and sorted(is_weight) == [False, True]:
-            leaf = leaves[operands[is_weight.index(True)]]
-            kind = _classify(plan, index, is_weight.index(True), leaf)
-            work_s[kind] += node.trips * plan.target.seconds(node.rule.work)
+        for port in (ports := _weight_ports(node, leaves)):
+            kind = _classify(plan, index, port, leaf := leaves[node.values[port]])
+            work_s[kind] += node.trips * plan.target.seconds(node.rule.work) / len(ports)
             weights[kind].append(leaf.name)
     kinds = sorted(work_s, key=work_s.__getitem__, reverse=True)
     kinds = [kind for kind in kinds if work_s[kind] >= LEAST_FRACTION * sum(work_s.values())]
     short = _short_names([name for names in weights.values() for name in names])
     phrases = [f"{kind} for {_listed([short[name] for name in weights[kind]])}" for kind in kinds]
     return [f"{text[0].upper()}{text[1:]}." for text in (map(str, kinds) if len(kinds) == 1 else phrases)]
+
+
+def _weight_ports(node: Node, leaves: dict[Value, Value]) -> list[int]:
+    """Returns where a matmul of the forward pass reads its weight, or an expert block its matrices."""
+    if not node.rule.is_heavy or node.source.is_backward:
+        return []
+    ports = [port for port in range(node.num_operands) if node.values[port] in leaves]
+    if node.rule.travelling_operands:
+        return [port for port in ports if node.values[port].rank >= 3]
+    ports = [port for port in ports if port < 2]
+    return ports if len(ports) == 1 and node.num_operands > 1 else []
 
 
 def _leaves_behind(problem: Problem) -> dict[Value, Value]:
@@ -84,7 +92,7 @@ def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _
     stages = [slot for slot, factor in enumerate(rule.factors) if isinstance(factor, StageFactor)]
     weight, activation, result = (
         [slot for dim in rule.ports[port].dims for slot in dim if slot not in stages]
-        for port in (weight_port, 1 - weight_port, -1)
+        for port in (weight_port, int(weight_port == 0), -1)
     )
 
     def sub_axes(slots: list[int]) -> SubAxes:
@@ -92,7 +100,8 @@ def _classify(plan: Explanation, index: int, weight_port: int, leaf: Value) -> _
 
     own = [slot for slot in activation if slot not in weight]
     shared = [slot for slot in weight if slot in activation and slot in result]
-    splits = (own[:1], own[1:], [slot for slot in weight if slot not in shared], shared, stages)
+    examples = len(own) if rule.travelling_operands else 1  # All of a block's rows lie in one dimension.
+    splits = (own[:examples], own[examples:], [slot for slot in weight if slot not in shared], shared, stages)
     data, sequence, tensor, expert, pipeline = (num_shards(sub_axes(slots)) for slots in splits)
     stored = plan.sharding(*plan.problem.producers[leaf]).split_sub_axes
     return _Parallelism(
