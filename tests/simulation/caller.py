@@ -122,7 +122,7 @@ class CallerProcess(Process):
 
     def _commit(self) -> bool:
         if not (error := self._ask(caller.Commit()).error):
-            self.world.oracle.committed(self.core.steps_done, self.core.standing.digest)
+            self.world.operator.later(0, self.world.oracle.committed, self.core.steps_done, self.core.standing.digest)
         return not error
 
     def _require(self, reply: Reply, wanted: int, what: str) -> None:

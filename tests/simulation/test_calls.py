@@ -3,11 +3,14 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from meshcut.runtime.protocol.agent import reports
 from meshcut.runtime.protocol.agent.progress import MachineProgress
+from meshcut.runtime.protocol.agent.saves import MachineSaves
 from meshcut.runtime.protocol.caller import Caller
 from meshcut.runtime.protocol.coordinator.driving import Driving
+from meshcut.runtime.protocol.coordinator.pacing import RETRY_SAVE_AFTER_S, CheckpointInterval, StepWindow
 from tests.simulation.schedules import play, play_driven_seed
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.world import Setup, World
@@ -43,6 +46,35 @@ def test_no_message_of_a_step_or_a_call_waits_for_a_tick(hosts):
     pairs = itertools.pairwise(history)
     gaps_s = [after["time"] - before["time"] for before, after in pairs if before["event"] == after["event"] == "step"]
     assert len(gaps_s) > 40 and max(gaps_s) < 0.04
+
+
+def test_no_step_is_granted_before_the_next_try_of_a_save_is():
+    """A caller that asked for the save only to free its batches goes on as soon as an earlier save is committed."""
+    window = StepWindow(0, last_step=9, every=100, interval=CheckpointInterval(0.0))
+    assert window.extend(0.0, batches_until=1)
+    window.finish(0.0, 1)
+    window.settle(0.0, window.save_soon(), is_committed=False)
+    window.save_soon()
+    assert not window.extend(0.0, batches_until=2)
+    assert window.grant_retry(RETRY_SAVE_AFTER_S) and window.extend(RETRY_SAVE_AFTER_S, batches_until=2)
+
+
+def test_a_commit_with_no_new_step_waits_for_its_copies_although_their_first_repair_fails(monkeypatch):
+    setup = Setup(has_caller=True, copies=2, last_step=2, commit_every=1, attended=False)
+    with World(setup) as world:
+        world.run(20)
+        failures, healed = ["a write failed"], MachineSaves.healed
+
+        def failing_once(saves, now, progress, result, has_steps):
+            return healed(
+                saves, now, progress, replace(result, error=failures.pop()) if failures else result, has_steps
+            )
+
+        monkeypatch.setattr(MachineSaves, "healed", failing_once)
+        for machine in world.machines.values():
+            machine.start()
+        world.run(20)
+    assert not failures and [(each.committed_step, each.error) for each in world.outcomes] == [(2, None)] * 2
 
 
 BUGS = {

@@ -168,6 +168,7 @@ class Caller:
         """Asks for a commit of the latest step. Returns None while that is under way, and then its error or ""."""
         wishes, step = self.wishes, self.steps_done
         if standing.committed == step:
+            self.wishes = replace(wishes, save=None)
             return ""
         if wishes.save != step:
             self.wishes = replace(wishes, heard=step, save=step, saves_asked=wishes.saves_asked + 1)

@@ -25,6 +25,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         saves=tuple(progress.saves.values()),
         save_retries=progress.grant.save_retries,
         is_healed=progress.is_healed and not progress.is_refilling,
+        healing_fault=progress.healing_fault,
         fault=progress.fault,
         overrun=progress.overrun,
         costs=progress.costs,

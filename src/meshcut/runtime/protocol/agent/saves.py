@@ -54,8 +54,9 @@ class MachineSaves:
         A generation without steps has only this to do, so then it returns the fault that ends it.
         """
         progress.is_healing = False
+        progress.healing_fault = Fault(Cause.STORAGE, result.error, min(progress.ranks)) if result.error else None
         if not has_steps and (result.lost or result.error):
-            return result.lost or Fault(Cause.STORAGE, str(result.error), min(progress.ranks))
+            return result.lost or progress.healing_fault
         progress.is_healed = not result.error
         if result.error and progress.copying:
             report = progress.copying.pop(next(iter(progress.copying)))

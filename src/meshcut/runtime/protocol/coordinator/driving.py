@@ -35,6 +35,9 @@ class Driving:
         if wishes.program not in ("", config.program) and not is_stopping:
             yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
             return
+        if state.healing_fault and wishes.save == self._commits.step and not self._commits.is_reported:
+            yield Abort(state.healing_fault)  # The caller waits for these copies, and no save will try them again.
+            return
         if state.grant_call():
             yield Tell.WORKING
         if wishes.save == window.run_until != self._commits.step and wishes.save not in window.saves:

@@ -243,6 +243,8 @@ class StepWindow:
         ahead = min(self._interval.steps_ahead, batches_until - self.finished)
         if may_end_soon and self._interval.step_s > TIME_AHEAD_S:
             ahead = min(ahead, 1)
+        if self._granted_retries < self.save_retries:
+            return False  # Workers that went on could no longer save the step again.
         if self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until
