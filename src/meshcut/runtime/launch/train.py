@@ -123,7 +123,7 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
-    from meshcut.runtime.launch.planner import answer_orders
+    from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
@@ -133,7 +133,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
-        for result in answer_orders(prepared.program, plans.recipe, orders):
+        for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
     return prepared.worst_bundle
 
@@ -193,7 +193,8 @@ def launch(
     prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
     bundle = prepared.worst_bundle
-    reporter.compiled(bundle)
+    reporter.decode = prepared.decode
+    reporter.compiled(bundle, run=log.run_id, run_dir=training.run_dir, seed=training.seed, settings=source.settings)
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)
