@@ -9,8 +9,9 @@ from meshcut.runtime.protocol.agent import reports
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.agent.saves import MachineSaves
 from meshcut.runtime.protocol.caller import Caller
-from meshcut.runtime.protocol.coordinator.driving import Driving
 from meshcut.runtime.protocol.coordinator.pacing import RETRY_SAVE_AFTER_S, CheckpointInterval, StepWindow
+from tests.simulation.caller import Desk
+from tests.simulation.oracle import Violation
 from tests.simulation.schedules import play, play_driven_seed
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.world import Setup, World
@@ -77,12 +78,27 @@ def test_a_commit_with_no_new_step_waits_for_its_copies_although_their_first_rep
     assert not failures and [(each.committed_step, each.error) for each in world.outcomes] == [(2, None)] * 2
 
 
+def test_a_step_is_not_committed_until_the_caller_has_its_results(monkeypatch):
+    """Otherwise the next generation would begin after that step, and nothing could make them again."""
+    send, lost = Desk.send_results, []
+
+    def losing_the_first_of_step_2(desk, order):
+        if (order.step, order.call) == (2, 0) and lost in ([], [order]):
+            lost[:] = [order]
+        else:
+            send(desk, order)
+
+    monkeypatch.setattr(Desk, "send_results", losing_the_first_of_step_2)
+    with World(Setup(has_caller=True, last_step=3, commit_every=1)) as world:
+        world.run(10)
+        assert (world.events("step")[-1]["step"], world.events("commit")[-1]["step"]) == (2, 1)
+        world.running_workers()[0].kill()
+        world.run(20)
+    assert world.kernel.stopped
+
+
 BUGS = {
     "a replay takes the wrong batch": ((Caller, "_begin_order", "[-behind]", "[-1]"), "same bits"),
-    "a step is committed whose results the caller has not heard": (
-        (Driving, "review", "window.run_until if is_stopping else wishes.heard", "window.run_until"),
-        "the run stands at",
-    ),
     "lost results are not sent again": ((MachineProgress, "take_order", "self.orders.repeat()", "pass"), "explanation"),
     "a worker that has returned hides a deadlock": (
         (reports, "stall", "processes.stall(now, judged, call)", "processes.stall(now, step)"),
@@ -95,6 +111,6 @@ BUGS = {
 def test_the_simulator_catches(name, monkeypatch):
     patch, promise = BUGS[name]
     plant(monkeypatch, *patch)
-    with pytest.raises(AssertionError, match=f"^{promise}"):
+    with pytest.raises(Violation, match=f"^{promise}"):
         for seed in range(2 * SEEDS_IN_A_SHARE):
             play_driven_seed(seed)
