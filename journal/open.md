@@ -1,0 +1,91 @@
+# A loop of the user's own around a run
+
+## The problem
+
+An independent review tried a loop that samples, scores in Python and trains, with 34 MB of weights. A round took 0.04 s with `jit` on one
+process's devices, which has no recovery. It took 0.18 s with `jit` on workers, since all the weights came back each time, and 1.5 s by `train` and
+`export`. The target for `meshcut.open` was 1.3 times the first, with the four promises.
+
+## Decisions
+
+Only the chosen designs were built. The others lost on paper, so they have no figures.
+
+**The leader grants a call once every machine has its arguments,** as it grants a step once all have its batch. Letting agents begin at once would save
+1.4 ms. But a machine whose arguments are slow to arrive would then look like a deadlock to the others. A machine that holds the whole mesh does
+grant its own calls. Arrays go straight between the caller and the agents, so the leader's work still does not grow with their size.
+
+**The caller keeps the uncommitted batches.** Agents could, but a spare has none of them, and the caller is the one process whose death ends the loop anyway.
+For that reason there are no standbys. One order is under way at a time, so a machine needs one file for it and no ring.
+
+**A step is not committed until the caller has its results.** The first design lacked this. If an agent died between the commit and its
+answer, the next generation would begin after that step, and nothing could make its metrics again. The caller acknowledges only steps that are being saved.
+
+**A new function is a new program.** The run commits, ends the generation as for a move, and fresh workers load the step together with the functions.
+The first call of the 34 MB model took 1.4 s, compilation included. Adding code to running workers would spare the commit and the restore. But the native
+transport's channels are made when it connects, the memory bound assumes that code is loaded before there is any state, and a GPU's compilation would look like
+a hang. A run with a large state and many shapes would want it all the same.
+
+**A given batch ends the chain of hashes.** Nobody can make that batch again, so a resume cannot show that the run equals an uninterrupted one. The chain
+begins anew after it, and says so, which is how `replay` knows to refuse. Listing the given steps would let the audit go on around them, but the list has no bound in a loop that alternates.
+
+**An exception commits.** The state changes only in whole steps, so no exception in the user's code can have spoilt it. That exit does not wait for the audit, and waits for
+lost machines only up to the stall limit, so that the traceback appears.
+
+**A job's file runs in the caller,** because a function needs the classes of the state. If the caller has assigned to one of its modules, batch loaders would not see that, so the caller makes the batches.
+
+## Speed
+
+`benchmarks/open_rounds.py`, on four cores of a machine whose load was 70 to 85. Each figure is the median of five alternating turns, in milliseconds.
+
+| | `open` | JAX, split | JAX, replicated | JAX, one device | ratio to the better of four devices |
+|---|--:|--:|--:|--:|--:|
+| 34 MB, three runs | 61.7, 62.7, 60.6 | 49.4, 55.8, 48.6 | 194, 193, 190 | 43.5, 45.8, 40.4 | 1.25, 1.12, 1.25 |
+| 147 MB | 215 | 311 | 890 | 241 | 0.69 |
+| The GRPO example, three runs | 29.5, 23.8, 24.9 | 20.1, 24.0, 17.5 | 14.2, 15.6, 10.8 | 14.5, 13.6, 12.8 | 2.08, 1.52, 2.31 |
+
+Two earlier runs of the 34 MB model gave 1.23 and 0.85. So the target is met on the review's model, narrowly, and **missed on the example**. Against one device
+that uses all four cores, the 34 MB model takes 1.4 to 1.5 times as long.
+
+A timeline of the example's messages shows why. These are medians of 200 rounds, in milliseconds.
+
+| | call | step |
+|---|--:|--:|
+| from the method's start to the agent | 1.1 | 1.3 |
+| to the leader and back | | 1.5 |
+| to the workers | 0.6 | 0.5 |
+| on the workers | 5.8 | 7.7 |
+| back to the method's end | 1.6 | 2.5 |
+
+No hop stands out, and the workers' part alone is JAX's whole round. No message waits for a tick, which the simulator checks on 1, 3 and 24 machines.
+
+One guess was wrong. Workers give their free memory back whenever the function changes, and a round took 8 to 17 ms longer than its two halves alone. Keeping the
+memory gained nothing: 55.6 against 57.9 ms for 34 MB, and 28.5 against 27.5 for the example. The difference is not explained; the processor's caches are the next suspect.
+
+## What the simulator found
+
+`python -m tests.simulation --driven` plays the usual faults under a caller that checks every answer. Of 7,500 schedules, 2,500 of them with drains, frozen leaves, wrong bits and more disk faults, five failed.
+
+- A caller asked for a save only to free its batches, and went on when an earlier save was committed. The later one had failed and was to be tried again, but the workers
+  were past it, and the run waited for ever. No step is now granted before such a try.
+- `commit()` with no new step waits until the copies are restored. If that failed once, only another save would repeat it. The generation now ends instead.
+- Two were faults of the simulated caller, which asked the oracle from a thread whose disk was failing.
+- In seed 677 an abort took 9.67 s, which keeps the promise and exceeds the simulator's stricter limit. Two cuts of one link overlapped, and mending the second made the simulator
+  forget when the first began. With that corrected by hand it takes 7.89 s. The simulator has been left as it is.
+
+Reading the code found a worse one, which the simulator could not, since it does not split messages. An order that was being sent again after a lost connection could be overtaken by
+the next, and their pieces mixed. Each transfer now marks its first piece, and ends the one before.
+
+## Retiring the second supervisor
+
+`meshcut.jit` on workers and `check` had their own worker loop and hang detector, and [had lagged behind the real ones](bugs/pool_of_workers_hangs.md). Starting a whole run for them would add two processes, TLS and a
+log. So the real coordinator and agent now share a thread of the caller, with no log and one generation. The code is no shorter, but there is one set of rules.
+
+| Six workers, two alternating runs | before | after |
+|---|--:|--:|
+| first call | 1.35, 1.38 s | 1.45, 1.41 s |
+| another bundle | 182, 155 ms | 199, 145 ms |
+| another bundle, on kept workers | 23, 24 ms | 20, 27 ms |
+| a call | 4.3, 5.0 ms | 5.9, 3.0 ms |
+
+Their leases never end, since the workers die with that thread's process. It can be paused, by Ctrl-Z or by code that holds the interpreter's lock. A call that such a pause aborts
+is made again from its start, where it used to go on.
