@@ -29,8 +29,8 @@ def test_other_batch_sizes_take_the_same_rows_in_the_same_order(files, kind):
             return Stream([{"inputs": np.arange(first, first + size)} for first in range(0, 200, size)])
         return TokenFiles(files, size, 64) if kind == "tokens" else Examples([{"inputs": n} for n in range(19)], size)
 
-    schedule = Schedule({0: (small := source(2)), 3: source(5), 7: small, 8: source(3)})
-    assert taken(schedule, 10) == taken(source(1), 3 * 2 + 4 * 5 + 2 + 2 * 3)
+    schedule = Schedule({0: (small := source(2)), 3: (large := source(5)), 7: small, 8: large})
+    assert taken(schedule, 10) == taken(source(1), 3 * 2 + 4 * 5 + 2 + 2 * 5)
 
 
 @pytest.mark.parametrize("seed", [0, None])

@@ -12,6 +12,7 @@ import pytest
 from meshcut import checkpoint, rpc
 from meshcut.job import named_leaves
 from tests.checkpoint.etcd_cluster import free_ports
+from tests.checkpoint.support import meshcut
 from tests.runtime import job as job_file
 from tests.runtime.commands import JOB, Command, eventually, train
 
@@ -93,6 +94,7 @@ def test_a_run_loses_two_machines_is_resumed_while_shrunk_and_gets_both_back(tmp
             machines.agents[host].kill_all()
             machines.await_commit_on(left)
         run.kill_all()
+        assert "to data=1,model=1, since step" in meshcut("status", tmp_path / "run")
 
         began_at = time.time()
         run = machines.train()

@@ -47,6 +47,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         yield "Slurm job", job
     if run.mesh:
         yield "mesh", str(Mesh.of(run.mesh))
+    if run.resizes and (last := run.resizes[-1]).mesh != run.mesh:
+        yield "shrunk", f"to {Mesh.of(last.mesh)}, since step {last.step}"
     if run.step_time is not None:
         numbers = [f"{name} {value:.4g}" for name, value in (run.metrics or {}).items() if isinstance(value, float)]
         yield "step", "  ".join([f"{run.step}, {_ago(run.step_time)}", *numbers[:3]])

@@ -62,6 +62,11 @@ class RunMetrics:
                 self.waiting = event["reason"]
             case "leading" if self.has_standbys:
                 self.leads = event["host"] == self._machine
+            case "shapes":
+                self._examples_per_step = next((shape[0] for shape in event["batch"].values() if shape), None)
+                self._gaps_s.clear()
+            case "resized":
+                self._gaps_s.clear()
             case "compiled":
                 self._examples_per_step = event["examples_per_step"]
 

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.checkpoint.course import Resize
 from meshcut.checkpoint.records import Audit, Bar
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
@@ -22,6 +23,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Whether a command is training. It is unknown to a user who may only read the run directory."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
+    resizes: list[Resize]
+    """The steps after which the run went on with another mesh, each with that mesh."""
     committed_step: int | None
     state_digest: str | None
     kept_steps: list[int]
@@ -68,6 +71,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         live=live,
         slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
+        resizes=list(run.course.resizes) if run else [],
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],

@@ -74,7 +74,7 @@ class Recipe(msgspec.Struct, frozen=True):
 
     def following(self, own: compiler.Compiled, run: Run) -> "Recipe":
         """Returns the recipe with the cap, target, numerics and flags of the run's own plan."""
-        fixed = {"memory": own.cap_bytes, "target": run.target, "numerics": run.numerics, "replay": None}
+        fixed = {"memory": own.cap_bytes, "target": run.target, "numerics": own.bundle.numerics, "replay": None}
         return replace(self, options=dataclasses.replace(self.options, **fixed, **run.plan_flags))  # type: ignore[arg-type]
 
 
