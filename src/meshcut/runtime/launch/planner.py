@@ -12,7 +12,8 @@ from pathlib import Path
 
 from meshcut.runtime.os import orphans, processes
 
-NICENESS = 10
+NICENESS = 4
+"""It gives way to the workers, but not so far that a run which needs a plan waits long for it on a busy machine."""
 
 
 def main(coordinator: socket.socket) -> None:
