@@ -37,6 +37,9 @@ because the agents leave when the first scratch run ends.
 **A wrong guess.** I expected the gates to need the memory. It is the function that counts NaNs which adds the 12 KB, and a cap that equals the
 plan's peak has no room for them. A search that saves nothing does without the 1.5 MB of buffers for saving, so that is tried first.
 
+**Another.** At first only the state was traced. A loss of 0 / 0 was then blamed on a product in the backward pass, which is true, since the gradient does
+not read the loss, but is not the line that anybody expects. So a metric that has turned NaN is traced too, and the earlier cause is shown first.
+
 ## Limits
 
 - An operation that is not elementwise counts as passing a NaN on if any element of its operands is one. If such an operand has a harmless NaN,

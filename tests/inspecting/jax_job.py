@@ -3,6 +3,8 @@
 Its attention is masked with -inf, and in every step it makes NaNs that a `where` discards.
 """
 
+import os
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -22,7 +24,7 @@ def examples(rows, length, seed):
     return {"x": random.normal(size=(rows, length, WIDTH)).astype(np.float32), "mask": mask, "ok": np.ones(rows, "f4")}
 
 
-def build(mesh, plant="", rows="6", length="8", rate="0.01", prints=""):
+def build(mesh, plant="", rows="6", length="8", rate="0.01", prints="", marker=""):
     rows, length = int(rows), int(length)
 
     def batch(number):
@@ -75,9 +77,16 @@ def build(mesh, plant="", rows="6", length="8", rate="0.01", prints=""):
         loss, worst = meshcut.Mean(each.sum() / tokens, tokens), meshcut.Max(each.max())
         return {"loss": loss, "tokens": meshcut.Sum(tokens), "worst": worst, "by_position": each.mean(0)}
 
+    def other_batch(number):
+        """With a `marker`, the first batch loader to come to batch 1 dies."""
+        if marker and number == 1 and not os.path.exists(marker):
+            os.mkdir(marker)
+            os._exit(1)
+        return examples(2, length, 200 + number)
+
     evaluations = {
         "valid": meshcut.Evaluation(evaluate, examples(43, length, seed=100), batch_size=6),
-        "other": meshcut.Evaluation(evaluate, lambda number: examples(2, length, 200 + number), count=3),
+        "other": meshcut.Evaluation(evaluate, other_batch, count=3),
     }
     rules = {"batch_rules": {".*": P("data")}}
     return meshcut.Job(mesh, init, batch, step, **rules, evaluations={} if plant or prints else evaluations)

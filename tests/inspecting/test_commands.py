@@ -44,8 +44,9 @@ def look(command: str, run_dir, *arguments, exit_code: int = 0) -> dict:
 
 def test_a_run_is_evaluated_and_replayed_without_being_changed(tmp_path):
     run_dir, flags = tmp_path / "run", ("--eval-every", 2, "--commit-every", 2, "--keep", 0)
-    with train(run_dir, *flags, job=JAX_JOB, mesh="data=2", steps=5) as run:
+    with train(run_dir, *flags, "--set", f"marker={tmp_path / 'died'}", job=JAX_JOB, mesh="data=2", steps=5) as run:
         trained, events = run.result(), {event["step"]: event["metrics"] for event in run.events("eval")}
+    assert (tmp_path / "died").exists() and trained["failures"] == 0
     assert list(events) == [2, 4, 5] and trained["evaluation"] == events[5]
     assert_equals_one_large_batch(events[5], steps=5)
     before = files_of(run_dir)

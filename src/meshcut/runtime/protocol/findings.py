@@ -25,4 +25,4 @@ class FirstNan(msgspec.Struct, frozen=True):
     infinity: int | None = None
     """When the infinity was made that it comes from, if it does."""
     metric: str | None = None
-    """The metric that it reaches, if it does not reach the state."""
+    """The metric that it reaches, or None for the state."""

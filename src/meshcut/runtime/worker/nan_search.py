@@ -51,13 +51,12 @@ class NanSearch:
         self._bundle, self._device, self._arguments = bundle, device, arguments
         self._before = self._count(arguments())
 
-    def run(self, times: int, metrics: Sequence[str]) -> FirstNan | None:
-        """Searches for a NaN that reaches the state, or else one that reaches one of these metrics."""
+    def run(self, times: int, metrics: Sequence[str]) -> tuple[FirstNan, ...]:
+        """Searches for the NaN that reaches the state, and for that of the first of these metrics to have one."""
         devices = self._bundle.mesh.size
         spoilt = self._spoilt(Allowed(0, times, devices, times))
-        for target in filter(spoilt.__contains__, (None, *metrics)):
-            return replace(find_first_nan(partial(self._spoils, target), times, devices), metric=target)
-        return None
+        targets = [*[None] * (None in spoilt), *[name for name in metrics if name in spoilt][:1]]
+        return tuple(replace(find_first_nan(partial(self._spoils, it), times, devices), metric=it) for it in targets)
 
     def _spoils(self, target: str | None, allowed: Allowed) -> bool:
         return target in self._spoilt(allowed)

@@ -40,7 +40,7 @@ class StepReport:
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)
 
-    def message(self, step: int, first_nan: FirstNan | None, is_inspection: bool = False) -> StepMetrics | None:
+    def message(self, step: int, first_nans: tuple[FirstNan, ...], is_inspection: bool = False) -> StepMetrics | None:
         """Returns what this rank is to send."""
         said = self._transcript
         message = StepMetrics(
@@ -49,7 +49,7 @@ class StepReport:
             self._evaluation,
             prints=said.prints,
             failed_check=said.failed_check,
-            first_nan=first_nan,
+            first_nans=first_nans,
             is_inspection=is_inspection,
         )
         return message if self._is_sent else None

@@ -64,7 +64,7 @@ class Worker:
         self._rank: int | None = None
         self._state: list[Block] = []
         self._orders: WorkerOrders | None = None
-        self._first_nan: FirstNan | None = None
+        self._first_nans: tuple[FirstNan, ...] = ()
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -150,9 +150,9 @@ class Worker:
             else:
                 step += 1
                 own_began_s, network_began_s = self._clocks()
-                self._first_nan = None
+                self._first_nans = ()
                 if self._program.inspection and step == self._program.last_step:
-                    self._first_nan = self._inspect(generation, step, batches, self._program.inspection)
+                    self._first_nans = self._inspect(generation, step, batches, self._program.inspection)
                 metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
                 own_s, network_s = self._clocks()
                 spent_s = own_s - own_began_s, network_s - network_began_s
@@ -220,7 +220,7 @@ class Worker:
         report.add_step(self._repeater.step(step, self._agent_link.lease.repeats))
         if self._program.evaluates_after(step):
             self._evaluate(step, batches, report)
-        return report.message(step, self._first_nan)
+        return report.message(step, self._first_nans)
 
     def _run_step(self, step: int, batches: BatchReader) -> list[Block]:
         """Runs a step once, which replaces the state, and returns its other results."""
@@ -235,9 +235,12 @@ class Worker:
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
         return results[count:]
 
-    def _inspect(self, generation: int, step: int, batches: BatchReader, inspection: Inspection) -> FirstNan | None:
+    def _inspect(
+        self, generation: int, step: int, batches: BatchReader, inspection: Inspection
+    ) -> tuple[FirstNan, ...]:
         """Evaluates the state, or searches the next step for a NaN. It returns only if that step is to be taken."""
-        device, report, found = self._device, StepReport(self._bundle, self._device, batches.rank), None
+        device, report = self._device, StepReport(self._bundle, self._device, batches.rank)
+        found: tuple[FirstNan, ...] = ()
 
         def arguments() -> list[Block]:
             self._agent_link.wait(lambda: True, generation)

@@ -46,7 +46,7 @@ def diagnose(found: FirstNan, timetable: Timetable, mesh: Mesh) -> Diagnosis:
         return Diagnosis(None, None, None, "No operation made it: it spreads from a NaN that the state had before.")
     gate, trips = timetable.at(found.time)
     ranks = [rank for rank in range(mesh.size) if gate.block_of(rank) == found.block]
-    text, infinity = f"The first NaN {_describe(gate, trips, _on_devices(ranks, mesh))}", None
+    text, infinity = f"The first such NaN {_describe(gate, trips, _on_devices(ranks, mesh))}", None
     if found.infinity is not None and found.infinity != found.time:
         infinity = _place(*timetable.at(found.infinity))
         text += f"\nIt comes from an infinity, which {_describe(*timetable.at(found.infinity), devices='')}"

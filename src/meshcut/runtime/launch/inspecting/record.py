@@ -41,10 +41,11 @@ class Record:
         return step
 
     def metrics_that_turned_nan(self, step: int) -> tuple[str, ...]:
-        """Returns the metrics that are NaN in a step. One that is so in every step is taken to be meant."""
-        others = [metrics for at, metrics in self.metrics.items() if at != step]
+        """Returns a step's NaN metrics, any loss first. One that is so in every step is taken to be meant."""
         spoilt = [name for name, value in self.metrics.get(step, {}).items() if _has_nan(value)]
-        return tuple(name for name in spoilt if not all(_has_nan(each.get(name)) for each in others))
+        if len(self.metrics) > 1 or step not in self.nans:
+            spoilt = [name for name in spoilt if not all(_has_nan(each.get(name)) for each in self.metrics.values())]
+        return tuple(sorted(spoilt, key=lambda name: "loss" not in name))
 
     def other_metric_in(self, replayed: "Record") -> tuple[int, str] | None:
         """Returns the first step in which a metric differs, and its name."""

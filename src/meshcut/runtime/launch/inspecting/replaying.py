@@ -130,20 +130,15 @@ class Replay:
         leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
         if differences and result.plan_hash != self._run.plan_hash:
             differences.append("This job is not the one that the run last had: its code or its settings differ.")
-        message = (
-            "\n".join(faults + differences)
-            or f"No NaN appears in {_steps(start, step)}. {self._agreement(step, replayed)}"
-        )
+        message = "\n".join(faults + differences) or self._all_is_well(start, step, replayed)
         figures = result.state_digest, result.mesh, result.plan_hash, result.peak_bytes
         return ReplayResult(not (faults or differences), start, step, message, diagnosis, tuple(leaves), *figures)
 
     def _find_nan(self, scratch: ScratchRun, replayed: Record, step: int) -> tuple["Diagnosis | None", list[str]]:
         """Returns what the search has found, and the sentences about NaNs."""
-        if (event := scratch.first("first_nan")) and self._search:
-            diagnosis = self._search.diagnose(found := msgspec.convert(event["found"], FirstNan))
-            leaf = (self._record.nans | replayed.nans).get(step)
-            what = f'the metric "{found.metric}"' if found.metric else f'the leaf "{leaf}"' if leaf else "the state"
-            return diagnosis, [f"At step {step}, {what} gains a NaN.", diagnosis.text]
+        if (event := scratch.first("first_nans")) and self._search:
+            found, leaf = msgspec.convert(event["found"], list[FirstNan]), (self._record.nans | replayed.nans).get(step)
+            return self._search.explain(found, step, leaf)
         for at, leaf in replayed.nans.items():
             advice = f"To find its line, add --step {at}." if at < step else "It did not come back in the search."
             return None, [f'At step {at}, the leaf "{leaf}" gains a NaN. {advice}']
@@ -169,6 +164,13 @@ class Replay:
                 f'The first metric to differ is "{other[1]}" at step {other[0]}: {now!s:.60}, not {was!s:.60}.'
             )
         return leaves, sentences
+
+    def _all_is_well(self, start: int, step: int, replayed: Record) -> str:
+        text = f"The state gains no NaN in {_steps(start, step)}. {self._agreement(step, replayed)}"
+        for at in range(start + 1, step):
+            for name in self._record.metrics_that_turned_nan(at):
+                return f'{text}\nThe metric "{name}" is NaN at step {at}. To find its line, give --step {at}.'
+        return text
 
     def _agreement(self, step: int, replayed: Record) -> str:
         if self._is_replanned:

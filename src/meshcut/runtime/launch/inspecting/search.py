@@ -1,5 +1,6 @@
 """Adds the search for a NaN to a replay's program, within the memory cap, and reads its result."""
 
+from itertools import groupby
 from typing import TYPE_CHECKING
 
 from meshcut.errors import DoesNotFit
@@ -37,8 +38,21 @@ class Search:
         error.step_bytes = max(compiled.peak_bytes - 2 * (probed.peak_bytes - cap_bytes), 1)
         raise error
 
-    def diagnose(self, found: FirstNan) -> "Diagnosis":
-        """Says where the NaN that the workers have found was made."""
+    def explain(self, found: list[FirstNan], step: int, leaf: str | None) -> tuple["Diagnosis", list[str]]:
+        """Returns the earliest of the NaNs that workers have found, and the sentences about all of them.
+
+        There are two if, say, a loss of 0 / 0 is NaN by itself, and its gradient only becomes one further on.
+        """
         from meshcut.runtime.launch.inspecting.diagnosis import diagnose
 
-        return diagnose(found, self._timetable, self._mesh)
+        diagnoses, sentences, state = [], [], f'the leaf "{leaf}"' if leaf else "the state"
+        for _, group in groupby(sorted(found, key=_time), key=_time):
+            same = list(group)
+            reached = " and ".join(f'the metric "{each.metric}"' if each.metric else state for each in same)
+            diagnoses.append(diagnose(same[0], self._timetable, self._mesh))
+            sentences += [f"At step {step}, a NaN reaches {reached}.", diagnoses[-1].text]
+        return diagnoses[0], sentences
+
+
+def _time(found: FirstNan) -> int:
+    return -1 if found.time is None else found.time

@@ -107,8 +107,8 @@ class Training:
     ) -> None:
         """Records a step that every worker has finished, unless it is bad and has to be run again first."""
         step, nan = done.step, state.find_nan(done.step)
-        if done.first_nan:
-            self._record("first_nan", step=step, found=msgspec.to_builtins(done.first_nan))
+        if done.first_nans:
+            self._record("first_nans", step=step, found=msgspec.to_builtins(done.first_nans))
         if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
             state.bad_step = BadStep(step, None, now)
             symptom = "failed a check" if done.failed_check else "made a NaN"
