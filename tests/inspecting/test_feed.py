@@ -48,7 +48,8 @@ def test_a_batch_that_cannot_be_made_fails_in_the_worker(ends, error, text):
     writer, readers = ends
     assert readers[1].poll(1, BUNDLE, RANKS, 1) is None
     for _ in range(MOST_TRIES if isinstance(error, SystemExit) else 0):
-        pytest.raises(SystemExit, writer.serve, [BUNDLE], fail)
+        with pytest.raises(SystemExit):
+            writer.serve([BUNDLE], fail)
     writer.serve([BUNDLE], fail)
     with pytest.raises(MeshcutError, match=f'batch 0 of the evaluation "a".*{text}'):
         readers[1].poll(1, BUNDLE, RANKS, 1)

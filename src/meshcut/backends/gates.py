@@ -129,7 +129,8 @@ class Gates:
 
     def enter(self, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Returns the program's arguments, with the batch behind its gates."""
-        gated = {at: self._pass(gate, time, blocks[at], []) for at, (time, gate) in self._timetable.batch.items()}
+        now, batch = self._now[self._timetable.whole], self._timetable.batch
+        gated = {at: self._pass(gate, now, start, blocks[at], [], []) for at, (start, gate) in batch.items()}
         return [gated.get(at, block) for at, block in enumerate(blocks)]
 
     def follow(self, instruction: Instruction, blocks: Mapping[Array, Any]) -> None:
@@ -163,31 +164,37 @@ class Gates:
         period, start, gate = self._timetable.places.get(instruction, (None, 0, None))
         if not (period and isinstance(gate, Gate)):
             return results
-        sources = []
+        aligned, others = [], []
         for array, block in zip(instruction.operands, operands, strict=True):
             if is_float(array.type):
                 assert isinstance(instruction, Compute)
-                is_aligned = is_elementwise(instruction.op) and block.shape == results[0].shape
-                shard = ShardInfo(array.type.shape, array.sharding, self._rank)
-                sources.append((block if is_aligned else shard.mask(block, range(block.ndim), 0), is_aligned))
-        time = self._now[period] + start
-        return [self._pass(gate, time, block, sources) if is_float(block) else block for block in results]
+                if is_elementwise(instruction.op) and block.shape in ((), results[0].shape):
+                    aligned.append(block)
+                else:
+                    shard = ShardInfo(array.type.shape, array.sharding, self._rank)
+                    others.append(shard.mask(block, range(block.ndim), 0))
+        now = self._now[period]
+        return [self._pass(gate, now, start, block, aligned, others) if is_float(block) else block for block in results]
 
-    def _pass(self, gate: Gate, time: Any, block: Any, sources: list[tuple[jax.Array, bool]]) -> jax.Array:
-        """Returns a block behind a gate. Each source says whether an element comes only from the one in its place."""
+    def _pass(self, gate: Gate, now: Any, start: int, block: Any, aligned: list[Any], others: list[Any]) -> jax.Array:
+        times = self._allowed, now, np.int32(start), gate.block_of(self._rank)
+        gated: jax.Array = _gated(*times, block, aligned, others)
+        return gated
 
-        def is_inherited(test: Any) -> Any:
-            found = (test(source) if is_aligned else test(source).any() for source, is_aligned in sources)
-            return reduce(jnp.logical_or, found, jnp.array(False))
 
-        first, last, last_block, last_infinity = self._allowed
-        allows_nan = (first <= time) & ((time < last) | ((time == last) & (gate.block_of(self._rank) <= last_block)))
-        # Later infinities all go, since two could meet in a collective's sum, where there is no gate.
-        allows_infinity = (time <= last_infinity) | ((time <= last) & is_inherited(jnp.isinf))
-        is_stopped = (jnp.isnan(block) & ~(allows_nan | is_inherited(jnp.isnan))) | (
-            jnp.isinf(block) & ~allows_infinity
-        )
-        return jnp.where(is_stopped, np.ones((), block.dtype), block)
+@jax.jit  # A large step has thousands of gates, but few different ones, and each is then traced only once.
+def _gated(allowed: Any, now: Any, start: Any, number: Any, block: Any, aligned: list[Any], others: list[Any]) -> Any:
+    """Returns a block behind its gate. An element comes from those in its place in `aligned`, and any in `others`."""
+
+    def is_inherited(test: Any) -> Any:
+        return reduce(jnp.logical_or, [*map(test, aligned), *(test(each).any() for each in others)], jnp.array(False))
+
+    (first, last, last_block, last_infinity), time = allowed, now + start
+    allows_nan = (first <= time) & ((time < last) | ((time == last) & (number <= last_block)))
+    # Later infinities all go, since two could meet in a collective's sum, where there is no gate.
+    allows_infinity = (time <= last_infinity) | ((time <= last) & is_inherited(jnp.isinf))
+    is_stopped = (jnp.isnan(block) & ~(allows_nan | is_inherited(jnp.isnan))) | (jnp.isinf(block) & ~allows_infinity)
+    return jnp.where(is_stopped, np.ones((), block.dtype), block)
 
 
 def _is_beside(loop: PipelinedScan, instruction: Instruction) -> bool:

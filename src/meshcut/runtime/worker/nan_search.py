@@ -5,7 +5,7 @@ Every worker makes the same experiments in the same order, because the outcome o
 
 import bisect
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -40,8 +40,9 @@ def find_first_nan(spoils: Callable[[Allowed], bool], times: int, devices: int) 
     # Harmless NaNs from before are left out from here on, unless this one depends on them.
     first = time if spoils(Allowed(time, time, devices, time)) else 0
     block = least(devices, lambda last_block: Allowed(first, time, last_block, time))
-    infinity = least(time, lambda last_infinity: Allowed(first, time, block, last_infinity))
-    return FirstNan(time, block if block >= 0 else None, infinity if infinity >= 0 else None)
+    with_infinities = partial(Allowed, first, time, block)
+    infinity = None if spoils(with_infinities(-1)) else least(time, with_infinities, start=0)
+    return FirstNan(time, block if block >= 0 else None, infinity)
 
 
 class NanSearch:
@@ -49,6 +50,7 @@ class NanSearch:
 
     def __init__(self, bundle: Bundle, device: Device, arguments: Callable[[], list[Block]]) -> None:
         self._bundle, self._device, self._arguments = bundle, device, arguments
+        self._spoilt = cache(self._experiment)
         self._before = self._count(arguments())
 
     def run(self, times: int, metrics: Sequence[str]) -> tuple[FirstNan, ...]:
@@ -61,7 +63,7 @@ class NanSearch:
     def _spoils(self, target: str | None, allowed: Allowed) -> bool:
         return target in self._spoilt(allowed)
 
-    def _spoilt(self, allowed: Allowed) -> list[str | None]:
+    def _experiment(self, allowed: Allowed) -> list[str | None]:
         """Runs the step, and returns the names of the metrics that have a NaN, and None if the state gains one."""
         device, bundle = self._device, self._bundle
         results = device.call(PROBE, [*self._arguments(), device.put(np.array(allowed, np.int32))])
