@@ -21,6 +21,8 @@ BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL |
         "docs/tutorial.md",
         "docs/api.md",
         "docs/jit.md",
+        "docs/monitoring.md",
+        "docs/open.md",
         "docs/recovery.md",
         "docs/evaluation.md",
         "docs/debugging.md",

@@ -41,6 +41,7 @@ class Line:
         world = self._world
         if dark_s > world.timing.silence_s or (self._may_break and self.caller.random.random() < BREAK_CHANCE):
             self.is_open = False
+            self.peer.later(0, self.peer.desk.keep_connected)
         if self.is_open and not world.network.connects(self.peer.machine.name, self.caller.machine.name):
             world.operator.later(RESEND_S, self._deliver, dark_s + RESEND_S)
             return
@@ -100,7 +101,11 @@ class CallerProcess(Process):
         while (done := self.core.steps_done) < world.setup.last_step:
             sleep(random.choice((0.0, 0.0, 0.01, world.setup.thinks_s)))
             if random.random() < 0.5:
-                program = f"{world.PROGRAM}-{next(world.pids)}" if not program or random.random() < 0.1 else program
+                program = (
+                    f"{world.PROGRAM}{calls.WITH_CALLS}{next(world.pids)}"
+                    if not program or random.random() < 0.1
+                    else program
+                )
                 self._call(program, argument=random.randrange(1 << 30))
             elif random.random() < 0.2:
                 self._commit()

@@ -330,6 +330,7 @@ def play_crowded_seed(seed: int, history: list[dict] | None = None) -> Report:
 def draw_driven(seed: int) -> tuple[Setup, list[Fault]]:
     """Like `draw`, with a caller that gives most batches and makes calls, and so with one coordinator."""
     setup, schedule = draw(seed)
+    setup = replace(setup, audit=1) if seed % 4 == 3 else setup
     return replace(setup, has_caller=True, num_coordinators=1, thinks_s=setup.step_s / 2), schedule
 
 

@@ -6,6 +6,7 @@ The run is the one that `train` would start, with no last step, and with a calle
 import contextlib
 import dataclasses
 import queue
+import secrets
 import signal
 import threading
 import time
@@ -25,7 +26,7 @@ from meshcut.runtime.launch.train import conclude, launch, located
 from meshcut.runtime.os.addresses import open_side_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
-from meshcut.runtime.protocol.calls import NO_LAST_STEP
+from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
 from meshcut.runtime.services.caller import CallerService
 from meshcut.runtime.telemetry.events import Observer
 
@@ -61,13 +62,17 @@ class DrivenRun:
 
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
-        return self._unwrap(self._service.ask(request).get())
+        replies = self._service.ask(request)
+        while True:
+            with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
+                return self._unwrap(replies.get(timeout=LOOK_EVERY_S))
 
-    def load(self, bundle: Bundle, name: str) -> str:
+    def load(self, bundle: Bundle) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
         own = self.prepared.program
         bundle = with_bucket_client(bundle, uses_bucket(self._launched.training.run_dir, own.weights, own.parent))
-        self._service.offer(program := replace(own, id=f"{own.id}-{name}", bundle=bundle))
+        name = secrets.token_hex(8)  # Agents outlive a caller that is killed, and keep a program whose id is the same.
+        self._service.offer(program := replace(own, id=f"{own.id}{WITH_CALLS}{name}", bundle=bundle))
         return program.id
 
     def close(self, is_patient: bool = True) -> TrainResult:

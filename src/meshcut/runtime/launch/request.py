@@ -17,7 +17,7 @@ from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Etcd, Run, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
-from meshcut.job.jax_settings import callers_settings
+from meshcut.job.jax_settings import JaxSettings, callers_settings
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.findings import Inspection
@@ -126,6 +126,8 @@ class Training:
     """Where the run begins, if not at the job's `init`. The run remembers it."""
     caller_port: int | None = None
     """The port at which this process gives orders, if it drives the run (see driven.py)."""
+    jax_settings: JaxSettings | None = None
+    """Those that the job is built under, if that happens in the user's own process."""
     # It keeps a run going that has used up its spares. It is off because the bits then depend on when machines were
     # lost. Set it if a replacement may take longer than you can wait (journal/resizing.md).
     min_workers: int | UnsetType | None = UNSET
@@ -149,7 +151,13 @@ class Training:
         """What another process needs in order to build the job."""
         accelerator = self.compiler_options.get("target", Target()).accelerator
         path, sizes = self.job_file or "", Mesh.of(self.mesh).sizes
-        return JobSource(path, dict(self.settings), sizes, accelerator=accelerator, jax_settings=callers_settings)
+        return JobSource(
+            path,
+            dict(self.settings),
+            sizes,
+            accelerator=accelerator,
+            jax_settings=self.jax_settings or callers_settings,
+        )
 
     @property
     def weights(self) -> tuple[Weights, ...] | UnsetType:
@@ -212,7 +220,7 @@ class Cluster:
     """This machine's part in a run. With the defaults, all of the run is on this machine, on loopback."""
 
     listen: Address = field(default_factory=Address)
-    """The address at which this machine's coordinator listens for agents."""
+    """The address at which this machine's coordinator listens for agents. It may be given as "HOST:PORT"."""
     coordinators: tuple[Address, ...] = ()
     """The addresses of all coordinators, in the same order on every machine. By default there is only this one."""
     secret_file: str | Path | None = None
@@ -264,6 +272,11 @@ class Cluster:
         self.storage(run_dir).check(self.rehearsal)
 
     def __post_init__(self) -> None:
+        listen, *others = (
+            Address.parse(x) if isinstance(x, str) else Address(*x) for x in (self.listen, *self.coordinators)
+        )
+        object.__setattr__(self, "listen", listen)
+        object.__setattr__(self, "coordinators", tuple(others))
         storage.refuse_url(self.secret_file or "")  # Whoever can read a bucket must not be able to join its run.
         if self.copies is not UNSET and self.copies < 1:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1.")

@@ -25,6 +25,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
+from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
@@ -122,7 +123,7 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
-    from meshcut.runtime.launch.planner import answer_orders
+    from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
@@ -132,7 +133,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
-        for result in answer_orders(prepared.program, plans.recipe, orders):
+        for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
     return prepared.worst_bundle
 
@@ -153,6 +154,7 @@ def launch(
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
+    stack.enter_context(kept_from_forks(listener.fileno()))
     admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
     stack.enter_context(no_refusals(lambda: os.path.getsize(admitted.path)))
     own_agent = stack.enter_context(contextlib.ExitStack())
@@ -191,7 +193,8 @@ def launch(
     prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
     bundle = prepared.worst_bundle
-    reporter.compiled(bundle)
+    reporter.decode = prepared.decode
+    reporter.compiled(bundle, run=log.run_id, run_dir=training.run_dir, seed=training.seed, settings=source.settings)
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)

@@ -20,6 +20,8 @@ from meshcut.runtime.protocol.messages import Message
 
 NO_LAST_STEP = 2**62
 """The last step of a run whose caller has not said where it ends."""
+WITH_CALLS = "+calls"
+"""In the id of a program that has a caller's functions, this follows the id of the run's own."""
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
@@ -36,10 +38,14 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Piece(Message, frozen=True):
-    """Some bytes of an order's arguments for one machine, or of that machine's results. They are sent in order."""
+    """Some bytes of an order's arguments for one machine, or of that machine's results. They are sent in order.
+
+    Bytes that are sent again after a lost connection may be broken off, once the next order makes them needless.
+    """
 
     order: Order
     data: memoryview
+    is_first: bool
     is_last: bool
 
 

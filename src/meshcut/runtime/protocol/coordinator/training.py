@@ -127,7 +127,7 @@ class Training:
             state.bad_step = BadStep(step, "", now)
         else:
             repeated = {"repeated": True} if is_repeated else {}
-            self._record("step", step=step, metrics=to_json(done.metrics), **repeated)
+            self._record("step", step=step, metrics=to_json(done.metrics, step), **repeated)
         if done.evaluation is not None:
             self._record("eval", step=step - done.is_inspection, metrics=to_json(done.evaluation))
         if nan:
