@@ -23,7 +23,7 @@ no NaN. The gates are added as the per-device program is emitted, so the plan an
 
 ## What it costs
 
-The small decoder on 2 x 2 has about 1,600 gate times, so a search is at most 27 steps. Bytes a device, as certified:
+The small decoder on 2 x 2 has about 1,600 gate times, so a search is about 16 steps, or 27 if an infinity came first. Bytes a device, as certified:
 
 | | The step | With gates | The bundle's bound | With the search |
 |---|--:|--:|--:|--:|
@@ -33,6 +33,9 @@ The small decoder on 2 x 2 has about 1,600 gate times, so a search is at most 27
 Compiling the gates took 26 s and 18 s, beside 9 s and 30 s for planning and compiling the job (single runs on a loaded machine). So a replay
 compiles them only if the record has a NaN, and starts again if it meets one that it did not expect. On a cluster it always compiles them,
 because the agents leave when the first scratch run ends.
+
+For SmolLM2-135M under PyTorch, on three shared cores, the whole command took 249 s. Tracing each kind of gate once cut the time in Python from 44 s to 21 s.
+With no experiment repeated either, it took 188 s, of which the search itself is under 27 s. Most of the rest is XLA, on the gates of 272 unrolled updates.
 
 **A wrong guess.** I expected the gates to need the memory. It is the function that counts NaNs which adds the 12 KB, and a cap that equals the
 plan's peak has no room for them. A search that saves nothing does without the 1.5 MB of buffers for saving, so that is tried first.

@@ -1,16 +1,19 @@
 """Evaluation, prints, checks and replays, through the real commands."""
 
+import dataclasses
 import json
 import subprocess
 import sys
 
 import jax
+import msgspec
 import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
 import meshcut
 from meshcut import checkpoint, rpc
+from meshcut.compiler.probe import with_probe
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.inspecting import jax_job
 from tests.inspecting.support import JAX_JOB, line_of
@@ -113,3 +116,18 @@ def test_a_failed_check_keeps_the_step_before_and_a_printed_value_can_be_saved(t
     assert saved[norm].max((1, 2, 3)) == pytest.approx([float(number) for _, number in wanted[-4:]], abs=2e-3)
     lengths = np.linalg.norm(saved["hidden"], axis=-1, keepdims=True)
     np.testing.assert_allclose(lengths, saved[norm] / (1 + saved[norm]), rtol=1e-5)
+
+
+def test_a_search_that_is_over_the_cap_gets_a_smaller_plan_for_the_step(tmp_path, monkeypatch):
+    def with_larger_probe(*arguments):
+        probed, timetable = with_probe(*arguments)
+        bundle = msgspec.structs.replace(probed.bundle, peak_bytes=probed.peak_bytes + 3_000_000)
+        return dataclasses.replace(probed, bundle=bundle), timetable
+
+    job = jax_job.build({"data": 2}, "overflow", rows="64", length="128")
+    trained = meshcut.train(job, steps=4, run_dir=tmp_path, on_nan="continue", observers=[])
+    monkeypatch.setattr("meshcut.compiler.probe.with_probe", with_larger_probe)
+    found = meshcut.replay(job, tmp_path, memory=trained.peak_bytes)
+    assert found.plan_hash != trained.plan_hash and found.peak_bytes <= trained.peak_bytes
+    assert found.nan.made_at.line == line_of("overflow")
+    assert found.nan.infinity.line == line_of("the infinity of overflow")

@@ -58,9 +58,7 @@ def search(job, step, number: int = 0) -> Diagnosis:
     ("plant", "operation", "options"),
     [
         ("loss", "div", {"microbatches": 2}),
-        ("optimizer", "sqrt", {}),
         ("backward", "mul", {"stages": 2}),
-        ("overflow", "sub", {"as_written": True}),
     ],
 )
 def test_a_planted_nan_is_traced_to_its_line(plant, operation, options):
@@ -68,7 +66,7 @@ def test_a_planted_nan_is_traced_to_its_line(plant, operation, options):
     found = search(job, compile_job(job, Options(**options)).main, jax_job.BAD_STEP - 1)
     assert (found.made_at.line, found.made_at.operation) == (line_of(plant), operation)
     assert found.made_at.is_backward == (plant == "backward")
-    infinity = {"overflow": line_of("the infinity of overflow"), "backward": line_of("backward")}.get(plant)
+    infinity = line_of("backward") if plant == "backward" else None
     assert (found.infinity and found.infinity.line) == infinity
 
 

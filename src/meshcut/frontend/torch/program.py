@@ -132,7 +132,7 @@ class Program:
         checks = {}
         for name in self._checks:
             with source_info_util.user_context(self._check_lines.get(name)):  # `meshcut replay` then names that line.
-                checks[name] = jnp.where(results.pop(name), state[name], np.float32("nan"))
+                checks[name] = jax.lax.select(results.pop(name), state[name], np.float32("nan"))
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
 
     def evaluate(self, name: str, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:

@@ -130,6 +130,8 @@ class Replay:
         leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
         if differences and result.plan_hash != self._run.plan_hash:
             differences.append("This job is not the one that the run last had: its code or its settings differ.")
+        if differences and any(each.data and each.data.chain.follows_given for each in self._commits.values()):
+            differences.append("A caller of `meshcut.open` has given this run batches. The replay used the job's own.")
         message = "\n".join(faults + differences) or self._all_is_well(start, step, replayed)
         figures = result.state_digest, result.mesh, result.plan_hash, result.peak_bytes
         return ReplayResult(not (faults or differences), start, step, message, diagnosis, tuple(leaves), *figures)
