@@ -92,6 +92,15 @@ def test_recomputation_and_gradients_share_one_block():
     assert [(len(each.matmuls), each.row_arrays) for each in blocks] == [(2, 1), (6, 2)]
 
 
+def test_the_gradients_of_the_weights_are_made_where_they_were():
+    written = as_written(Mixture(), *arguments()).graph
+    before, after = (
+        [op.results[0].shape for op in graph.walk() if "dot" in op.name or "outer" in op.name]
+        for graph in (written, run_passes(written, [RouteExperts()]))
+    )
+    assert before == after
+
+
 def test_pipeline_stages_have_blocks_too():
     mixture, given = Mixture(is_scanned=True, is_checkpointed=True), arguments()
     graph = routed(mixture, given, PipelineStages(2, 1, 3, ((5, 0),)))

@@ -1,7 +1,7 @@
 """Takes the sort out of a mixture of experts, wherever no result is changed by that."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any
 
@@ -32,9 +32,13 @@ class RouteExperts(Pass, frozen=True):
         orders, _ = _find_orders(graph)
         if not orders:
             raise PassDoesNotApply("The program has no grouped matmul whose sort can be left out.")
-        renaming: Renaming = {}
-        for order in orders:
-            renaming |= _Writer(order).renaming
+        renaming, before = Renaming(), dict[Op, list[Op]]()
+        for writer in map(_Writer, orders):
+            renaming |= writer.renaming
+            before |= writer.before
+        # A weight's gradient must not wait for its first user, or its operands would be held until the optimizer.
+        for region in graph.walk_regions():
+            region.ops = [each for op in region.ops for each in (*before.get(op, ()), op)]
         for old in renaming:
             while renaming[old] in renaming:
                 renaming[old] = renaming[renaming[old]]
@@ -88,7 +92,10 @@ class _Writer:
     def __init__(self, order: Order):
         self._order, self._index = order, order.index
         self._experts: dict[tuple[Region, Value, Value], Value] = {}
+        self._are_counts: dict[Hashable, bool] = {}
         self.renaming: Renaming = {}
+        self.before: dict[Op, list[Op]] = defaultdict(list)
+        """The new operations, by the old one whose place they take."""
         self._keep_for_other_readers()
         for op in (*order.sorts, *order.ops):
             self._index.add(self._region(op), [])
@@ -134,7 +141,9 @@ class _Writer:
         """Returns the group of each row of a grouped matmul."""
         region, keys, sizes = self._region(matmul), self._order.matmuls[matmul], matmul.operands[2]
         if (place := (region, keys, sizes)) not in self._experts:
-            code = _as_experts if are_counts(self._order.integers, sizes, keys) else _by_place
+            if (alike := self._index.identity(sizes)) not in self._are_counts:
+                self._are_counts[alike] = are_counts(self._order.integers, sizes, keys)
+            code = _as_experts if self._are_counts[alike] else _by_place
             sort = next(each for each in self._order.sorts if each.operands[0] is keys)
             all_keys = [self._index.name_in(region, each) for each in sort.operands[: sort.params["num_keys"]]]
             (self._experts[place],) = self._write(matmul, code, [sizes, *all_keys], is_stand_in=False)
@@ -145,6 +154,7 @@ class _Writer:
         traced = trace(code, [operand.type for operand in operands])
         results = instantiate(traced, operands, op.source, ops, op.origin if is_stand_in else None)
         self._index.add(self._region(op), ops)
+        self.before[op] += ops
         return results
 
 
