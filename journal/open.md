@@ -17,7 +17,7 @@ grant its own calls. Arrays go straight between the caller and the agents, so th
 **The caller keeps the uncommitted batches.** Agents could, but a spare has none of them, and the caller is the one process whose death ends the loop anyway.
 For that reason there are no standbys. One order is under way at a time, so a machine needs one file for it and no ring.
 
-**A step is not committed until the caller has its results.** The first design lacked this. If an agent died between the commit and its
+**A step is not committed until the caller has its results.** Otherwise, if an agent died between the commit and its
 answer, the next generation would begin after that step, and nothing could make its metrics again. The caller acknowledges only steps that are being saved.
 
 **A new function is a new program.** The run commits, ends the generation as for a move, and fresh workers load the step together with the functions.
@@ -58,7 +58,7 @@ A timeline of the example's messages shows why. These are medians of 200 rounds,
 
 No hop stands out, and the workers' part alone is JAX's whole round. No message waits for a tick, which the simulator checks on 1, 3 and 24 machines.
 
-One guess was wrong. Workers give their free memory back whenever the function changes, and a round took 8 to 17 ms longer than its two halves alone. Keeping the
+One guess was wrong. Workers give their free memory back whenever the function changes, and a round took 7 to 17 ms longer than its two halves alone. Keeping the
 memory gained nothing: 55.6 against 57.9 ms for 34 MB, and 28.5 against 27.5 for the example. The difference is not explained; the processor's caches are the next suspect.
 
 ## What the simulator found
