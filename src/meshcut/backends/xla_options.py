@@ -31,6 +31,8 @@ PINNED = SCHEDULING | {
     _DETERMINISM: True,
     # Without autotuning XLA guesses tiles for its matmuls, and for some shapes finds none. So cuBLAS runs them.
     "xla_gpu_enable_triton_gemm": False,
+    # XLA would join matmuls that share an operand, and copy the other operands for that in every step.
+    "xla_gpu_dot_merger_threshold_mb": 0,
     # One worker compiles for all, so it must not wait for the others to take a share of the work.
     "xla_gpu_shard_autotuning": False,
     # Short of memory, XLA would repeat a collective, and no checksum would cover what arrived the second time.
