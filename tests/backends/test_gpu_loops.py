@@ -64,6 +64,28 @@ def test_the_gradients_are_those_of_one_device(monkeypatch, layers, width, hidde
     assert is_intact(virtual, arguments).all()
 
 
+def test_a_loop_over_microbatches_is_emitted_once(monkeypatch):
+    """Its own reshard could be prefetched, but then the layers' loops would be compiled several times over."""
+
+    def accumulated(xs, *weights):
+        def add(sums, x):
+            x = lax.with_sharding_constraint(x, P(("data", "model")))
+            return jax.tree.map(jnp.add, sums, gradients(x, *weights)), None
+
+        with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh(tuple(MESH.values()), tuple(MESH))):
+            return lax.scan(lambda sums, x: add(sums, -lax.with_sharding_constraint(x, P(None, "data"))), weights, xs)[
+                0
+            ]
+
+    monkeypatch.setattr(overlap, "MEMORY_FRACTION", 10)
+    arguments = [np.zeros(shape, np.float32) for shape in [(4, 1200, 96), (4, 96, 192), (4, 192, 96), (4, 96, 96)]]
+    problem = problem_of(accumulated, arguments, MESH, [P(None, None, "data"), *WEIGHTS], WEIGHTS)
+    for target, is_pipelined in (TARGET, False), (replace(TARGET, accelerator=None), True):
+        main = planned_program(problem, target, overlaps=True).main
+        assert any(isinstance(each, PipelinedScan) for each in main.instructions) == is_pipelined
+        assert any(isinstance(each, PipelinedScan) and each not in main.instructions for each in main.walk())
+
+
 @pytest.mark.parametrize("members", [2, 3], ids=["between machines", "inside a machine"])
 @pytest.mark.parametrize("rank", [2, 3], ids=["weights", "gradients"])
 def test_a_flipped_bit_in_any_stage_is_found(monkeypatch, members, rank):
