@@ -61,7 +61,11 @@ void Generation::rejoin() { foreground_.next_invocation(); }
 bool Generation::transfer(Call call, Buffers buffers) {
   const MessagePlan* plan = find(call, buffers);
   if (!plan || !foreground_.run(*plan, call, buffers)) return stop();
-  add_complete(status_->trail, buffers);
+  if (call.half == Half::kBoth) {
+    add_complete(status_->trail, buffers);
+  } else {  // The other half's buffers may hold anything.
+    add_to(status_->trail, call.half == Half::kSend ? Trail::kGiven : Trail::kReceived, buffers);
+  }
   return true;
 }
 

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.effects import Effect, count_arrays
+from meshcut.media import IMAGE, kind_of
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
 
@@ -15,6 +16,10 @@ BOUNDS = ("peak_bytes", "process_bytes", "sent_bytes", "machine_sent_bytes", "co
 """The figures for which a run with several plans reports the worst."""
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
+PROBE, COUNT_NANS = "probe", "count_nans"
+"""The functions that search a step for its first NaN (see compiler/probe.py)."""
+SAVED_PREFIX = "(saved)/"
+"""The start of the names of the leaves that hold a step's intermediate values (see frontend/saving.py)."""
 EFFECTS = "(effects)"
 """The start of the names of the outputs that hold the arguments of prints and checks."""
 SET_PREFIX, LAST_BATCH = "evaluate/", "/last"
@@ -43,6 +48,11 @@ class Leaf(msgspec.Struct, frozen=True):
     def block_bytes(self) -> int:
         """The size of one device's block."""
         return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
+
+
+def is_reported(name: str, size: int) -> bool:
+    """Returns whether a metric of this many elements is sent. An image has been made small enough already."""
+    return size <= MAX_METRIC_SIZE or kind_of(name) == IMAGE
 
 
 def may_hold_nans(dtype: str) -> bool:
@@ -178,6 +188,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The hash of the per-device `evaluate`. The other hashes leave it out, because a resumed run may change it."""
     effects: dict[str, tuple[Effect, ...]] = {}
     """The prints and checks of each function that has any. Their arrays follow the function's metrics."""
+    arithmetic_s: float = 0.0
+    """The part of `predicted_step_s` that is the step's useful arithmetic."""
 
     @property
     def has_stand_ins(self) -> bool:

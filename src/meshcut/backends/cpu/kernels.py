@@ -84,8 +84,15 @@ def materialize(block: jax.Array) -> jax.Array:
     return jax.ffi.ffi_call("meshcut_store", result, input_output_aliases={0: 0})(block)
 
 
+def unfilled(array: jax.ShapeDtypeStruct, after: jax.Array) -> jax.Array:
+    """Returns a block that holds anything. It is made after another array, so XLA cannot move it out of a loop."""
+    token = placeholder()
+    return jax.ffi.ffi_call("meshcut_fence", [token, array])(after, token)[1]
+
+
 KERNELS: dict[str, Callable[..., Any]] = {
     **attention.KERNELS,
+    "unfilled": unfilled,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
     "sort": sorting.sort,

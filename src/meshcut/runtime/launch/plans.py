@@ -3,7 +3,8 @@
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from io import BufferedIOBase
 from pathlib import Path
 
 import jax
@@ -19,10 +20,13 @@ from meshcut.checkpoint.course import Course, Resize, StoredPlan
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
-from meshcut.runtime.config import ParentCommit
+from meshcut.job.target_devices import on_host
+from meshcut.runtime.config import ParentCommit, Program
+from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
-from meshcut.runtime.other_plans import Certified, OtherPlans, PlanOrder, Shrinkable, describe_plan
+from meshcut.runtime.other_plans import Certified, OtherPlans, PlannerSetup, PlanOrder, Shrinkable, describe_plan
+from meshcut.runtime.services.plan_keeper import read_records, write_record
 from meshcut.sharding import Mesh
 from meshcut.storage import bucket_url, locate
 
@@ -31,6 +35,8 @@ BUCKET_CLIENT_BYTES = 32 << 20
 
 Build = Callable[[dict[str, int]], Job]
 """Builds the job for a mesh."""
+Adapt = Callable[[compiler.Compiled, int, int | None], compiler.Compiled]
+"""Returns what is to run in place of the plan of a range of steps."""
 
 
 def uses_bucket(run_dir: str | Path, weights: InitialWeights | None, parent: ParentCommit | None) -> bool:
@@ -116,7 +122,14 @@ def with_plans(run: Run, plans: OtherPlans, recorded: Run | None) -> Run:
     return replace(run, schedule=schedule, course=course)
 
 
-def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Recipe, script: Script) -> OtherPlans:
+def certify_scheduled(
+    job: Job,
+    build: Build,
+    own: compiler.Compiled,
+    recipe: Recipe,
+    script: Script,
+    adapt: Adapt = lambda compiled, *_: compiled,
+) -> OtherPlans:
     """Compiles every plan that the run is certain to need. It raises if any of them does not fit."""
     ends = dict(zip((0, *job.shape_changes), (*job.shape_changes, None), strict=True))
 
@@ -135,7 +148,7 @@ def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Re
             compiled = _compile_on_other_mesh(
                 build, recipe, replace(shrinkable[shapes].order, mesh=mesh, recorded=recorded)
             )
-        bundle, is_own = recipe.runnable(compiled), compiled is own and not after
+        bundle, is_own = recipe.runnable(adapt(compiled, after, until)), compiled is own and not after
         plan = describe_plan(bundle, after, until, None if is_own else compiled.plan_file)
         scheduled.append(Certified(None, plan, b"" if is_own else msgspec.msgpack.encode(bundle)))
     if script.resizes:  # The job's globals must be those of the run's own mesh again.
@@ -147,11 +160,26 @@ def certify_scheduled(job: Job, build: Build, own: compiler.Compiled, recipe: Re
     return OtherPlans(tuple(scheduled), may_shrink, per_machine, msgspec.msgpack.encode(recipe))
 
 
-def certify_smaller(build: Build, recipe: Recipe, orders: Sequence[PlanOrder]) -> Iterator[Certified]:
+def serve_orders(coordinator: BufferedIOBase) -> None:
+    """Answers a coordinator's orders until it hangs up."""
+    for setup in read_records(coordinator, PlannerSetup):
+        program = msgspec.msgpack.decode(setup.program, type=Program)
+        for result in certify_smaller(program, setup.recipe, read_records(coordinator, PlanOrder)):
+            write_record(coordinator, result)
+
+
+def certify_smaller(program: Program, encoded_recipe: bytes, orders: Iterable[PlanOrder]) -> Iterator[Certified]:
     """Yields the result of each order. A mesh that is refused is one that the run will not shrink to."""
+    recipe = msgspec.msgpack.decode(encoded_recipe, type=Recipe)
+
+    def build(mesh: dict[str, int]) -> Job:
+        assert program.code
+        return build_from_file(replace(program.job, mesh=mesh), program.code)
+
     for order in orders:
         try:
-            bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
+            with on_host():
+                bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
         except MeshcutError as refusal:
             yield Certified(order, refusal=str(refusal))
         else:
