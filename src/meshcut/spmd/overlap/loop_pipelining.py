@@ -41,23 +41,7 @@ def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
     if estimates.costs.target.platform == "cuda" and any(suits_pipelining(each, estimates) for each in inner):
         return False
     is_long = scan.trips >= FEWEST_TRIPS and estimates.work_s(scan) / scan.trips >= estimates.least_work_s
-    has_reshards = any(map(estimates.is_pipelined, scan.bodies[0].instructions))
-    return is_long and has_reshards and not _is_too_large_to_repeat(scan, estimates)
-
-
-def _is_too_large_to_repeat(scan: ScanLoop, estimates: Estimates) -> bool:
-    """Returns whether a GPU's loop is mostly made of pipelined ones, as a loop over microbatches is.
-
-    A pipelined loop's body is emitted twice there, and XLA may peel a trip off. Four copies of the inner loops take
-    four times as long to compile, and their stacks share memory badly.
-    """
-    inner = (each for each in scan.bodies[0].instructions if isinstance(each, ScanLoop))
-    nested_s = (estimates.work_s(each) for each in inner if _has_pipelining(each, estimates))
-    return estimates.costs.target.platform == "cuda" and sum(nested_s) > estimates.work_s(scan) / scan.trips / 2
-
-
-def _has_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
-    return suits_pipelining(scan, estimates) or _is_too_large_to_repeat(scan, estimates)
+    return is_long and any(map(estimates.is_pipelined, scan.bodies[0].instructions))
 
 
 def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> None:
