@@ -97,7 +97,7 @@ def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
         return Built({}, SimpleNamespace(peak_bytes=next(peaks), predicted_step_s=seconds, functions={}))
 
     builder = SimpleNamespace(build=build, cap_bytes=10**6, with_room=lambda _: builder)
-    builder.first_budget_bytes = lambda cap_bytes: 0.87 * cap_bytes
+    builder.first_budget_bytes = lambda cap_bytes, _: 0.87 * cap_bytes
     search = _Search(variant_of(residual_job({"data": 2}, 2, 8, 8)), builder, 10**6)
     search.frontier.best, search._doubt_the_estimate = best, lambda: None
     next(search.attempts())

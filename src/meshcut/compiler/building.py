@@ -18,6 +18,7 @@ from meshcut.compiler.arithmetic import arithmetic_s
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.frontier import FIRST_BUDGET
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
+from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
@@ -36,7 +37,7 @@ MOST_EFFORT = 10_000
 """The limit on each sequence of last resorts, in the units of `build_effort`. It is a minute or so."""
 SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
-NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 28, 0.01
+NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 24, 0.02
 """The native engine's scratch and message buffers do not grow with the arrays, so a large plan's estimate is close."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
@@ -93,9 +94,10 @@ class Builder:
         """Whether the builds so far have been few or small. That depends on the cap, so no quoted size rests on it."""
         return sum(build_effort(each) for builds in self._builds.values() for each, _ in builds) < SPARE_EFFORT
 
-    def first_budget_bytes(self, cap_bytes: int) -> float:
+    def first_budget_bytes(self, cap_bytes: int, root: Variant) -> float:
         """Returns the estimate to aim for under a cap, before any build has shown how far out the estimates are."""
-        close_bytes = (1 - NATIVE_ERROR) * cap_bytes - NATIVE_UNSEEN_BYTES if self.engine == "native" else 0
+        is_close = self.engine == "native" and not root.target.needs_overlap(root.mesh)  # Overlap holds more copies.
+        close_bytes = (1 - NATIVE_ERROR) * cap_bytes - NATIVE_UNSEEN_BYTES if is_close else 0
         return max(FIRST_BUDGET * cap_bytes, close_bytes)
 
     def build(self, candidate: Candidate) -> Built:

@@ -103,7 +103,8 @@ class SmallestPlans:
             return []
         caps, above_bytes = [], int(self._least_bytes + LUCK / 4 * estimated_bytes * self._has_effort_to_spare) + 1
         while (
-            above_bytes > floor_bytes and self.builder.first_budget_bytes(round_down(above_bytes - 1)) > estimated_bytes
+            above_bytes > floor_bytes
+            and self.builder.first_budget_bytes(round_down(above_bytes - 1), self.root) > estimated_bytes
         ):
             caps.append(above_bytes := round_down(above_bytes - 1))
         return sorted(caps, key=lambda each: each > self._least_bytes)
