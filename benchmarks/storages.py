@@ -1,8 +1,9 @@
 """Compares a bucket, a shared directory and local disks on one job, and the bucket with a plain parallel client.
 
-python -m benchmarks.storages DIR [--gigabytes 4] [--workers 8] [--steps 100]
+python -m benchmarks.storages DIR [--gigabytes 4] [--workers 8] [--steps 600]
 
 It needs `minio` and `etcd` on the path, and runs both on loopback. Local disks are two machines with two copies.
+The runs' progress goes to standard error. Give enough steps for several commits: a bucket's may be minutes apart.
 """
 
 import argparse
@@ -26,7 +27,8 @@ from checker.lab.bucket import BUCKET, minio, variables
 from meshcut.runtime import read_events
 
 MESHCUT = str(Path(sys.executable).with_name("meshcut"))
-DECODER = Path(__file__).parents[1] / "examples" / "decoder.py"
+DECODER = Path(__file__).with_name("short_steps.py")
+NEIGHBOURS = 8
 STORAGES = ("bucket", "shared", "local")
 LARGE_JOB = Path(__file__).with_name("large_state.py")
 
@@ -41,7 +43,7 @@ def train(storage: str, folder: Path, workers: int, *arguments) -> tuple[dict, l
     leader = [MESHCUT, "train", *arguments, "--json", "--listen", address, "--run-dir", first, *common, *etcd]
     agent = [MESHCUT, "agent", "--coordinators", address, "--run-dir", folder / "b" if etcd else first, *common]
     with running(*agent, "--machine", "b"):
-        output = subprocess.check_output(list(map(str, leader)), text=True, stderr=subprocess.DEVNULL)
+        output = subprocess.check_output(list(map(str, leader)), text=True)
     result = json.loads(output.splitlines()[-1])
     assert result["measured_process_bytes"] <= result["process_bytes"]
     return result, [event for event in read_events(first) if event["time"] >= began_at]
@@ -76,16 +78,26 @@ def commit_and_restore(storage: str, scratch: Path, gigabytes: float, workers: i
 
 
 def default_interval(storage: str, scratch: Path, steps: int, workers: int) -> dict:
-    """The cost is how much longer the mean step is than those steps during which no save was open."""
-    flags = [DECODER, "--mesh", f"data={workers // 2},model=2", "--set", "size=small", "--steps", steps]
-    result, events = train(storage, scratch / f"small-{storage}", workers, *flags)
+    """A commit costs what the steps during its save take beyond their neighbours. The host's speed drifts by more."""
+    flags = [DECODER, "--mesh", f"data={workers // 2},model=2", "--steps", steps, "--keep", 1]
+    result, events = train(storage, folder := scratch / f"small-{storage}", workers, *flags)
+    shutil.rmtree(folder, ignore_errors=True)
     ends, commits = times(events, "step"), times(events, "commit")
-    periods = list(itertools.pairwise(ends.values()))[2:]
-    quiet = [b - a for a, b in periods if not any(ends[step] <= a <= at for step, at in commits.items())]
+    repeated = {event["step"] for event in events if event.get("repeated")}
+    took = {step: ends[step] - ends[step - 1] for step in range(3, steps + 1) if not repeated & {step, step - 1}}
+    during = {save: [step for step in took if save < step and ends[step - 1] <= at] for save, at in commits.items()}
+    quiet, costs = took.keys() - set(itertools.chain(*during.values())), []
+    for save in (saves := sorted(commits)[:-1]):
+        usual_s = statistics.mean(took[step] for step in sorted(quiet, key=lambda step: abs(step - save))[:NEIGHBOURS])
+        costs.append(sum(took[step] - usual_s for step in during[save]))
+    seconds = ends[steps] - ends[1]
     return {
-        "seconds": periods[-1][1] - periods[0][0],
-        "commits": len(commits) - 1,
-        "cost_percent": 100 * (statistics.mean(b - a for a, b in periods) / statistics.mean(quiet) - 1),
+        "seconds": seconds,
+        "commits": len(saves),
+        "last_interval_s": ends[saves[-1]] - ends[saves[-2]],
+        "median_cost_s": statistics.median(costs),
+        "cost_percent": 100 * sum(costs) / seconds,
+        "error_percent": 100 * statistics.stdev(costs) * len(costs) ** 0.5 / seconds,
         "digest": result["state_digest"],
     }
 
@@ -119,7 +131,8 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="on the disk that is to hold everything")
     parser.add_argument("--gigabytes", type=float, default=4)
     parser.add_argument("--workers", type=int, default=8)
-    parser.add_argument("--steps", type=int, default=100, help="of the decoder, at the default interval; 0 for none")
+    parser.add_argument("--steps", type=int, default=600, help="of the decoder, at the default interval; 0 for none")
+    parser.add_argument("--store-cores", type=int, default=0, help="for MinIO alone, as if it were on another machine")
     parser.add_argument("--storages", nargs="+", choices=STORAGES, default=STORAGES)
     args, digests = parser.parse_args(), {}
 
@@ -130,7 +143,10 @@ def main() -> None:
 
     with contextlib.ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.directory.resolve())))
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[: args.store_cores] or cores)
         port = stack.enter_context(minio(scratch / "minio"))
+        os.sched_setaffinity(0, cores[args.store_cores :])
         os.environ.update(variables(f"http://127.0.0.1:{port}"), AWS_ALLOW_HTTP="true")
         (scratch / "secret").touch(0o600)
         (scratch / "secret").write_text(os.urandom(32).hex())

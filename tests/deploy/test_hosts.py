@@ -1,7 +1,9 @@
 """`meshcut submit --hosts`, against real SSH servers."""
 
+import math
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -89,6 +91,28 @@ def test_in_a_shared_directory_a_signal_commits_and_an_error_ends_the_command(ho
     with submit(tmp_path / "run", *flags) as run:
         assert run.wait() == 1 and "no such shard" in run.errors
     eventually(lambda: not hosts.processes("ab"))
+
+
+@needs_hosts
+def test_with_min_workers_a_run_does_without_a_host(hosts, tmp_path):
+    flags = "--hosts", "d,a", "--ssh", hosts.ssh, "--min-workers", 2, "--shrink-after", 1
+    with submit(tmp_path / "run", *flags, steps=3) as run:
+        assert run.result()["committed_step"] == 3 and "d was lost" in run.errors
+        assert math.prod(run.events("resized")[-1]["mesh"].values()) == 2
+
+
+@pytest.mark.needs("ip", "unshare", "network namespaces")
+def test_a_host_that_ssh_reaches_by_loopback_gives_the_address_that_the_others_can_reach(tmp_path):
+    """In a network of its own, `ssh` is played by a script that arrives at the address which it is given."""
+    (ssh := tmp_path / "ssh").write_text('shift $(($# - 2)); SSH_CONNECTION="- - $1 -" exec sh -c "$2"')
+    code = (
+        "import sys; from meshcut.deploy.ssh import hosts, survey\n"
+        f"facts, _ = survey.ask(hosts.parse_hosts('127.0.1.1,192.0.2.2', 'sh {ssh}', sys.executable))\n"
+        "print(*(each.address for each in facts.values()))"
+    )
+    network = "ip link add a type veth; ip address add 192.0.2.1/24 dev a; ip link set a up"
+    command = ["unshare", "--net", "sh", "-ec", f'{network}; "$@"', "-", sys.executable, "-c", code]
+    assert subprocess.check_output(command, text=True).split() == ["192.0.2.1", "192.0.2.2"]
 
 
 @needs_hosts

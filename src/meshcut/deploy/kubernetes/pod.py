@@ -5,6 +5,7 @@ a coordinator that reports an error while no other is running exits with `RUN_FA
 """
 
 import argparse
+import contextlib
 import os
 import signal
 import subprocess
@@ -40,7 +41,7 @@ def run(args: argparse.Namespace) -> int:
     """Runs the command to its end, and returns the pod's exit code."""
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
     process = start(args)
-    signal.signal(signal.SIGTERM, lambda number, _: os.kill(process.pid, number))
+    signal.signal(signal.SIGTERM, lambda number, _: _pass_on(number, process.pid))
     while (ended := os.wait())[0] != process.pid:  # A container's first process inherits every orphan.
         pass
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
@@ -49,6 +50,11 @@ def run(args: argparse.Namespace) -> int:
         say(f"this coordinator ended with {code}, and no other is running, so the Job fails.")
         return RUN_FAILED
     return code if code >= 0 else 128 - code
+
+
+def _pass_on(number: int, pid: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
 
 
 def _own_address(args: argparse.Namespace) -> str | None:

@@ -96,7 +96,7 @@ class Launch:
                 run = self._checked(plan(note.etcd_flags, ["--run-dir", scratch, "--rehearsal"]))
         make_run_directory(note.run_dir)
         with checkpoint.storage_of(Path(note.run_dir, "submit")).lock(shared=False):
-            (Secret.read if self._earlier else Secret.read_or_create)(note.secret_file)
+            Secret.read_or_create(note.secret_file)
             note.write()
             with note.running_etcd(self._grace_s, list(self._coordinators.values())):
                 yield run or self._checked(plan(note.etcd_flags, [*note.etcd_flags, "--secret-file", note.secret_file]))

@@ -27,9 +27,9 @@ import psutil
 from meshcut.deploy import roles
 from meshcut.deploy.roles import Report
 from meshcut.errors import BadInput
-from meshcut.rpc import Address
+from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os import orphans, processes
-from meshcut.runtime.os.addresses import open_listener
+from meshcut.runtime.os.addresses import network_towards, open_listener
 from meshcut.storage import Medium, medium_of
 from meshcut.threads import start_helper
 
@@ -46,6 +46,8 @@ class Question(msgspec.Struct, frozen=True, tag=True):
     paths: tuple[str, ...] = ()
     address: str | None = None
     """The address that the user has given for the host."""
+    towards: str | None = None
+    """Another host. If SSH has arrived by loopback, the address is the one from which that host is reached."""
 
 
 class Mark(msgspec.Struct, frozen=True, tag=True):
@@ -59,6 +61,8 @@ class Facts(msgspec.Struct, frozen=True):
 
     address: str
     """The user's, or else the one at which SSH has reached it. Behind a cloud's NAT that is its private address."""
+    boot: str
+    """It is equal for hosts that are really one machine."""
     port: int
     """One that is free, or 0 if the address is not this host's."""
     versions: dict[str, str]
@@ -91,6 +95,10 @@ class Orders(msgspec.Struct, frozen=True, tag=True):
 
 def _facts(question: Question) -> Facts:
     _, _, reached_at, _ = os.environ.get("SSH_CONNECTION", f"- - {socket.gethostname()} -").split()
+    if question.towards:
+        reached_at = network_towards([Address(question.towards, 1)], None, None).advertise
+    elif reached_at == "::1":  # Workers on loopback use IPv4.
+        reached_at = LOOPBACK
     address, versions, paths = question.address or reached_at, {}, {}
     for package in PACKAGES:
         with contextlib.suppress(importlib.metadata.PackageNotFoundError):
@@ -100,7 +108,8 @@ def _facts(question: Question) -> Facts:
             paths[path] = "" if os.path.isdir(path) else checksum_of(path)
     media = {path: medium_of(path) for path in question.paths}
     has_etcd, gpus = bool(shutil.which("etcd")), len(list(Path("/dev").glob("nvidia[0-9]*")))
-    return Facts(address, _free_port(address), versions, has_etcd, psutil.virtual_memory().total, gpus, paths, media)
+    boot, memory_bytes = Path("/proc/sys/kernel/random/boot_id").read_text(), psutil.virtual_memory().total
+    return Facts(address, boot, _free_port(address), versions, has_etcd, memory_bytes, gpus, paths, media)
 
 
 def checksum_of(path: str) -> str:

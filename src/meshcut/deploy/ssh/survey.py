@@ -15,6 +15,7 @@ from meshcut.deploy.roles import COORDINATORS, Submission
 from meshcut.deploy.ssh.hosts import Call, Host
 from meshcut.deploy.ssh.remote import Facts, Mark, Question, checksum_of
 from meshcut.errors import BadInput
+from meshcut.runtime.os.addresses import is_loopback
 from meshcut.storage import HOW_TO_REHEARSE, Medium, bucket_url, is_rehearsal
 from meshcut.units import describe_bytes
 
@@ -27,12 +28,16 @@ Problems = Iterator[tuple[Host, str]]
 def ask(hosts: Sequence[Host], paths: Sequence[str] = ()) -> tuple[dict[Host, Facts], dict[Host, str]]:
     """Returns the facts of the hosts that answer, and why each of the others does not."""
 
-    def ask_one(host: Host) -> Facts | str:
-        with Call(host, Question(tuple(paths), host.address)) as call:
+    def ask_one(host: Host, towards: str | None = None) -> Facts | str:
+        with Call(host, Question(tuple(paths), host.address, towards)) as call:
             return call.answer(Facts) or _explain(host, call.last_words)
 
     with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
         answers = dict(zip(hosts, pool.map(ask_one, hosts), strict=True))
+    addresses = {host: answer.address for host, answer in answers.items() if isinstance(answer, Facts)}
+    if elsewhere := next((address for address in addresses.values() if not is_loopback(address)), None):
+        # If this machine is one of the hosts, its own name usually leads to loopback.
+        answers |= {host: ask_one(host, elsewhere) for host, address in addresses.items() if is_loopback(address)}
     facts = {host: answer for host, answer in answers.items() if isinstance(answer, Facts)}
     return facts, {host: answer for host, answer in answers.items() if isinstance(answer, str)}
 
@@ -97,6 +102,7 @@ class Survey:
     def lacks_to_start(self, files: Sequence[str], members: Sequence[Host], has_domains: bool) -> Problems:
         """Yields what the hosts lack in software, files and disks. `members` are those that are to run etcd."""
         extras = {"obstore": "cloud"} if bucket_url(self.run_dir) else {"etcd3gw": "etcd"} if members else {}
+        machines = len({facts.boot for facts in self.facts.values()})
         for position, (host, facts) in enumerate(self.facts.items()):
             for package in ("meshcut", "jax", "jaxlib"):
                 if (theirs := facts.versions.get(package)) != (ours := importlib.metadata.version(package)):
@@ -105,8 +111,8 @@ class Survey:
                 yield host, f"lacks {package}. Run there: pip install 'meshcut[{extras[package]}]'"
             if host in members and not facts.has_etcd:
                 yield host, "lacks etcd, which a run on local disks needs. Install etcd-server, or use a bucket."
-            if not facts.port:
-                yield host, f"cannot listen on {facts.address}. Give its own address, as in --hosts HOST=ADDRESS."
+            if not facts.port or (is_loopback(facts.address) and machines > 1):
+                yield host, f"cannot be reached at {facts.address}. Give its address, as in --hosts HOST=ADDRESS."
             if position < COORDINATORS:
                 yield from ((host, problem) for problem in _missing_files(facts, files))
         yield from self._unfit_disks(has_domains) if self.mark else ()

@@ -47,7 +47,7 @@ def open_side_listener(beside: Address, ports: tuple[int, int] | None) -> socket
 
 
 def _host_to_bind(host: str) -> str:
-    return host if _is_numeric(host) or _is_loopback(host) else EVERY_INTERFACE
+    return host if _is_numeric(host) or is_loopback(host) else EVERY_INTERFACE
 
 
 def network_towards(coordinators: Sequence[Address], host: str | None, ports: tuple[int, int] | None) -> Network:
@@ -57,10 +57,10 @@ def network_towards(coordinators: Sequence[Address], host: str | None, ports: tu
     """
     if host is not None:
         return Network(_host_to_bind(host), host, ports)
-    if all(_is_loopback(coordinator.host) for coordinator in coordinators):
+    if all(is_loopback(coordinator.host) for coordinator in coordinators):
         return Network(LOOPBACK, LOOPBACK, ports)
     for coordinator in coordinators:
-        if (source := _source_towards(coordinator)) and not _is_loopback(source):
+        if (source := _source_towards(coordinator)) and not is_loopback(source):
             return Network(source, source, ports)
     return Network(EVERY_INTERFACE, socket.gethostname(), ports)
 
@@ -124,5 +124,6 @@ def _is_numeric(host: str) -> bool:
     return True
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
+    """Returns whether a host's name or number leads only to this machine."""
     return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
