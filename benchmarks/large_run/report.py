@@ -17,6 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 ABORT_WITHIN_S = 10.0
+CLOCK_SKEW_S = 0.5
+"""By another machine's clock, an abort may come this long before its cause."""
 
 
 class Row(NamedTuple):
@@ -71,7 +73,9 @@ def training_rows(run: Run) -> Iterator[Row]:
     yield Row("step's end to its commit: median; worst", spread(lags_s, "s"))
     struck_at = [event["time"] for event in run.of("struck")]
     firsts = {abort["generation"]: abort for abort in reversed(run.of("abort"))}.values()
-    unasked = [each for each in firsts if not any(0 <= each["time"] - at <= ABORT_WITHIN_S for at in struck_at)]
+    unasked = [
+        each for each in firsts if not any(-CLOCK_SKEW_S <= each["time"] - at <= ABORT_WITHIN_S for at in struck_at)
+    ]
     yield Row("aborts with no fault", "; ".join([str(len(unasked)), *(each["reason"] for each in unasked[:3])]))
     yield Row("slow machines replaced; saves failed", f"{len(run.of('moved'))}; {len(run.of('save_failed'))}")
 
@@ -86,7 +90,7 @@ def fault_rows(run: Run) -> Iterator[Row]:
             continue
         struck_at = strikes[fault][0]["time"]
         expected = run.ranks - {rank for strike in strikes[fault] for rank in strike["excused"]}
-        aborted_at = {abort["rank"]: abort["time"] for abort in reversed(run.of("abort", struck_at))}
+        aborted_at = {abort["rank"]: abort["time"] for abort in reversed(run.of("abort", struck_at - CLOCK_SKEW_S))}
         last_at = max(aborted_at.get(rank, math.inf) for rank in expected)
         text = f"{last_at - struck_at:.2f} s"
         yield Row(f"{fault}: the last of {len(expected):,} aborts", text, last_at - struck_at > ABORT_WITHIN_S)
