@@ -81,12 +81,15 @@ class Machine:
         coordinators = ",".join(map(self.address, COORDINATORS))
         common = ["--run-dir", "run", "--machine", self.name, "--coordinators", coordinators, "--engine", args.engine]
         if self.me in COORDINATORS:
-            mesh = ["--mesh", f"data={args.machines},model={args.workers}", "--workers-per-machine", args.workers]
+            sizes = f"data={args.machines + args.doubled},model={args.workers}"
+            mesh = ["--mesh", sizes, "--workers-per-machine", args.workers]
             steps = ["--steps", self.last_step, "--commit-every", args.commit_every, "--keep-every", self.exported_step]
             place = ["--workers", 0, "--listen", self.address(self.me), "--etcd", self.etcd, "--etcd-name", args.name]
             return ["train", Path(__file__).resolve().with_name("job.py"), *mesh, *steps, *place, *common, "--json"]
         ports = [] if args.is_rehearsal else ["--ports", f"{args.port + 20}-{args.port + 99}"]
-        return ["agent", "--workers", args.workers, "--failure-domain", f"rack{self.rack}", *ports, *common]
+        is_doubled = 0 < FIRST_AGENT + args.machines - self.me <= args.doubled
+        workers = args.workers * (2 if is_doubled else 1)
+        return ["agent", "--workers", workers, "--failure-domain", f"rack{self.rack}", *ports, *common]
 
     @property
     def rack(self) -> int:
@@ -222,6 +225,7 @@ def main() -> None:
     add("--me", type=int, help="this machine's place among the hosts")
     add("--machines", type=int, required=True, help="how many work")
     add("--workers", type=int, default=8, help="on each machine")
+    add("--doubled", type=int, default=0, help="the last so many that work have twice the workers")
     add("--rack", type=int, default=16, help="machines in a failure domain")
     add("--engine", default="native")
     add("--faults", nargs="*", choices=FAULTS, default=[])
