@@ -21,8 +21,8 @@ MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle",
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
-ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward"}
-"""The fuzzer of models draws kernels, and attention that is then fused. JAX has the first once Pallas is imported."""
+ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_block", "routed_dot", "routed_outer"}
+"""The fuzzer of models draws kernels, attention and mixtures of experts. JAX has the first once Pallas is imported."""
 
 
 def test_every_rule_has_a_generator():
@@ -60,6 +60,8 @@ def test_every_rewrite_is_drawn_on_a_mesh():
     """Draws as the mode "rewritten_forced" does, and runs each case that has a rewrite which none before it had."""
     missing = {each.__name__ for each in typing.get_args(Rewrite)} | MADE_BY_PIPELINES
     missing.remove("FuseAttention")  # Random programs hold no attention. attention.py and models/ draw that.
+    missing.remove("DelaySlices")  # Nor a shifted loss, which models/ has.
+    missing.remove("RouteExperts")  # Nor any mixture of experts, which experts.py and models/ draw.
     for seed in range(MAX_DRAWS):
         rng = random.Random(seed)
         case = draw_case(rng, GENERATORS[rng.choice([name for name in FEATURED if name])])

@@ -13,10 +13,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from meshcut.checkpoint.course import Course, StoredPlan
 from meshcut.checkpoint.schema import Schema
 from meshcut.job.hashes import DataRecord
 from meshcut.places import Places
 from meshcut.rpc import Address
+from meshcut.sharding import Mesh
 from meshcut.target import Target
 from meshcut.weights import Weights
 
@@ -159,6 +161,20 @@ class Nan(msgspec.Struct, frozen=True, tag="nan"):
     leaf: str
 
 
+class Bar(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A machine that gets no ranks, because it computed wrongly in this generation and step."""
+
+    machine: str
+    generation: int
+    step: int
+    agent: str = ""
+    """If several agents had that machine's name, the only one of them that is barred."""
+
+    def covers(self, machine: str, agent: str) -> bool:
+        """Returns whether this agent is barred."""
+        return machine == self.machine and self.agent in ("", agent)
+
+
 class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
     """A machine with a local disk, and the ranks that run on it."""
 
@@ -228,6 +244,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The run's identifier, if it has drawn one."""
     former: tuple[Machine, ...] = ()
     """The machines that have had ranks or been heirs since the commit. They may have its only copies."""
+    own_mesh: Mesh | None = None
+    """The run's own mesh, if the commit was made on another."""
+
+    @property
+    def batch_mesh(self) -> Mesh:
+        """The mesh for which the job that made the batches was built."""
+        return self.own_mesh or self.schema.mesh
 
     @property
     def parts(self) -> list["Checkpoint"]:
@@ -334,6 +357,8 @@ class Invocation(msgspec.Struct, frozen=True):
     data_hash: str = ""
     """A hash of the first batch, as of when the data was last allowed to change. It tells two commands' data apart."""
     weights: InitialWeights | None = None
+    cap_bytes: int | None = None
+    """The memory cap, which `replay` and `eval` keep to."""
 
 
 class Parent(NamedTuple):
@@ -363,6 +388,14 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     versions: dict[str, str] = {}
     """The versions of the packages that traced the program. They only explain a program that has changed."""
     parent: Parent | None = None
+    schedule: tuple[StoredPlan, ...] = ()
+    """The other plans that were certified before the run started, for later shapes or for meshes that it replays."""
+    course: Course = Course()
+
+    @property
+    def saved_schema(self) -> Schema:
+        """The layout of the commits that are made under this record."""
+        return self.course.schema or self.schema
 
     @property
     def key(self) -> bytes:
@@ -377,7 +410,8 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
             self.parent,
         )
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
-        return hashlib.blake2b(msgspec.msgpack.encode(decisive, order="sorted"), digest_size=16).digest()
+        scheduled = (plan.identity for plan in self.schedule)
+        return hashlib.blake2b(msgspec.msgpack.encode((*decisive, *scheduled), order="sorted"), digest_size=16).digest()
 
     def differences(self, new: "Run") -> dict[str, str]:
         """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""

@@ -9,15 +9,19 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from meshcut.backends.executable import MAX_METRIC_SIZE, Bundle, Executable, Leaf, crowded_bytes
-from meshcut.backends.interface import BuildingBackend, HeldBytes
+from meshcut.backends.effects import TEXT_BYTES
+from meshcut.backends.executable import EFFECTS, Bundle, Executable, Leaf, crowded_bytes, is_evaluation, is_reported
+from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
+from meshcut.compiler.arithmetic import arithmetic_s
 from meshcut.compiler.auxiliary import plan_auxiliary
+from meshcut.compiler.frontier import FIRST_BUDGET
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
+from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.target import Target
 from meshcut.units import describe_bytes
@@ -32,8 +36,12 @@ MOST_EFFORT = 10_000
 """The limit on each sequence of last resorts, in the units of `build_effort`. It is a minute or so."""
 SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
+NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 28, 0.01
+"""The native engine's scratch and message buffers do not grow with the arrays, so a large plan's estimate is close."""
 SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
+TOTAL_BYTES = 64
+"""What it takes to add up one element of a metric over a data set: totals, weights and temporaries of 64 bits."""
 
 Watcher = Callable[[PlannedFunction, int | None], None]
 _watchers = ContextVar[tuple[Watcher, ...]]("watchers", default=())
@@ -85,6 +93,11 @@ class Builder:
         """Whether the builds so far have been few or small. That depends on the cap, so no quoted size rests on it."""
         return sum(build_effort(each) for builds in self._builds.values() for each, _ in builds) < SPARE_EFFORT
 
+    def first_budget_bytes(self, cap_bytes: int) -> float:
+        """Returns the estimate to aim for under a cap, before any build has shown how far out the estimates are."""
+        close_bytes = (1 - NATIVE_ERROR) * cap_bytes - NATIVE_UNSEEN_BYTES if self.engine == "native" else 0
+        return max(FIRST_BUDGET * cap_bytes, close_bytes)
+
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
         logger.info("Compiling the plan with XLA, to certify its memory")
@@ -127,29 +140,32 @@ class Builder:
         mesh, target = main.problem.mesh, main.target
         sent = traffic(main.program, target, skips_idle=self.engine == "native")
         rewrites = tuple(main.describe_rewrites())
+        useful_s, _ = arithmetic_s(main)
         executables = {name: future.result() for name, future in building.items()}
         counted_bytes = executables[main_name(planned)].sent_bytes
-        bounds = self.backend.memory(executables, mesh, target, _held_by_training(executables))
+        bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
-            evaluate_hash=functions["evaluate"].hash if "evaluate" in functions else "",
+            evaluate_hash="".join(each.hash for name, each in functions.items() if is_evaluation(name)),
             engine=self.engine,
             mesh=mesh,
             target=target,
             numerics=_as_built(self.numerics, executables),
             functions=executables,
-            peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, self.cap_bytes),
+            peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
             sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
             machine_sent_bytes=sent.machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.timeline.seconds,
+            arithmetic_s=useful_s,
             optimality_gap=main.optimality_gap,
             rewrites=rewrites,
             has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),
             cap_bytes=self.cap_bytes,
+            effects={name: each.function.effects for name, each in functions.items() if each.function.effects},
         )
         return Built(functions, bundle)
 
@@ -162,6 +178,14 @@ class Builder:
         build = self.backend.build(planned_function.device_function, self.numerics)
         builds.append((planned_function, build))
         return build
+
+
+def memory_figures(
+    backend: BuildingBackend, executables: Mapping[str, Executable], mesh: Mesh, target: Target, cap_bytes: int | None
+) -> MemoryBounds:
+    """Returns the bounds of a bundle with these functions."""
+    bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
+    return bounds._replace(peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes))
 
 
 def build_effort(planned: PlannedFunction) -> int:
@@ -200,21 +224,25 @@ def _held_by_training(executables: Mapping[str, Executable]) -> HeldBytes:
     if "step" not in executables:
         return HeldBytes()
     state = executables["init"].outputs
-    batches = [
-        leaf for name in ("step", "evaluate") if name in executables for leaf in executables[name].inputs[len(state) :]
-    ]
-    state_bytes, batch_bytes = (sum(leaf.block_bytes for leaf in leaves) for leaves in (state, batches))
-    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, _metrics_bytes(executables))
+    batches = {name: sum(leaf.block_bytes for leaf in each.inputs[len(state) :]) for name, each in executables.items()}
+    batch_bytes = batches["step"] + max((batches[name] for name in filter(is_evaluation, batches)), default=0)
+    state_bytes = sum(leaf.block_bytes for leaf in state)
+    has_effects = any(leaf.name.startswith(EFFECTS) for each in executables.values() for leaf in each.outputs)
+    report_bytes = _metrics_bytes(executables) + TEXT_BYTES * has_effects
+    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, report_bytes)
 
 
 def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
     """Returns the size of the message that carries the metrics, and of the step's metrics during an evaluation."""
 
     def reported_bytes(leaves: Iterable[Leaf]) -> int:
-        return sum(leaf.block_bytes for leaf in leaves if math.prod(leaf.shape) <= MAX_METRIC_SIZE)
+        return sum(leaf.block_bytes for leaf in leaves if is_reported(leaf.name, math.prod(leaf.shape)))
 
     step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
-    return 2 * step + reported_bytes(executables["evaluate"].outputs) if "evaluate" in executables else step
+    if not (outputs := {name: each.outputs for name, each in executables.items() if is_evaluation(name)}):
+        return step
+    single = reported_bytes(outputs.pop("evaluate", ()))
+    return 2 * step + single + TOTAL_BYTES * sum(math.prod(leaf.shape) for each in outputs.values() for leaf in each)
 
 
 def _joined(parts: Iterable[object]) -> str:

@@ -58,7 +58,9 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
     options, mesh = _settled(options), Mesh.of(job.mesh)
     cap_bytes = options.cap_bytes(job.memory_per_device)
     with as_target(options.target.accelerator):
-        imported = import_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
+        imported = import_job(
+            job, options.ignore_constraints, options.target.platform, frozenset(options.loaded), options.saved
+        )
     shortcuts = cache.Shortcuts(imported) if options.cache else None
 
     def the_long_way() -> Compiled:
@@ -71,7 +73,8 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
         return compiled
 
     if shortcuts and (entry := shortcuts.follow(_request(mesh, cap_bytes, options))):
-        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions)
+        shapes = {name: each.result_shapes for name, each in imported.items()}
+        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions, shapes)
     return the_long_way()
 
 

@@ -1,15 +1,19 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field, fields
-from numbers import Real
+from dataclasses import dataclass, field, fields, replace
+from numbers import Integral, Real
 from typing import Any, Protocol
 
 import jax
 from jax.sharding import PartitionSpec
 
 from meshcut.errors import BadInput
+from meshcut.job.calls import Dialect
+from meshcut.job.evaluation import Evaluation
+from meshcut.job.user_code import user_code
+from meshcut.media import Decode
 from meshcut.model_folder import ModelFolder
 from meshcut.weights import Sources
 
@@ -75,6 +79,16 @@ class Job:
     """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
+    decode: Decode | None = None
+    """Turns a list of token ids into a string, for the metrics that `meshcut.Text` marks."""
+    dialect: Dialect | None = None
+    """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
+    evaluations: Mapping[str, Evaluation] = field(default_factory=dict)
+    """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
+    shape_changes: Sequence[int] = ()
+    """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
+    for_shapes: Callable[[int], "Job"] | None = None
+    """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -88,8 +102,32 @@ class Job:
                 raise BadInput(f"The job's `{name}` is {value!r}. Give {wanted}, or None.")
         if not isinstance(self.logical_axis_rules, Mapping) and not all(map(_is_pair, self.logical_axis_rules)):
             raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
+        require_evaluations(self.evaluations)
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
+        changes = self.shape_changes if _has_items(self.shape_changes) else getattr(self.batch, "shape_changes", ())
+        if not (
+            isinstance(changes, Collection) and all(isinstance(each, Integral) and int(each) >= 0 for each in changes)
+        ):
+            raise BadInput(f"The job's `shape_changes` are {changes!r}. List numbers of batches, such as [1000, 5000].")
+        object.__setattr__(self, "shape_changes", tuple(sorted({int(each) for each in changes} - {0})))
+
+    def with_shapes_of(self, number: int) -> "Job":
+        """Returns the job as it is compiled for the batches from this one on, which is 0 or among `shape_changes`."""
+        if not number:
+            return self
+        with user_code(f"calling batch({number})"):
+            batch = self.batch(number)
+        return replace(self.for_shapes(number) if self.for_shapes else self, batch_shapes=batch)
+
+    def function(self, name: str) -> Callable[..., Any]:
+        """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
+        own, *of_set = name.split("/")
+        return self.evaluations[of_set[0]].evaluate if of_set else getattr(self, own)
+
+    def batch_of_set(self, name: str, number: int) -> Any:
+        """Makes a batch of one of the `evaluations`."""
+        return self.evaluations[name].batches.batch(number)
 
     @staticmethod
     def like(source: Any, mesh: Mapping[str, int]) -> "Job":
@@ -103,6 +141,19 @@ class Job:
             name: value for name, value in given.items() if value is not None or name in _REQUIRED
         }
         return Job(dict(mesh), **optional)
+
+
+def require_evaluations(given: Any) -> None:
+    """Raises BadInput unless this can be a job's `evaluations`."""
+    if not (isinstance(given, Mapping) and all(isinstance(each, Evaluation) for each in given.values())):
+        raise BadInput('Write the job\'s `evaluations` like {"valid": meshcut.Evaluation(evaluate, batches)}.')
+    for name in given:
+        if not (isinstance(name, str) and name and "/" not in name):
+            raise BadInput(f'The job has an evaluation named {name!r}. Use a word with no slash, such as "valid".')
+
+
+def _has_items(value: Any) -> bool:
+    return not isinstance(value, Collection) or len(value) > 0
 
 
 def _is_pair(rule: Any) -> bool:

@@ -6,6 +6,7 @@ The named passes always run. A *rewrite* is a pass that trades one cost for anot
 arithmetic. The compiler chooses among them (compiler.frontier.py), and stores its choices with the plan.
 
     attention/  replaces plain attention by one fused operation
+    routing/    takes the sort over the batch out of a mixture of experts
     remat/      recomputes activations in the backward pass
     tiling/     loops over tiles of large temporaries, or over microbatches
     rerolling/  turns unrolled layers back into scans
@@ -24,13 +25,16 @@ from meshcut.passes.remat.scans import RematerializeScans
 from meshcut.passes.remat.segments import RematerializeSegments
 from meshcut.passes.rerolling import MergeRowSlices, Reroll
 from meshcut.passes.reshard_points import AddReshardPoints
+from meshcut.passes.routing import RouteExperts
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
 from meshcut.passes.tiling.microbatches import Microbatch
+from meshcut.passes.tiling.slices import DelaySlices
 from meshcut.passes.tiling.temporaries import TileTemporaries
 
 Rewrite = (
     FuseAttention
+    | DelaySlices
     | KeepActivations
     | TileTemporaries
     | MergeRowSlices
@@ -41,12 +45,14 @@ Rewrite = (
     | RematerializeScans
     | RematerializeSegments
     | Reroll
+    | RouteExperts
 )
 """The passes that a plan file may name."""
 
 __all__ = [
     "AddReshardPoints",
     "DecideOnce",
+    "DelaySlices",
     "FuseAttention",
     "KeepActivations",
     "MergeRowSlices",
@@ -60,6 +66,7 @@ __all__ = [
     "RematerializeSegments",
     "Reroll",
     "Rewrite",
+    "RouteExperts",
     "Simplify",
     "TileTemporaries",
     "graph_after_each",

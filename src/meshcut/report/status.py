@@ -6,11 +6,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
-from meshcut.checkpoint.records import Audit
+from meshcut.checkpoint.course import Resize
+from meshcut.checkpoint.records import Audit, Bar
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
+from meshcut.runtime.telemetry.usage import Usage
 
 RECENT_FAILURES = 5
 
@@ -22,6 +24,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Whether a command is training. It is unknown to a user who may only read the run directory."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
+    resizes: list[Resize]
+    """The steps after which the run went on with another mesh, each with that mesh."""
     committed_step: int | None
     state_digest: str | None
     kept_steps: list[int]
@@ -33,6 +37,12 @@ class RunStatus(msgspec.Struct, frozen=True):
     step_time: float | None
     metrics: dict[str, Any] | None
     median_step_s: float | None
+    usage: Usage
+    """The latest `usage` event: the step's size, the workers' memory and the machines."""
+    tokens_per_s: float | None
+    utilization: float | None
+    machines: dict[str, list[int]]
+    """The ranks that were last started on each machine."""
     steps_per_hour: float | None
     """The goodput: committed steps, divided by the time from the run's start to its last event."""
     goodput_kept: float | None
@@ -41,6 +51,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The number of committed steps that have no event. If there are any, failures may be missing too."""
     nans: list[checkpoint.Nan]
     """The steps at which the state gained a NaN, oldest first, leaving out steps that were later run again."""
+    barred: list[Bar]
+    """The machines that get no ranks because they have computed wrongly."""
     failures: int
     recent_failures: list[Failure]
     slowest: SlowestWorker | None
@@ -53,8 +65,8 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
     with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
-        run, commits, started_at, problem, audit = _read_log(run_dir, etcd)
-    was_submitted = Path(run_dir, slurm.SCRIPT_NAME).exists()
+        run, commits, started_at, problem, audit, bars = _read_log(run_dir, etcd)
+    was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     committed = commits[-1].step if commits else None
@@ -64,8 +76,9 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
     return RunStatus(
         live=live,
-        slurm_jobs=_slurm_jobs(Path(run_dir)) if was_submitted else [],
+        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
+        resizes=list(run.course.resizes) if run else [],
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],
@@ -75,10 +88,15 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         step_time=step_time,
         metrics=history.metrics,
         median_step_s=step_s,
+        usage=history.usage,
+        tokens_per_s=history.usage.tokens_per_s(step_s),
+        utilization=history.usage.utilization(step_s),
+        machines=history.ranks_by_host(),
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
         steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),
         nans=history.nans,
+        barred=list(bars),
         failures=len(failures),
         recent_failures=failures[-RECENT_FAILURES:],
         slowest=slowest and msgspec.structs.replace(slowest, host=history.hosts.get(slowest.rank)),
@@ -87,7 +105,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     )
 
 
-def _slurm_jobs(run_dir: Path) -> list[str]:
+def _slurm_jobs(run_dir: str | Path) -> list[str]:
     try:
         return slurm.queued_jobs(run_dir, timeout_s=5)
     except MeshcutError:
@@ -112,6 +130,7 @@ class _FromLog(NamedTuple):
     started_at: float | None
     problem: str | None
     audit: Audit | None = None
+    bars: tuple[Bar, ...] = ()
 
 
 def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
@@ -120,7 +139,7 @@ def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     for skip_damaged in (False, True):
         try:
             log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit)
+            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit, log.bars)
         except checkpoint.Damaged as damage:
             problem = problem or str(damage)
         except checkpoint.LogUnavailable as error:

@@ -27,6 +27,7 @@ def capped(*shares):
 
 
 OCCASIONS = {
+    "DelaySlices": (replace(SCANNED, loss="next_token", depth=1, classes=2000, examples=2), capped(0.6, 0.4)),
     "FuseAttention": (replace(SCANNED, blocks=(("attention", 1),), checkpoint="layer"), capped(4)),
     "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
     "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
@@ -38,6 +39,7 @@ OCCASIONS = {
     "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
     "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("mlp", 0), ("norm", 2))), capped(0.6, 0.5)),
     "Reroll": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "RouteExperts": (replace(SCANNED, blocks=(("sorted_experts", 0),)), capped(0.7)),
 }
 """For each rewrite, a model and some cases in one of which the search should choose it."""
 

@@ -14,6 +14,7 @@ from meshcut.checkpoint.log import compaction, entries, heads
 from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
 from meshcut.checkpoint.records import (
     Audit,
+    Bar,
     Checkpoint,
     Commit,
     Identity,
@@ -216,6 +217,11 @@ class LogReader:
         return replace(heads.retained(self._head), extent=self.extent, identity=self.identity)
 
     @property
+    def bars(self) -> tuple[Bar, ...]:
+        """The machines that are barred for computing wrongly."""
+        return self._head.bars
+
+    @property
     def audit(self) -> Audit | None:
         """The latest audit, or None if the run has had none."""
         return self._head.audit
@@ -284,10 +290,11 @@ class LogReader:
     def _checkpoint(self, entry: Entry, commit: Commit) -> Checkpoint:
         if entry.head.run_at is None:
             raise self._damaged(entry.index, "names no run")
-        schema = self._run(entry.head.run_at).schema
+        run = self._run(entry.head.run_at)
+        schema, own_mesh = run.saved_schema, run.schema.mesh if run.course.schema else None
         written, current = self._placement(entry.head), self._placement(self._head)
         former = (*(written.heirs if written else ()), *self._machines_since(entry.index))
-        return Checkpoint(commit, schema, written, current, run=self.run_id, former=former)
+        return Checkpoint(commit, schema, written, current, run=self.run_id, former=former, own_mesh=own_mesh)
 
     def _find(self, step: int) -> tuple[Entry, Commit]:
         steps = []

@@ -45,8 +45,8 @@ def per_stage(op: Op) -> Rule:
     inner = replace(
         op,
         name=op.params["per_stage"].name,
-        operands=list(map(_in_one_stage, op.operands, stage_dims)),
-        results=[_in_one_stage(result, 0) for result in op.results],
+        operands=list(map(in_one_stage, op.operands, stage_dims)),
+        results=[in_one_stage(result, 0) for result in op.results],
         params={key: value for key, value in op.params.items() if key != "per_stage"},
     )
     inner_rule = rule_for(inner) or fallback_rule(inner)
@@ -74,7 +74,7 @@ def per_stage(op: Op) -> Rule:
     )
 
 
-def _in_one_stage(value: Value, dim: int | None) -> Value:
+def in_one_stage(value: Value, dim: int | None) -> Value:
     return value if dim is None else Value(ArrayType((*value.shape[:dim], *value.shape[dim + 1 :]), value.dtype))
 
 
@@ -133,12 +133,12 @@ def update_row(op: Op) -> Rule:
 
     def lower(context: ShardContext, stack: jax.Array, row: jax.Array, is_wanted: jax.Array, new: jax.Array) -> Any:
         for n in range(len(stack)):
-            old = _row(stack, n, row[n])
+            old = _row(stack, n, own := row[n])
             updated = lax.reshape(_at(new, n), old.shape)
             if reduce_op:
                 updated = COMBINE[reduce_op](old, updated)
             updated = lax.select(is_wanted[n], updated, old)
-            stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, row[n]), allow_negative_indices=False)
+            stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, own), allow_negative_indices=False)
         return stack
 
     return Rule(
@@ -146,7 +146,7 @@ def update_row(op: Op) -> Rule:
         [[stage, None, *dims]],
         linear=[[0, 3]] if reduce_op is ReduceOp.SUM else [],
         lower=lower,
-        touched={0: 1 / rows, 4: 1 / rows},
+        touched={0: 1 / rows if reduce_op else 0, 4: 1 / rows},
         is_in_place=True,
     )
 

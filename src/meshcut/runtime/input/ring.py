@@ -11,7 +11,7 @@ asks for step n + depth only once every worker on the machine has finished step 
 
 import os
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -39,12 +39,46 @@ def eval_leaves(bundle: Bundle) -> tuple[Leaf, ...]:
     return bundle.functions["evaluate"].inputs[len(bundle.state) :] if "evaluate" in bundle.functions else ()
 
 
-class _StoredBlock(NamedTuple):
-    leaf: Leaf
-    rank: int
-    """One of the ranks that hold this block."""
-    offset: int
-    """Its position from the start of an entry, in bytes."""
+class BlockLayout:
+    """The places of the distinct blocks that some ranks need of one batch."""
+
+    def __init__(self, leaves: Sequence[Leaf], ranks: Sequence[int]) -> None:
+        self.size_bytes = 0
+        self._leaves = leaves
+        self._distinct: list[tuple[int, int]] = []
+        """For each block in turn, the position of its leaf and one of the ranks that hold it."""
+        self.of_rank: dict[int, list[tuple[Leaf, int]]] = {rank: [] for rank in ranks}
+        """Each leaf, with the offset of the rank's block of it."""
+        for index, leaf in enumerate(leaves):
+            offsets: dict[Box, int] = {}
+            for rank in ranks:
+                if (box := leaf.sharding.box(leaf.shape, rank)) not in offsets:
+                    offsets[box] = self.size_bytes
+                    self._distinct.append((index, rank))
+                    self.size_bytes += leaf.block_bytes
+                self.of_rank[rank].append((leaf, offsets[box]))
+
+    def write(self, file: int, start: int, arrays: Mapping[str, Any]) -> None:
+        """Copies the blocks of a batch, which is given as whole arrays by leaf name."""
+        self.write_in_order(file, start, [arrays[leaf.name] for leaf in self._leaves])
+
+    def write_in_order(self, file: int, start: int, arrays: Sequence[Any]) -> None:
+        """Does the same for arrays in the order of the leaves."""
+        for block in self.blocks(arrays):
+            write_block(file, start, block)
+            start += block.nbytes
+
+    def blocks(self, arrays: Sequence[Any]) -> Iterator[np.ndarray]:
+        """Yields the blocks as they follow each other in the file."""
+        return (block_of(arrays[index], self._leaves[index], rank) for index, rank in self._distinct)
+
+    def read(self, file: int, start: int, rank: int) -> list[np.ndarray]:
+        """Returns one rank's blocks, in the order of the leaves."""
+        arrays = []
+        for leaf, offset in self.of_rank[rank]:
+            arrays.append(np.empty(leaf.block_shape, leaf.dtype))
+            read_block(file, start + offset, arrays[-1])
+        return arrays
 
 
 class BatchRing:
@@ -54,48 +88,38 @@ class BatchRing:
         self.ranks = tuple(ranks)
         self._file = file
         self._depth = batches_ahead(bundle, workers)
-        self._blocks: dict[str, dict[tuple[str, Box], _StoredBlock]] = {}
-        """For each function, its blocks by leaf name and by the part of the array that they cover."""
+        self._layouts: dict[str, tuple[int, BlockLayout]] = {}
+        """For each function, the offset of its batch in an entry, and the places of its blocks."""
         self._entry_bytes = _STEP_NUMBER.size
         for function, leaves in (("step", bundle.batch), ("evaluate", eval_leaves(bundle))):
-            blocks = self._blocks[function] = {}
-            for leaf in leaves:
-                for box, rank in {leaf.sharding.box(leaf.shape, rank): rank for rank in ranks}.items():
-                    blocks[leaf.name, box] = _StoredBlock(leaf, rank, self._entry_bytes)
-                    self._entry_bytes += leaf.block_bytes
+            self._layouts[function] = self._entry_bytes, (layout := BlockLayout(leaves, ranks))
+            self._entry_bytes += layout.size_bytes
 
     def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
         """Copies this machine's blocks of one function's batch, which is given as whole arrays by leaf name."""
-        start = step % self._depth * self._entry_bytes
+        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
         os.pwrite(self._file, _STEP_NUMBER.pack(step), start)
-        for leaf, rank, offset in self._blocks[function].values():
-            write_block(self._file, start + offset, block_of(arrays[leaf.name], leaf, rank))
+        layout.write(self._file, start + offset, arrays)
 
-    def reader(self, rank: int) -> "BatchReader":
-        """Returns a reader of one rank's blocks."""
-        own = {
-            function: [
-                block for (_, box), block in blocks.items() if box == block.leaf.sharding.box(block.leaf.shape, rank)
-            ]
-            for function, blocks in self._blocks.items()
-        }
-        return BatchReader(self._file, self._depth, self._entry_bytes, own)
-
-
-class BatchReader:
-    """Reads one rank's blocks from the ring."""
-
-    def __init__(self, file: int, depth: int, entry_bytes: int, blocks: dict[str, list[_StoredBlock]]) -> None:
-        self._file, self._depth, self._entry_bytes, self._blocks = file, depth, entry_bytes, blocks
-
-    def read(self, step: int, function: str) -> list[np.ndarray]:
-        """Returns the rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
-        start = step % self._depth * self._entry_bytes
-        arrays = []
-        for leaf, _, offset in self._blocks[function]:
-            arrays.append(np.empty(leaf.block_shape, leaf.dtype))
-            read_block(self._file, start + offset, arrays[-1])
+    def read(self, step: int, function: str, rank: int) -> list[np.ndarray]:
+        """Returns a rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
+        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
+        arrays = layout.read(self._file, start + offset, rank)
         # As in a seqlock, the number is written first and read last, so it vouches for everything that was read.
         if os.pread(self._file, _STEP_NUMBER.size, start) != _STEP_NUMBER.pack(step):
             raise RuntimeError(f"The batch of step {step} was overwritten before it was used.")
         return arrays
+
+    def reader(self, rank: int) -> "BatchReader":
+        """Returns a reader of one rank's blocks."""
+        return BatchReader(self, rank)
+
+
+class BatchReader(NamedTuple):
+    """Reads one rank's blocks from the ring."""
+
+    ring: BatchRing
+    rank: int
+
+    def read(self, step: int, function: str) -> list[np.ndarray]:
+        return self.ring.read(step, function, self.rank)

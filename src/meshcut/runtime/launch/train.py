@@ -16,6 +16,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,6 +25,7 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
+from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
@@ -42,6 +44,7 @@ from meshcut.runtime.launch.run_record import (
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
+from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
 from meshcut.runtime.telemetry.events import Observer
@@ -62,6 +65,22 @@ class Stopped(MeshcutError):
         self.exit_code = 128 + signal_number
 
 
+class Launched(NamedTuple):
+    """A run whose processes have started on this machine."""
+
+    training: Training
+    cluster: Cluster
+    prepared: PreparedRun
+    log: checkpoint.CommitLog
+    secret: rpc.Secret
+    coordinator: Supervised
+    agent: Supervised | None
+    reporter: Reporter
+    signals: Signals
+    idle: str | None
+    """What to tell the user at the end, if the run has no step to take."""
+
+
 def train(
     training: Training,
     cluster: Cluster | None = None,
@@ -73,17 +92,13 @@ def train(
     Observers are called with each line of events.jsonl as it appears, and first with a "compiled" event that is
     not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
     """
-    processes.open_standard_streams()
-    training = dataclasses.replace(training, run_dir=locate(training.run_dir))
-    if not bucket_url(training.run_dir):  # What the directory remembers is read next.
-        refuse_if_exposed(training.run_dir, may_be_missing=True)
-    cluster = cluster or Cluster()
-    cluster = dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
+    training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals()
+    signals = Signals(hands_over_on_sigterm=cluster.on_sigterm == "hand-over")
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
-            return _launch(training, cluster, reporter, signals, stack)
+            launched = launch(training, cluster, reporter, signals, stack)
+            return launched if isinstance(launched, TrainResult) else conclude(launched)
     except Interrupted:
         failure: MeshcutError = Stopped(signals.received or 0)
     except MeshcutError as error:
@@ -95,24 +110,38 @@ def train(
     raise failure from None
 
 
+def located(training: Training, cluster: Cluster | None) -> tuple[Training, Cluster]:
+    """Returns a request with the place of its run settled, and with the etcd that its directory remembers."""
+    processes.open_standard_streams()
+    training = dataclasses.replace(training, run_dir=locate(training.run_dir))
+    if not bucket_url(training.run_dir):  # What the directory remembers is read next.
+        refuse_if_exposed(training.run_dir, may_be_missing=True)
+    cluster = cluster or Cluster()
+    return training, dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
+
+
 def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
     """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
+    from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
 
     check_engine(training.engine)
     cluster.check_storage(training.run_dir)
     cluster.storage(training.run_dir).refuse_if_live()
     _check_etcd_name(training, cluster, claims=False)
-    bundle = prepare_run(training, cluster, training.job_source, say).program.bundle
-    require_closed_ports(bundle)
-    return bundle
+    prepared = prepare_run(training, cluster, training.job_source, say)
+    require_closed_ports(prepared.program.bundle)
+    if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
+        for result in certify_smaller(prepared.program, plans.recipe, orders):
+            say(describe_cost(result.figures))
+    return prepared.worst_bundle
 
 
-def _launch(
+def launch(
     training: Training, cluster: Cluster, reporter: Reporter, signals: Signals, stack: contextlib.ExitStack
-) -> TrainResult:
-    """Runs the whole sequence. Everything that it starts or opens is closed by `stack`."""
+) -> Launched | TrainResult:
+    """Starts the run, or returns its result if nothing is left to do. `stack` closes all that it starts or opens."""
     check_request(training, cluster)
     storage, history = cluster.storage(training.run_dir), history_of(training.run_dir)
     reporter.folder = events_dir = stack.enter_context(history.folder())
@@ -125,6 +154,7 @@ def _launch(
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
+    stack.enter_context(kept_from_forks(listener.fileno()))
     admitted = stack.enter_context(contextlib.closing(processes.MemoryFile("admitted")))
     stack.enter_context(no_refusals(lambda: os.path.getsize(admitted.path)))
     own_agent = stack.enter_context(contextlib.ExitStack())
@@ -162,8 +192,9 @@ def _launch(
     os.ftruncate(admitted.fd, 1)
     prepared, log = _record(training, cluster, source, prepared, reporter)
     stack.enter_context(history.kept(events_dir, log.run_id, reporter.note))
-    bundle = prepared.program.bundle
-    reporter.compiled(bundle)
+    bundle = prepared.worst_bundle
+    reporter.decode = prepared.decode
+    reporter.compiled(bundle, run=log.run_id, run_dir=training.run_dir, seed=training.seed, settings=source.settings)
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)
@@ -183,10 +214,19 @@ def _launch(
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
+    results = stack.enter_context(contextlib.closing(processes.MemoryFile("plans")))
+    setup = msgspec.structs.replace(setup, plans=msgspec.structs.replace(setup.plans, results_path=results.path))
     verifies = is_done and may_be_repeat and not storage.is_shared
     config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     patience.close()  # From here on a signal no longer interrupts a wait.
+    return Launched(training, cluster, prepared, log, secret, coordinator, agent, reporter, signals, idle)
+
+
+def conclude(launched: Launched) -> TrainResult:
+    """Supervises a run to its end, and returns its result or raises its error."""
+    training, cluster, prepared, log, _, coordinator, agent, reporter, signals, idle = launched
+    storage, bundle = cluster.storage(training.run_dir), prepared.worst_bundle
     outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
 
     if outcome.note:

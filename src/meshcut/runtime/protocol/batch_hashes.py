@@ -48,6 +48,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     """The rows that it has loaded only to check another machine's."""
     places: Places = ()
     """How far the sources that the batch has called have come."""
+    is_given: bool = False
+    """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
 
     @property
     def totals(self) -> Totals:
@@ -99,15 +101,22 @@ class BatchHistory:
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
         chain, places = self._chains.get(step - 1, (Chain(step, step - 1), self._first_places))
         reached = (place for hashes in by_agent.values() for place in hashes.places)
-        self._chains[step] = chain.then(hash_of_batch(totals)), furthest([*places, *reached])
+        is_given = any(hashes.is_given for hashes in by_agent.values())
+        chain = Chain.after_given(step) if is_given else chain.then(hash_of_batch(totals))
+        self._chains[step] = chain, furthest([*places, *reached])
         return None
+
+    def chain_at(self, step: int) -> Chain | None:
+        """Returns the hash of all batches up to this step's, or None if this step's batch has no hash."""
+        chain = self._chains[step][0] if step in self._chains else None
+        return chain if chain and not chain.is_empty else None
 
     def to_commit(self, step: int) -> DataRecord | None:
         """Returns what a commit of this step records, or None if it has had no batch."""
         if step not in self._totals:
             return None
         chain, places = self._chains[step]
-        return DataRecord.of(chain, self._totals[step], places)
+        return DataRecord.of(chain, self._totals[step] or self._identity, places)
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""

@@ -18,11 +18,14 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         batches_until=progress.batches_until,
         batch_hashes=progress.next_batch_hashes,
         batches_failed=progress.batch_error is not None,
+        call=progress.orders.call,
         metrics=tuple(metrics for metrics in progress.metrics if metrics.step <= progress.finished),
         nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
+        checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
         save_retries=progress.grant.save_retries,
         is_healed=progress.is_healed and not progress.is_refilling,
+        healing_fault=progress.healing_fault,
         fault=progress.fault,
         overrun=progress.overrun,
         costs=progress.costs,
@@ -34,6 +37,8 @@ def has_news(last: m.Status, status: m.Status, progress: MachineProgress | None)
     has_batches = status.batches_until != last.batches_until or status.batch_hashes.keys() - last.batch_hashes.keys()
     if has_batches and progress and progress.are_batches_awaited:
         return True
+    if progress and progress.is_whole_mesh:  # It needs no grant for a call.
+        status = msgspec.structs.replace(status, call=last.call)
     return last != msgspec.structs.replace(status, batches_until=last.batches_until, batch_hashes=last.batch_hashes)
 
 
@@ -42,19 +47,21 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
 
     A worker that is past that step counts as stalled in it, because it will send nothing more for it. Until a
     generation's first step is granted, getting the state is judged in the same way, as if it were the step before.
-    The leader's clock is at least `offset_s` ahead of this machine's.
+    So is a call. The leader's clock is at least `offset_s` ahead of this machine's.
     """
     step = max(progress.grant.finished, progress.grant.computed) + 1
     is_starting = progress.grant.run_until <= progress.start.step
     judged, workers = progress.start.step if is_starting else step, processes.by_rank.values()
-    lasted_s, since = processes.stall(now, judged)
-    may_overrun = any(child.may_overrun and child.finished < judged for child in workers)
-    is_idle = is_starting and all(child.finished >= judged for child in workers)
+    call = progress.granted_call
+    lasted_s, since = processes.stall(now, judged, call)
+    may_overrun = any(child.may_overrun and not child.is_past(judged, call) for child in workers)
+    is_idle = bool(is_starting or call) and all(child.is_past(judged, call) for child in workers)
     link, traffic = (
         processes.silent_link(),
         (processes.traffic, processes.unanswered_link(), processes.feared_traffic(now)),
     )
-    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s)
+    extra_run = None if call else processes.extra_run_stall(now, judged, offset_s)
+    return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s, extra_run)
 
 
 def slowdowns(

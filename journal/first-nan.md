@@ -1,0 +1,45 @@
+# Tracing a NaN to its line
+
+**The problem.** A NaN was blamed on the first leaf in alphabetical order, which was an optimizer's. To find the cause, a researcher
+had to train again up to the step before, export, and run that step on one device under `jax.debug_nans`. A large model cannot do that.
+And `debug_nans` stops at the first NaN of any kind, although `where(x > 0, log(x), 0)` makes harmless ones in every step.
+
+## Options
+
+Only the last was built. The others lost on paper, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| `checkify`'s float checks | They blame harmless NaNs. They also put a reduction behind every operation, in the middle of the patterns that fused attention and stages look for. |
+| A pass that returns "has a NaN" for every value, and a walk back from the leaf | It is wrong when one array holds harmless and harmful NaNs, and every array of a pipeline holds an idle stage's garbage. The reductions need a new plan, and XLA may keep their operands alive. |
+| A shadow array of origins beside every value | It is exact, but doubles the activations, and a run under a tight cap has no room. |
+| The origin in the NaN's payload | GPUs do not keep payloads, and bfloat16 has six bits. |
+| **Gates and bisection** | Chosen. |
+
+A gate is an elementwise select behind an operation. It replaces the NaNs that the operation has made, unless an argument allows them.
+One executable then answers "do the NaNs that are made up to time t reach the state?", and workers bisect on t. Real NaNs flow through the
+real program, so nothing has to know what discards one. Two more bisections find the device, and the first infinity without which there is
+no NaN. The gates are added as the per-device program is emitted, so the plan and its collectives are the run's own.
+
+## What it costs
+
+The small decoder on 2 x 2 has about 1,600 gate times, so a search is at most 27 steps. Bytes a device, as certified:
+
+| | The step | With gates | The bundle's bound | With the search |
+|---|--:|--:|--:|--:|
+| no cap | 489,328,312 | 489,311,472 | 612,743,032 | 612,755,384 |
+| a cap of 70% of that | 299,011,696 | 293,719,008 | 422,426,416 | 422,438,768 |
+
+Compiling the gates took 26 s and 18 s, beside 9 s and 30 s for planning and compiling the job (single runs on a loaded machine). So a replay
+compiles them only if the record has a NaN, and starts again if it meets one that it did not expect. On a cluster it always compiles them,
+because the agents leave when the first scratch run ends.
+
+**A wrong guess.** I expected the gates to need the memory. It is the function that counts NaNs which adds the 12 KB, and a cap that equals the
+plan's peak has no room for them. A search that saves nothing does without the 1.5 MB of buffers for saving, so that is tried first.
+
+## Limits
+
+- An operation that is not elementwise counts as passing a NaN on if any element of its operands is one. If such an operand has a harmless NaN,
+  and the same operation makes a harmful one from infinities, the harmless one is blamed.
+- A collective has no gate. If two devices' infinities meet in a sum, the operation that made the terms is named, with no device.
+- All trips of a `while` loop share their times, so the first NaN there is the first in the body's order.
