@@ -1,7 +1,7 @@
-# Preparing 4,096 workers on 512 machines
+# 4,096 workers
 
-**The problem.** The leader missed its target of 0.3 cores, and nothing but the control plane had run at this size. All figures
-here are from single runs on three cores of a busy host.
+**The problem.** The leader missed its target of 0.3 cores, and nothing but the control plane had run at this size. Up to
+the last section, all figures are from single runs on three cores of a busy host.
 
 ## The leader
 
@@ -62,3 +62,43 @@ came within 5.2 s, and the next step ended within 1.1 s of that.
 
 A smaller question comes first, so that 512 machines are not spent on a broken script: do 40 machines of one core, with eight workers each,
 train and recover through the relays? Those 320 workers would need 77 GB on one host, and would not share a core with their network there.
+
+## The answer
+
+**On 40 machines** the run survived all five faults, and the report called the kill broken: 36.8 s to the last abort. The report was wrong. By their own clocks,
+32 workers had aborted up to 0.1 s *before* the victim noted its strike, so their next abort was counted in its place. It now looks back half a second.
+
+**512 machines could not be had; the limit was 500.** So 448 machines of one core ran eight workers each, and 32 of two cores ran sixteen, which keeps the mesh at 512x8.
+The other 20 were two coordinators, three members of etcd and 15 spares. The code was 0e0392fe, with one added event for each worker and generation, which gave the times below.
+[The report](../benchmarks/results/large_run.txt) has every row. With the trial, this took 232 core-hours.
+
+| | Target | Measured |
+|---|--:|--:|
+| every worker aborts, after each of five faults | 10 s | 0.6 to 5.3 s |
+| digests of 23 commits, and the export, against the undisturbed run | equal | equal |
+| last agent's start to the first step | 30 s | 51 and 43 s: missed |
+| abort to the next step's start | 3 s | 12.0, 7.3, 5.5, 7.3 and 6.2 s: missed |
+| a worker's memory, against its bound of 241 MB | | 182 MB |
+
+**Where a start goes,** in the undisturbed run:
+
+| | Seconds |
+|---|--:|
+| etcd is founded, and the command imports and traces | 10 |
+| agents connect and fetch the program, and workers load it; the leader uses its whole core | 29 |
+| workers work out their message plans, at 0.25 s of processor time each and eight to a core, and connect | 9.5 |
+| the first step | 2 |
+
+In a profile of a third start, TLS handshakes were 47% of the leader's busy time, giving out ranks 15%, and sending the start and the program 16%. Each agent makes four
+connections. Two of them are backups, which are put off by 9 to 27 s. That was tuned on a processor twice as fast, where the start was over by then, and here they fall
+into its middle. Putting them off until the first step would save about a quarter of those 29 s, and planning the messages while the mesh gathers another 2 s. Neither is built,
+and together they would not reach 30 s on these machines.
+
+**Where a recovery goes.** The leader resumes 0.4 to 1.3 s after the last abort, and restoring takes the median worker 2 ms and the worst 1.2 s. The rest is connecting:
+the median worker needs 1.3 s, of which 0.04 s is its own processor time, and the slowest of 4,096 needs 3.5 to 8.4 s for the same work. Eight workers, their agent and the
+network's tunnel share one core, some machines lose half of it to their host, and a first packet to a new peer waits up to 0.4 s. Keeping the survivors' connections across
+an abort would remove most of that. It was not built: an abort cuts a message anywhere, and a fresh connection is what now guarantees that no stale byte is read.
+
+**Wrong guesses.** The restore from rank 0's shard was expected to dominate, and with the relays it does not show. False aborts were expected from machines this crowded, and there were none
+in 14 minutes. What was not foreseen is that the leader replaced 13 and 17 slow machines by spares, at about 7 s a move, and the step stayed at 1.6 s. With dozens of machines slow
+by turns, the next slowest takes over. The rule compares machines within one period, and should ask for a gain that lasts.
