@@ -5,7 +5,7 @@ Every worker makes the same experiments in the same order, because the outcome o
 
 import bisect
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -40,8 +40,9 @@ def find_first_nan(spoils: Callable[[Allowed], bool], times: int, devices: int) 
     # Harmless NaNs from before are left out from here on, unless this one depends on them.
     first = time if spoils(Allowed(time, time, devices, time)) else 0
     block = least(devices, lambda last_block: Allowed(first, time, last_block, time))
-    infinity = least(time, lambda last_infinity: Allowed(first, time, block, last_infinity))
-    return FirstNan(time, block if block >= 0 else None, infinity if infinity >= 0 else None)
+    with_infinities = partial(Allowed, first, time, block)
+    infinity = None if spoils(with_infinities(-1)) else least(time, with_infinities, start=0)
+    return FirstNan(time, block if block >= 0 else None, infinity)
 
 
 class NanSearch:
@@ -49,20 +50,20 @@ class NanSearch:
 
     def __init__(self, bundle: Bundle, device: Device, arguments: Callable[[], list[Block]]) -> None:
         self._bundle, self._device, self._arguments = bundle, device, arguments
+        self._spoilt = cache(self._experiment)
         self._before = self._count(arguments())
 
-    def run(self, times: int, metrics: Sequence[str]) -> FirstNan | None:
-        """Searches for a NaN that reaches the state, or else one that reaches one of these metrics."""
+    def run(self, times: int, metrics: Sequence[str]) -> tuple[FirstNan, ...]:
+        """Searches for the NaN that reaches the state, and for that of the first of these metrics to have one."""
         devices = self._bundle.mesh.size
         spoilt = self._spoilt(Allowed(0, times, devices, times))
-        for target in filter(spoilt.__contains__, (None, *metrics)):
-            return replace(find_first_nan(partial(self._spoils, target), times, devices), metric=target)
-        return None
+        targets = [*[None] * (None in spoilt), *[name for name in metrics if name in spoilt][:1]]
+        return tuple(replace(find_first_nan(partial(self._spoils, it), times, devices), metric=it) for it in targets)
 
     def _spoils(self, target: str | None, allowed: Allowed) -> bool:
         return target in self._spoilt(allowed)
 
-    def _spoilt(self, allowed: Allowed) -> list[str | None]:
+    def _experiment(self, allowed: Allowed) -> list[str | None]:
         """Runs the step, and returns the names of the metrics that have a NaN, and None if the state gains one."""
         device, bundle = self._device, self._bundle
         results = device.call(PROBE, [*self._arguments(), device.put(np.array(allowed, np.int32))])
