@@ -90,7 +90,9 @@ def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
     def best(budget_bytes):
         budgets.append(budget_bytes)
         timeline = SimpleNamespace(seconds=10 if len(budgets) == 1 else 9)
-        return SimpleNamespace(estimated_bytes=budget_bytes, lower=lambda: SimpleNamespace(timeline=timeline))
+        return SimpleNamespace(
+            estimated_bytes=budget_bytes, is_frugal=False, lower=lambda: SimpleNamespace(timeline=timeline)
+        )
 
     def build(candidate):
         seconds = candidate.lower().timeline.seconds
