@@ -14,7 +14,7 @@ that a print in a scan keeps all its trips, hence the limit on size.
 
 The text is a template that is made while compiling, by running the library's own formatting on stand-ins for the arrays. The tests compare it with what JAX prints.
 
-**A trap.** checkify numbers its errors with one counter for the whole process, and those numbers are constants in the graph. Tracing a step twice would give
+**A trap.** In JAX 0.10, checkify numbers its errors with one counter for the whole process, and those numbers are constants in the graph. Tracing a step twice would give
 two programs, and a resume would be refused. Each trace now counts from the same start.
 
 Equinox drops an `error_if` whose result is unused, and its `assert_dce` relies on that. So those checks are lifted only after dead code is gone.
