@@ -51,35 +51,52 @@ and 16 microbatches and 4 stages. Of the tuned jobs that we compared, the worst 
 
 ## The twenty jobs
 
-`benchmarks/large/table.py`, three at a time, begun at af601819. The floor is the model's arithmetic at 750 TFLOP/s. The target `h100` sustains 600, so no plan
-can get below 1.25.
+`benchmarks/large/table.py` at a9b2cc97, two at a time on three busy cores. The last column is the table before, from af601819, three at a time on five. The floor is the
+model's arithmetic at 750 TFLOP/s. The target `h100` sustains 600, so no plan can get below 1.25.
 
-| job | devices x GB | step, s | floor, s | ratio | peak, GB | first figures, s | certified, s |
-|---|--:|--:|--:|--:|--:|--:|--:|
-| dense-8b | 64 x 32 | 4.64 | 2.25 | 2.06 | 27.5 | 15 | 275 |
-| dense-14b (held out) | 16 x 80 | 7.10 | 3.89 | 1.83 | 77.0 | 13 | 181 |
-| dense-27b (held out) | 256 x 32 | 7.35 | 3.77 | 1.95 | 30.6 | 13 | 43 |
-| dense-72b | 512 x 80 | 19.05 | 9.99 | 1.91 | 67.8 | 18 | 79 |
-| dense-70b (held out) | 512 x 80 | 36.84 | 19.63 | 1.88 | 70.7 | 27 | 148 |
-| dense-70b-wide | 4,096 x 80 | 9.22 | 4.91 | 1.88 | 74.7 | 21 | 57 |
-| dense-123b (held out) | 1,024 x 32 | 16.44 | 8.30 | 1.98 | 31.7 | 21 | 51 |
-| long-8b | 256 x 80 | 6.65 | 3.24 | 2.05 | 65.6 | 6 | 33 |
-| long-32b | 512 x 32 | 7.09 | 3.22 | 2.20 | 27.2 | 17 | 59 |
-| long-70b (held out) | 1,024 x 80 | 14.84 | 7.37 | 2.01 | 65.3 | 12 | 43 |
-| dropping-47b | 256 x 32 | 5.17 | 1.74 | 2.97 | 31.7 | 28 | 54 |
-| dropping-30b (held out) | 128 x 80 | 3.41 | 0.50 | 6.75 | 77.4 | 15 | 102 |
-| dropping-141b | 2,048 x 80 | 7.34 | 2.65 | 2.78 | 61.3 | 23 | 85 |
-| dropless-30b | 64 x 80 | too slow | 0.50 |  |  | 17 | 331 |
-| dropless-47b (held out) | 256 x 32 | too slow | 0.87 |  |  | 22 | 330 |
-| dropless-141b (held out) | 512 x 80 | too slow | 2.65 |  |  | 18 | 331 |
-| dropless-235b | 1,024 x 80 | too slow | 3.24 |  |  | 25 | 331 |
-| lora-8b (held out) | 16 x 32 | 3.53 | 1.59 | 2.21 | 31.9 | 14 | 323 |
-| lora-70b | 16 x 80 | 12.74 | 6.42 | 1.98 | 77.6 | 35 | 286 |
-| lora-123b (held out) | 64 x 32 | 29.41 | 11.84 | 2.48 | 30.7 | 36 | 193 |
+| job | devices x GB | step, s | floor, s | ratio | peak, GB | first figures, s | certified, s | before: step; certified |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| dense-8b | 64 x 32 | 4.42 | 2.25 | 1.96 | 29.5 | 17 | 92 | 4.64; 275 |
+| dense-14b (held out) | 16 x 80 | 6.62 | 3.89 | 1.70 | 70.8 | 14 | 49 | 7.10; 181 |
+| dense-27b (held out) | 256 x 32 | 7.35 | 3.77 | 1.95 | 30.6 | 21 | 59 | 7.35; 43 |
+| dense-72b | 512 x 80 | 19.05 | 9.99 | 1.91 | 67.8 | 21 | 108 | 19.05; 79 |
+| dense-70b (held out) | 512 x 80 | 36.84 | 19.63 | 1.88 | 70.7 | 27 | 129 | 36.84; 148 |
+| dense-70b-wide | 4,096 x 80 | 9.22 | 4.91 | 1.88 | 74.7 | 23 | 73 | 9.22; 57 |
+| dense-123b (held out) | 1,024 x 32 | 16.44 | 8.30 | 1.98 | 31.7 | 15 | 52 | 16.44; 51 |
+| long-8b | 256 x 80 | 6.65 | 3.24 | 2.05 | 65.6 | 8 | 39 | 6.65; 33 |
+| long-32b | 512 x 32 | 7.09 | 3.22 | 2.20 | 27.2 | 21 | 79 | 7.09; 59 |
+| long-70b (held out) | 1,024 x 80 | 14.84 | 7.37 | 2.01 | 65.3 | 12 | 55 | 14.84; 43 |
+| dropping-47b | 256 x 32 | 5.17 | 1.74 | 2.97 | 31.7 | 47 | 80 | 5.17; 54 |
+| dropping-30b (held out) | 128 x 80 | 3.41 | 0.50 | 6.75 | 77.4 | 25 | 132 | 3.41; 102 |
+| dropping-141b | 2,048 x 80 | 7.34 | 2.65 | 2.78 | 61.3 | 17 | 91 | 7.34; 85 |
+| dropless-30b | 64 x 80 | 2.01 | 0.50 | 3.99 | 69.3 | 9 | 93 | too slow; 331 |
+| dropless-47b (held out) | 256 x 32 | 2.35 | 0.87 | 2.70 | 24.8 | 21 | 75 | too slow; 330 |
+| dropless-141b (held out) | 512 x 80 | 6.82 | 2.65 | 2.58 | 69.8 | 20 | 102 | too slow; 331 |
+| dropless-235b | 1,024 x 80 | 12.47 | 3.24 | 3.85 | 78.9 | 16 | 107 | too slow; 331 |
+| lora-8b (held out) | 16 x 32 | 3.24 | 1.59 | 2.03 | 31.1 | 20 | 83 | 3.53; 323 |
+| lora-70b | 16 x 80 | 12.55 | 6.42 | 1.95 | 77.7 | 31 | 113 | 12.74; 286 |
+| lora-123b (held out) | 64 x 32 | 29.07 | 11.84 | 2.46 | 30.8 | 27 | 63 | 29.41; 193 |
 
-- The four dropless mixtures get an estimate, but no certified plan within 330 s. The two that we looked at are at 11 and 16 times their floor, mostly in traffic.
-- **XLA can need far more than the estimate for microbatches with kept activations.** `dense-8b` was estimated at 27.6, 21.3, 23.5 and 21.2 GB, and needed 40.2, 26.3, 34.7 and 27.5.
-  That costs four builds and 3% of its step, and `dense-14b` loses 7% between its first estimate and its plan. We have not found what holds the memory.
+All twenty are certified within 3 minutes, and no step is slower than before. **Fifteen miss the 15 s for first figures** at about a core and a half each. Alone on three cores, an earlier
+plan of the 235B took 21 s: 3 to start, 4 in tracing and passes, 9 solving five variants, 4 in the winner's thorough search and 1 on the finalists' timelines.
+
+- **Why XLA had needed far more than the estimate for microbatches.** `dense-8b` was estimated at 27.6 GB and needed 40.2, which cost four builds. XLA's live ranges showed eleven large stacks of gradients
+  where there should be three. Our loop over microbatches was software-pipelined, and so ran two iterations a trip, and XLA then peeled a trip: four copies of the step. One iteration a trip (fcd402e2) took
+  XLA's figure from 39.3 to 32.7 GB, with two copies. Pipelining only the innermost loops, and leaving their output stacks unfilled, took it to 28.9. We did not separate those two. The predicted step stayed at 4.50 s.
+  `dense-8b`, `dense-14b` and the three LoRA jobs gained, together with changes to the search of the same day.
+- **The dropless mixtures** have [an entry of their own](experts.md), with the profile of the 235B, which misses its target of 3.
+- **`dropping-30b` is mostly its own arithmetic.** GShard's matmuls with one-hot arrays take 1.38 of its 3.4 s, and the floor does not count them. The experts take 0.69 s. Gathers would not compute the same
+  where a token is infinite or NaN, so we did not put them in their place. The other two jobs that drop tokens were not profiled.
+- **`lora-123b`** must recompute everything in 32 GB, which adds half to a step that has no weight gradients. Of its 29.1 s, the frozen matmuls take 20.3, attention 3.4 and communication 3.3.
+- **A step that fits was never solved with recomputation,** since its bound with free links gains only 3%. For `moe` without checkpoints, selective recomputation takes the timeline from 0.350 to 0.285 s, and the memory from 25.2 to 8.4 GB. It is now an opening
+  if a fifth of the step is memory traffic. The floor of its compiled kernels is 0.126 s, where it was 0.151, against tuned JAX's 0.093, so **it is still 35% over**. Matmuls take 0.055 s and attention 0.006.
+  The other 0.065 s is a long tail: about 0.010 of checksums, and then transposes, packing and stacks, with no kernel over 0.003 s.
+
+## A loss over a large vocabulary
+
+Tiling already made a loss and its gradients in one loop, with no matmul repeated, for four of five spellings that we tried. The fifth was `logits[:, :-1]`, which left only the examples to tile: with one for each device,
+nothing was saved. Moving the slice before the matmul would drop a product of zero and the last position's activations, which as written can be NaN. So `DelaySlices` moves it after the loss, which is exact. Seven spellings
+now fit in half the size of their logits, where that one needed 1.5 times. The loop is taken only where memory asks for it, since it saves no time.
 
 ## Planning time
 

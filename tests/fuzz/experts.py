@@ -12,6 +12,7 @@ import numpy as np
 from meshcut.ir import Value
 from meshcut.ir.evaluate import evaluate
 from meshcut.passes import PassDoesNotApply, RouteExperts, run_passes
+from meshcut.passes.floats.bit_masks import is_packing
 from meshcut.passes.routing import still_sorted
 from tests.fuzz.rewrites import rewrite_at_random
 from tests.passes import mixtures
@@ -69,7 +70,8 @@ def run_seed(seed):
         graph = run_passes(written, [RouteExperts()])
     except PassDoesNotApply:
         is_near_miss = mixture.activation in mixtures.WRONG_ACTIVATIONS or mixture.combine in mixtures.WRONG_COMBINES
-        assert is_mutated or is_near_miss, f"{mixture} is not routed: {list(still_sorted(written).values())}"
+        has_packed_rows = any(map(is_packing, written.walk()))  # These experts are too narrow to pack their columns.
+        assert is_mutated or is_near_miss or has_packed_rows, f"{mixture}: {list(still_sorted(written).values())}"
         return "left alone"
 
     def on_one_device(code):
