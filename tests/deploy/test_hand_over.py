@@ -1,4 +1,4 @@
-"""`--on-sigterm hand-over`, for a leader whose machine has no ranks, so that no agent's leaving commits for it."""
+"""`--on-sigterm hand-over`, for a leader whose machine has no ranks."""
 
 import signal
 
@@ -22,6 +22,7 @@ def test_a_leader_commits_and_leaves_the_run_to_its_standby_but_ctrl_c_still_end
                 committed = leader.result(143)["committed_step"]
                 resume = standby.await_event("resume", leader.events("commit")[0]["time"])
                 assert resume["step"] == committed >= reached
+                assert committed == max(one["step"] for one in leader.events("step") if one["time"] < resume["time"])
                 standby.await_event("step", resume["time"])
                 standby.process.send_signal(signal.SIGINT)
                 assert standby.result(130)["committed_step"] > committed and agent.wait() == 0

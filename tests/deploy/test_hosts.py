@@ -111,7 +111,7 @@ def test_a_host_that_ssh_reaches_by_loopback_gives_the_address_that_the_others_c
         f"facts, _ = survey.ask(hosts.parse_hosts('127.0.1.1,192.0.2.2', 'sh {ssh}', sys.executable))\n"
         "print(*(each.address for each in facts.values()))"
     )
-    network = "ip link add a type veth; ip address add 192.0.2.1/24 dev a; ip link set a up"
+    network = "ip link add own type veth; ip address add 192.0.2.1/24 dev own; ip link set own up"
     command = ["unshare", "--net", "sh", "-ec", f'{network}; "$@"', "-", sys.executable, "-c", code]
     assert subprocess.check_output(command, text=True).split() == ["192.0.2.1", "192.0.2.2"]
 

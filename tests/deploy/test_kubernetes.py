@@ -63,7 +63,7 @@ def test_a_job_outlasts_a_drained_leader_and_a_killed_pod(cluster, bucket, slowl
 
 
 @needs_cluster
-def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(cluster, mount_point, slowly, hurry):
+def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(mount_point, cluster, slowly, hurry):
     def submitted(exit_code=0):
         flags = *slowly, "--set", "fails_at=200", "--commit-every", 1000, "--spares", 0
         with submit(mount_point / "$(POD_IP)", *flags, "--kubernetes", "--image", "x", "--volume", volume) as run:

@@ -11,7 +11,7 @@ from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import JsonOption
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import MeshcutError
-from meshcut.report.progress import describe_throughput
+from meshcut.report.progress import describe_throughput, describe_utilization
 from meshcut.report.status import RunStatus, run_status
 from meshcut.sharding import Mesh
 
@@ -67,7 +67,7 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         kept = f"{run.goodput_kept:.0%} of full speed ({run.median_step_s:.3g} s a step)"
         yield "goodput", f"{run.steps_per_hour:,.0f} committed steps an hour, {kept}"
     speed = describe_throughput(run.usage, run.median_step_s)
-    if speed := speed + ([f"utilisation {run.utilization:.0%}"] if run.utilization else []):
+    if speed := speed + ([describe_utilization(run.utilization)] if run.utilization else []):
         yield "speed", ", ".join(speed)
     if memory := run.usage.describe_memory():
         yield "memory", f"{memory}, for the fullest worker"

@@ -117,11 +117,16 @@ def describe_throughput(usage: Usage, step_s: float | None) -> list[str]:
     return [f"{rate:,.{0 if rate >= 100 else 1}f} {what}/s" for what, rate in rates.items() if rate]
 
 
+def describe_utilization(share: float) -> str:
+    """Returns a phrase such as "utilisation 41%"."""
+    return f"utilisation {share:.{0 if share >= 0.1 else 1}%}"
+
+
 def usage_figures(run: RunMetrics) -> list[str]:
     """Returns the utilisation, the memory and the machines as short phrases."""
     usage, parts = run.usage, []
     if utilization := usage.utilization(run.step_s):
-        parts.append(f"utilisation {utilization:.0%}")
+        parts.append(describe_utilization(utilization))
     if memory := usage.describe_memory():
         parts.append(f"memory {memory}")
     if usage.machines and usage.machines + len(usage.spares) > 1:

@@ -13,10 +13,11 @@ class Resignation:
     def __init__(self, deadline: float, running: GenerationState | None) -> None:
         self._deadline = deadline
         self._generation = running if running and running.window.finished > running.window.settled else None
-        self._step = self._generation.window.save_soon() if self._generation else 0
+        if self._generation:
+            self._generation.window.stop_soon()
 
     def is_due(self, now: float, running: GenerationState | None) -> bool:
         """Returns whether that save is settled, has been lost with its generation, or is stuck."""
         if running is None or running is not self._generation:
             return True
-        return running.window.settled >= self._step or now >= self._deadline
+        return running.window.settled >= running.window.last_step or now >= self._deadline
