@@ -52,7 +52,7 @@ BUGS = {
         "same bits",
     ),
     "a generation starts from its commit's state, but not at its step": (
-        (Training, "begin", "m.Start(commits.step or 0,", "m.Start(max((commits.step or 0) - 1, 0),"),
+        (Training, "begin", "m.Start(window.finished,", "m.Start(max(window.finished - 1, 0),"),
         "same bits",
     ),
     "a worker ignores the end of its lease": (
