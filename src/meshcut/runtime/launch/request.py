@@ -136,6 +136,8 @@ class Training:
     """How long it waits for them first."""
     meshes_from: str | Path | None = None
     """Another run, whose changes of mesh this one makes at the same steps and with the same plans."""
+    commits_on_signal: bool = True
+    """Whether Ctrl-C or SIGTERM waits for a commit. A temporary scratch run has no use for one."""
     like: Run | None = None
     """A run whose plan and numerics a new one takes, although it begins at none of that run's commits."""
     inspect: Callable[["Compiled"], tuple["Compiled", Inspection]] | None = None

@@ -86,16 +86,22 @@ class Subject:
     def scratch_run(self, observe: Observer, **fields: Any) -> Iterator["ScratchRun"]:
         """Trains with these fields of `Training`, and yields the finished run. A temporary one is then deleted."""
         options = {**fields.get("compiler_options", {}), **self.choices.get("compiler_options", {})}
-        fields |= {**self.choices, "compiler_options": options}
+        fields |= {**self.choices, "compiler_options": options, "commits_on_signal": bool(self.scratch_dir)}
         events: list[Event] = []
         with contextlib.ExitStack() as stack:
-            run_dir = self.scratch_dir or stack.enter_context(tempfile.TemporaryDirectory(prefix="meshcut-"))
+            if not (run_dir := self.scratch_dir):
+                run_dir = stack.enter_context(
+                    tempfile.TemporaryDirectory(prefix="meshcut-", ignore_cleanup_errors=True)
+                )
             training = Training(self.job, run_dir=run_dir, on_nan="continue", commit_every=NEVER, audit=0, **fields)
             self._check_scratch_dir(training)
-            result = train(training, dataclasses.replace(self.cluster, rehearsal=True), [events.append, observe])
-            if result.stopped_by and not any(event["event"] == "inspected" for event in events):
-                (stopped := Stopped(result.stopped_by)).args = ("Stopped. The run is as it was.",)
-                raise stopped
+            try:
+                result = train(training, dataclasses.replace(self.cluster, rehearsal=True), [events.append, observe])
+                if result.stopped_by and not any(event["event"] == "inspected" for event in events):
+                    raise Stopped(result.stopped_by)
+            except Stopped as stopped:
+                stopped.args = ("Stopped. The run is as it was.",)
+                raise
             yield ScratchRun(locate(run_dir), result, events)
 
     def _check_scratch_dir(self, training: Training) -> None:
