@@ -94,7 +94,7 @@ def train(
     """
     training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals(hands_over_on_sigterm=cluster.on_sigterm == "hand-over", training.commits_on_signal)
+    signals = Signals(cluster.on_sigterm == "hand-over", waits_for_commit=training.commits_on_signal)
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             launched = launch(training, cluster, reporter, signals, stack)
