@@ -155,5 +155,20 @@ at five minutes, probably for this reason. The row's systems were then run by th
 | neural_operator* (1) | 1.387 | 0.967 | 0.70 |
 | lstm* | 2.428 | 1.334 | 0.55 |
 
-So the target that no example is over 3% slower is **missed**. `corpus_stats` was slower in four pairs of five, and we have not looked for the cause. `unet`'s ranges overlap, and the decoder's 1.31
+So the target that no example is over 3% slower is **missed**. `corpus_stats` was slower in four pairs of five. `unet`'s ranges overlap, and the decoder's 1.31
 did not repeat alone. That also shows how little a single pair proves, for the gains too.
+
+## `corpus_stats` and `unet`, profiled
+
+Both have the release's very plan. Over 60 steps of `corpus_stats`, XLA's loops took 14,842 samples before and 14,871 after, the rest of jaxlib 4,510 and 4,674, and the batch loader 2,536 and 2,582.
+So **we found no cause in the code** on a Zen 5, and had no Zen 3 to profile. Its loader needs as much time as a worker's arithmetic, so nine busy processes share eight cores, and the step depends on how Linux places them.
+
+Our guess was that the longer polling keeps the loader from a core. That was wrong: with four workers and a loader as heavy, the step took 0.095 to 0.142 s with it, and 0.124 to 0.153 s without, and it won all five pairs.
+
+The profile did show that XLA's merge sort was a quarter of the arithmetic. A radix sort now serves every sort by one key of up to 32 bits (425483f3). On 2x2, in turn and with equal digests, the release
+took 0.111, 0.102 and 0.121 s, and this build 0.088, 0.096 and 0.083 s. What is left is mostly a scatter that misses the cache, and a minimum over columns whose operand XLA stores.
+
+For `unet`, our kernels and XLA's loops took 29,600 and 36,000 samples before, and 27,900 and 29,800 after, in two pairs on a busy machine. We changed nothing for it.
+
+**Float32 has not moved.** In a profile of four workers with the same batch each, the kernels for matmuls and attention had 75% of the samples, XLA's loops 6%, and copies and the transport 5%.
+From 60% of the peak, 70% would need more than half of everything but those kernels to go. By the planner's costs, recomputing nothing would save 6%, and that does not fit the cap.

@@ -116,6 +116,7 @@ would no longer apply. It also costs memory in every 16-bit plan, on GPUs too, w
 | `jax.nn`, which keeps the scores' gradients in float32 | 0.2 / 0.2 | 0.2 / 0.2 | 0.2 / 0.2 | 0.8 / 0.8 |
 
 What is left comes from rounding the scores' gradients for their matmuls. The sweep adds two matmuls to seven, in 16 bits only.
+In three pairs on a busy core, the kernel's two passes together took 1.03, 1.25 and 1.30 times as long at a length of 2,048, and 1.22 to 1.26 times at 128.
 
 **cuDNN is not cured.** It takes the result in 16 bits and derives the means itself. A correction needs each row's r, which only a second backward call or our own loop could give.
 That would add an estimated 70% to attention's time, or lose cuDNN altogether, to differ from what every model that was trained with FlashAttention has had. So the manual states it as a limit.

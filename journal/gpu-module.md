@@ -51,18 +51,32 @@ is cheap is wrong, that costs time and never bits. `exp` is still stored, which 
 
 | job, on H100s of 32 GB | floor, s | tuned JAX, s | ratio | collectives; groups; GB between machines | JAX's |
 |---|--:|--:|--:|--:|--:|
-| 18B decoder with no checkpoint, on 512 | 1.765 | 1.668 | 1.06 | 547; 3; 16.9 | 197; 1; 13.5 |
+| 18B decoder with no checkpoint, on 512 | 1.741 | 1.668 | 1.04 | 547; 3; 16.9 | 197; 1; 13.5 |
 | 1B decoder on sequences of 8,192, on one | 0.552 | 0.540 | 1.02 |  |  |
 | mixture of experts with no checkpoint, on 512 | 0.151 | 0.093 | 1.62 | 744; 13; 6.8 | 425; 4; 8.1 |
 | MaxText's Llama 8B, on 512 | 0.712 | 0.686 | 1.04 | 499; 5; 6.4 | 133; 1; 5.9 |
 | Transformers' Gemma 8B, on 512 | 0.804 | 0.741 | 1.08 | 504; 8; 8.2 | 133; 1; 6.3 |
 
-The 18B step is 1.18 s of the model's matmuls, 0.115 s of attention, 0.21 s of recomputed matmuls, and 0.25 s of the rest. Of that, checksums are 0.06 s, and local sums and packing 0.05 s.
-So with one microbatch, 32 GB cannot reach 1.55 s even if all of those were free. Keeping the residual too gives 1.741 s and is certified at 31.6 GB, but the search builds that only under a cap of 33 GB.
+The 18B step is 1.18 s of the model's matmuls, 0.115 s of attention, 0.19 s of recomputed matmuls, and 0.26 s of the rest. Of that, checksums are 0.06 s, and local sums and packing 0.05 s.
+So with one microbatch, 32 GB cannot reach 1.55 s even if all of those were free. Every result that is still recomputed would save 7 ms for each GB.
+The search at first left the residual out, at 1.765 s. After a build of 27.6 GB it aimed 3% under the cap, and the residual takes 4 GB. It now drops that margin if nothing else is gained (eb1b79f7),
+which costs a second build of 20 s, and is certified at 31.6 GB.
 Two microbatches recompute less, but pay for every transfer twice: 1.80 s and 1,101 collectives.
 
 The mixture of experts misses by far. It fits as written, so its loop stacks every elementwise result, where the expert recomputes those. With its checkpoint it took 0.131 s.
 On its mesh of three axes, a charge for groups that was 50 times as high still left 12 of them.
+
+Gemma misses its 5% too. Of its 0.063 s over JAX, about 0.04 s are checksums, float32 sums and packing, which alone are over 5%. An estimated 0.02 s are the gradients of rows that
+its padding mask might leave empty, which cuDNN cannot give. A `cond` could skip those, but the host would then wait in every layer, and only a GPU can say which costs more.
+
+## Loops over microbatches, and joined matmuls
+
+XLA needed 39 GB for plans of `dense-8b` and `lora-8b` that were estimated at 27 to 28. Its buffer assignment showed the layers' loops four times. The loop over microbatches was software-pipelined too,
+so we emitted two of its iterations, and XLA peeled a trip. Turning XLA's pipeliner off gave 32.4 GB for `dense-8b`. Leaving that loop plain gave 29.1 and 26.2 GB, with the same predictions.
+95c05e0d did so only if the inner loops have most of the work. The simpler rule that only the innermost loop is pipelined was kept.
+
+XLA also joined each frozen weight of LoRA to its adapter, by a copy in every layer. With that turned off, `lora-8b`'s floor went from 2.77 to 2.68 s. The floors of the 18B, the 1B and Gemma
+did not move, for Meshcut or for JAX. The other two rows were not estimated again.
 
 ## Compiling once
 

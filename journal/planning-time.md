@@ -120,7 +120,41 @@ These are seconds from an empty cache on [a quiet machine of 32 cores](cpu-step.
 | the same, unrolled | 41.6* | 29.5 | 48.0 | 10, **missed** | 1.4, 1.9 |
 | decoder, 512x8 | 16.4* | 9.7 | 12.6 | 8, **missed** | 2.0, 1.6 |
 
-So the decoder on 64x8 takes 1.6 to 2 times as long to plan as in the release, and longer than on 512x8. We have not profiled that.
+So the decoder on 64x8 takes 1.6 to 2 times as long to plan as in the release, and longer than on 512x8.
+
+## Back under the release
+
+Profiles showed that no phase had become much slower. The search was going round more often. These are single runs on four cores of a busy machine, where
+core-seconds for the same work differ by up to a factor of two, so the counts say more than the times.
+
+| Change | Its own gain | What it costs |
+|---|---|---|
+| The first budget is 98% of the cap less 16 MiB on the native engine, in place of 87% (eb1b79f7, 6a49cdd1) | The 18B takes one search and one build for two. The second round had been 7 of 21 s | Of twelve large plans, none is over 0.3% slower. LoRA on 70B needs 17 to 20% more than its estimate, and takes two builds as before |
+| Advice first drops all annotations at once, and each alone only if that saves traffic (425483f3) | Two solves for each build in place of nine. They had taken the interpreter's lock from the lowering | The solver minimises time, so dropping one annotation might save bytes where dropping all does not. The screen is half as strict for that |
+| A later budget does not solve a variant again if its earlier prices show that it loses (d53c82d1) | "deep" on 8x8 makes ten searches under a budget fewer, for the same plan | That is a guess, and no bound |
+| After a miss, a finalist whose overlapped program holds enough less is built before any new search | "deep" takes one search and two builds, for three of each: 42 to 27 s. Its plan went from 4.68 to 4.60 s | It may be 2% slower than the plan that missed |
+| A rewritten variant that is estimated far over the cap is built only if other estimates were too high (6a49cdd1) | "small" on 4x2 takes two builds for three, which was 3 of 12 s | |
+| A pass's result is not analysed for decisions twice (d53c82d1) | 2.5 of the unrolled decoder's 20 s of Python | |
+| Variable elimination adds runs of a table, and not single entries (d53c82d1) | 7.4% of the samples for 9.2%, with the same plan | |
+
+The margin of 13% dated from caps of a few MB. With nothing to overlap, thirteen examples needed at most 14 MB more than their estimates, and eleven of twelve large jobs at most 1.1% more.
+With overlap the estimate is blind. Finalists of "deep" that were all estimated at 55 to 56 MB needed 62 to 73, and the liveness of their lowered programs, 39 to 55 MB, ranks them nearly right.
+
+| Seconds from an empty cache, old and new in turn | 66007733 | After | Target | Predicted step, after over before |
+|---|--:|--:|--:|--:|
+| decoder, 64x8 | 10.1, 11.1, 9.9 | 9.7, 9.0, 8.0 | 5, **missed** | 0.93 |
+| the same, unrolled | 45.2 | 19.8 | 10, **missed** | 0.93 |
+| decoder, 512x8 | 19.5 | 10.2 | 8, **missed** | 0.97 |
+| "small" on 4x2 | 15.7 | 14.9 | | 0.98 |
+| "deep" on 8x8, not in turn | 29.1 | 27.2 | | 0.98 |
+
+**What is left.** Of the decoder's 9.0 s, imports and the report take 1.8, the job's own first batch 0.5, tracing and passes 1.2, the solver 2.6, lowering 0.9 and XLA 2.0.
+Each waits for the one before. More cores shorten XLA's part and little else.
+
+**Rerolling first is still not built.** The passes before it take about 3 of the unrolled decoder's 20 s, and it would change every rerolled run's identity. Tracing and rerolling take 4 s.
+The rest is longer than for the scanned model too, since the rerolled graph has twice its nodes, and an `init` of 9,600 instructions keeps XLA busy for 4.6 s.
+
+**"small" on 8x4 was not reproduced.** We had not recorded the target on which [its plan lost 5%](large-models.md#each-change). On four targets with slow links it was now 0.99, 1.00, 1.01 and 1.02 times the release's.
 
 ## A mesh of 63x8
 

@@ -56,5 +56,5 @@ These are single runs of `benchmarks/waits.py`, each alone on [a quiet machine o
 | its first resume | 21.0 | 17.8 | |
 | warm | 18.6 | 17.5 | 6, **missed** |
 
-"deep" has two workers to a core here. We have not looked for why its cold start is slower.
+"deep" has two workers to a core here. Its cold start was slower because its first build missed the cap, which cost two more searches. [That is mended](planning-time.md#back-under-the-release).
 Both runs reached our time limit during `check`. By itself, at 0a223cc0, `check` took 64 s, which **misses** its 40. The release's was not timed there.

@@ -14,6 +14,7 @@ from meshcut.backends.xla import axes, tiled
 from meshcut.backends.xla.primitives import CheckedPrimitives
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
 from meshcut.hardware import TARGETS
+from meshcut.jax_compat import abstract_mesh
 from meshcut.spmd import PipelinedScan, overlap
 from meshcut.target import Link
 from tests.support.partitioned import QUICK_COMPILE, assert_all_close, planned_program, problem_of, run_on_one_device
@@ -32,7 +33,7 @@ def loss(weights, x):
 
 
 def gradients(x, *weights):
-    with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh(tuple(MESH.values()), tuple(MESH))):
+    with jax.sharding.use_abstract_mesh(abstract_mesh(MESH)):
         return jax.grad(loss)(weights, x)
 
 
@@ -72,7 +73,7 @@ def test_a_loop_over_microbatches_is_emitted_once(monkeypatch):
             x = lax.with_sharding_constraint(x, P(("data", "model")))
             return jax.tree.map(jnp.add, sums, gradients(x, *weights)), None
 
-        with jax.sharding.use_abstract_mesh(jax.sharding.AbstractMesh(tuple(MESH.values()), tuple(MESH))):
+        with jax.sharding.use_abstract_mesh(abstract_mesh(MESH)):
             return lax.scan(lambda sums, x: add(sums, -lax.with_sharding_constraint(x, P(None, "data"))), weights, xs)[
                 0
             ]

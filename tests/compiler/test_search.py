@@ -106,6 +106,18 @@ def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
     assert search.use_the_room().bundle.peak_bytes == 990_000 and budgets[0] < budgets[2] < budgets[1]
 
 
+def test_after_a_miss_the_fastest_finalist_that_holds_enough_less_stands_in(monkeypatch):
+    def finalist(seconds, held_bytes):
+        planned = SimpleNamespace(timeline=SimpleNamespace(seconds=seconds), program=SimpleNamespace(main=held_bytes))
+        return SimpleNamespace(is_lowered=True, lower=lambda: planned)
+
+    monkeypatch.setattr("meshcut.compiler.frontier.peak_bytes", lambda held_bytes: held_bytes)
+    frontier = Frontier(variant_of(residual_job({"data": 2}, 2, 8, 8)))
+    finalists = [finalist(*each) for each in [(100, 55), (100.5, 54), (101, 45), (101.5, 40), (103, 20)]]
+    frontier._candidates = dict(enumerate(finalists))
+    assert [frontier.leaner_finalist(finalists[0], excess) for excess in (8, 12, 30)] == [*finalists[2:4], None]
+
+
 def test_of_plans_that_tie_the_one_that_sends_least_is_taken():
     """Arithmetic takes so long here that every plan ties, and the fastest one sends more to touch less memory."""
     target = Target(flops_per_s=1e8, memory_bytes_per_s=1e9)

@@ -1,6 +1,5 @@
 """The main model, unchanged, against the best plans that experts have written for it by hand."""
 
-import jax
 import pytest
 
 import meshcut
@@ -11,8 +10,6 @@ from meshcut.job import JobSpec, load_job
 BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
 """What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending
 those in float32 adds 38.4 GB to the same plan (docs/hand-plans.md)."""
-EXPERT_BYTES = {("full", 64, 8): 137.1e9}
-"""Time is the planner's aim, and on this mesh it ends on a plan that is held to the one in docs/hand-plans.md."""
 
 
 def plan(size, data, model, job="examples/decoder.py"):
@@ -26,7 +23,7 @@ def plan(size, data, model, job="examples/decoder.py"):
 def test_it_fits_its_cap_and_sends_less_than_an_expert(size, data, model):
     found = plan(size, data, model)
     assert found.peak_bytes <= found.compiled.cap_bytes
-    assert found.sent_bytes <= EXPERT_BYTES.get((size, data, model), BEST_HAND_PLAN_BYTES[size])
+    assert found.sent_bytes <= BEST_HAND_PLAN_BYTES[size]
 
 
 def test_one_build_fills_the_room_with_kept_activations():
@@ -46,6 +43,5 @@ def test_unrolling_its_layers_adds_under_five_percent_to_the_traffic(unrolled_ov
     assert 0.9 <= unrolled_over_scanned <= 1.05
 
 
-@pytest.mark.xfail(jax.__version_info__ >= (0, 12, 2), reason="a known issue", raises=AssertionError, strict=True)
 def test_scanning_its_layers_misses_no_plan_that_sends_five_percent_less(unrolled_over_scanned):
     assert unrolled_over_scanned >= 0.95

@@ -15,6 +15,7 @@ from meshcut.compiler.proposals.stages import proposed_pipeline
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
+from meshcut.spmd.memory import peak_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +58,16 @@ class Frontier:
         if budget_bytes and all(each.solutions.best_found(0).peak_bytes > budget_bytes for each in self._solved):
             return self.best_found(budget_bytes)  # It will seldom be built, so it is not worth the timelines.
         return self._by_timeline(self._solved, budget_bytes)
+
+    def leaner_finalist(self, missed: Candidate, excess_bytes: float) -> Candidate | None:
+        """Returns the fastest finalist whose program holds this much less than another's, if it is nearly as fast.
+
+        Overlap holds arrays for longer, which the solver's estimate cannot see. The finalists' programs show it.
+        """
+        most_s, most_bytes = (1 + CLOSE_TO_BOUND) * _timeline_s(missed), peak_bytes(missed.lower().program.main)
+        close = (each for each in self._candidates.values() if each.is_lowered and _timeline_s(each) <= most_s)
+        lean = (each for each in close if peak_bytes(each.lower().program.main) <= most_bytes - excess_bytes)
+        return min(lean, key=_timeline_s, default=None)
 
     def best_like(self, candidate: Candidate, budget_bytes: float) -> Candidate:
         """Answers as `best` does, but from the points so far of the variant that a candidate belongs to."""
@@ -175,6 +186,10 @@ def best_candidate(root: Variant, budget_bytes: float | None) -> Candidate:
 def _first_that_ties(points: list[Point], seconds: Callable[[Point], float]) -> Point:
     enough_s = (1 + TIE) * min(map(seconds, points))
     return next(each for each in points if seconds(each) <= enough_s)
+
+
+def _timeline_s(candidate: Candidate) -> float:
+    return candidate.lower().timeline.seconds
 
 
 def _received_bytes(point: Point) -> float:
