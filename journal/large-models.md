@@ -79,7 +79,7 @@ can get below 1.25.
 
 - The four dropless mixtures get an estimate, but no certified plan within 330 s. The two that we looked at are at 11 and 16 times their floor, mostly in traffic.
 - **XLA can need far more than the estimate for microbatches with kept activations.** `dense-8b` was estimated at 27.6, 21.3, 23.5 and 21.2 GB, and needed 40.2, 26.3, 34.7 and 27.5.
-  That costs four builds and 3% of its step, and `dense-14b` loses 7% between its first estimate and its plan. We have not found what holds the memory.
+  That costs four builds and 3% of its step, and `dense-14b` loses 7% between its first estimate and its plan. [The cause](gpu-module.md#loops-over-microbatches-and-joined-matmuls) has since been removed.
 
 ## Planning time
 

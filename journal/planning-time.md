@@ -131,7 +131,7 @@ core-seconds for the same work differ by up to a factor of two, so the counts sa
 |---|---|---|
 | The first budget is 98% of the cap less 16 MiB on the native engine, in place of 87% (eb1b79f7, 6a49cdd1) | The 18B takes one search and one build for two. The second round had been 7 of 21 s | Of twelve large plans, none is over 0.3% slower. LoRA on 70B needs 17 to 20% more than its estimate, and takes two builds as before |
 | Advice first drops all annotations at once, and each alone only if that saves traffic (425483f3) | Two solves for each build in place of nine. They had taken the interpreter's lock from the lowering | The solver minimises time, so dropping one annotation might save bytes where dropping all does not. The screen is half as strict for that |
-| A later budget does not solve a variant again if its earlier prices show that it loses (d53c82d1) | "deep" on 8x8 makes ten searches under a budget fewer, for the same plan | That is a guess, and no bound |
+| A later budget does not solve a variant again if its earlier prices show that it loses (d53c82d1) | "deep" on 8x8 makes about ten searches under a budget fewer, for the same plan | That is a guess, and no bound |
 | After a miss, a finalist whose overlapped program holds enough less is built before any new search | "deep" takes one search and two builds, for three of each: 42 to 27 s. Its plan went from 4.68 to 4.60 s | It may be 2% slower than the plan that missed |
 | A rewritten variant that is estimated far over the cap is built only if other estimates were too high (6a49cdd1) | "small" on 4x2 takes two builds for three, which was 3 of 12 s | |
 | A pass's result is not analysed for decisions twice (d53c82d1) | 2.5 of the unrolled decoder's 20 s of Python | |
