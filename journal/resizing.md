@@ -57,6 +57,8 @@ Counting losses by machine name fails where each replacement has a new name, or 
 - A machine that was away for 6 s and back for 1 s was missing for only 1 s at a time, after the 5 s of silence. The run never shrank. Now a lack counts from 2 s of silence, and adds up.
 - A machine without the data was barred, pardoned after some seconds, and taken back: over six resizes in 200 s. Now it is set aside for ten minutes.
 
+The checker found a third. A shrink left out machines on probation, so a run with four workers at hand went to two and then grew. Now probation only delays growth.
+
 ## Checks
 
 In the simulator each step mixes its plan into the state, so a commit is right only if the log names the mesh of every step. Of 1,500 schedules with 6,590 faults, three failed, all in the oracle, which had not expected a commit of step 0.

@@ -82,6 +82,17 @@ def test_it_takes_the_smallest_mesh_that_is_as_fast_and_the_others_become_spares
         assert is_committing(world) and world.sizes == [6]
 
 
+def test_a_run_that_must_shrink_anyway_uses_a_machine_on_probation():
+    with ResizingWorld(replace(FOUR, hosts=5, shrink_after_s=20)) as world:
+        world.run(10)
+        strike(world, faults.power_loss, 4, 30)
+        world.run(15)
+        for host in (0, 1):
+            strike(world, faults.power_loss, host, 1000)
+        world.run(80)
+        assert world.sizes == [3]
+
+
 def test_it_gives_up_no_machine_because_the_links_are_said_to_be_slow():
     with ResizingWorld(replace(FOUR, peer_s=1000)) as world:
         world.run(10)

@@ -281,4 +281,4 @@ class Resizing:
             is_due = seen.lacked_s(self._workers) > self._config.shrink_after_s and not self._gives_way
         if not (is_due and seen.is_settled and self._membership.can_fill(slots)):
             return None
-        return self._best(step, seen.steady_slots) or self._best(step, slots)
+        return self._best(step, slots)
