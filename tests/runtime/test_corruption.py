@@ -6,6 +6,7 @@ import pytest
 
 from checker.lab.wrong_bits import WrongBits
 from tests.runtime.commands import train
+from tests.runtime.test_resizing import Machines, assert_matches_one_device
 
 STEPS = 1500
 """The job is slow until it is told to hurry, so these outlast any wait."""
@@ -42,6 +43,18 @@ def test_a_wrong_number_that_reaches_every_rank_is_traced_to_its_own_and_never_c
     with slowly(tmp_path, "--machine=ailing", engine, steps=event["step"] + 5) as run:
         assert run.result()["state_digest"] == undisturbed_digest(tmp_path, event["step"] + 5, engine)
         assert [each["host"] for each in run.events("readmitted")] == ["ailing"]
+
+
+def test_a_run_that_may_shrink_goes_on_without_the_machine_and_without_a_spare(tmp_path, wrong_bits):
+    with Machines(tmp_path, "data=3,model=1") as machines:
+        machines.start(0, 1, 2)
+        run = machines.train("--audit=1", "--min-workers=2", "--shrink-after=5")
+        run.await_event("commit")
+        wrong_bits.order(run.pid("worker_started", rank=1), "state", nan=True)
+        machines.await_commit_on(2)
+        assert [event["rank"] for event in run.events("corruption")] == [1]
+        steps = machines.stop()["committed_step"]
+    assert_matches_one_device(tmp_path / "run", steps)
 
 
 def test_a_processor_that_always_rounds_wrongly_is_outvoted(tmp_path, wrong_bits):
