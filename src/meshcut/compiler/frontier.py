@@ -15,6 +15,7 @@ from meshcut.compiler.proposals.stages import proposed_pipeline
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
+from meshcut.spmd.timeline import Lane
 
 logger = logging.getLogger(__name__)
 
@@ -99,12 +100,11 @@ class Frontier:
             answer = each.solutions.best_found(budget_bytes)
             return max(answer.peak_bytes, limit_bytes), self._seconds(Point(each, answer))
 
-        best = min(self._solved, key=rank).solutions.best_found(budget_bytes)
-        if self._stages_wait and best.reshard_seconds > LINK_BOUND * best.seconds:
+        if self._stages_wait and self._is_link_bound(min(self._solved, key=rank), budget_bytes):
             self._stages_wait = False
             if staged := proposed_pipeline(self.root, least_gain=0):
                 self._starts.append(staged)
-                Exploration([staged], self._solved, budget_bytes, variants // 2).run()
+                Exploration([staged], self._solved, budget_bytes, variants).run()
 
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):
@@ -112,6 +112,17 @@ class Frontier:
             if earlier.peak_bytes <= earlier_bytes and (1 - 2 * TIE) * earlier.seconds <= solutions.fastest.seconds:
                 return  # Even unlimited memory would not save enough to be worth another build.
         solutions.within(budget_bytes)
+
+    def _is_link_bound(self, variant: Variant, budget_bytes: float | None) -> bool:
+        """Returns whether a variant's best solution waits for its links for long enough that stages might beat it."""
+        best = variant.solutions.best_found(budget_bytes)
+        if best.reshard_seconds > LINK_BOUND * best.seconds:
+            return True
+        if best.reshard_seconds < variant.target.exposed_fraction * best.seconds:
+            return False
+        # The solver has counted more traffic as hidden than there is arithmetic to hide it.
+        timeline = self._candidate(Point(variant, best), budget_bytes).lower().timeline
+        return timeline.busy_s(Lane.ARITHMETIC) < (1 - LINK_BOUND) * timeline.seconds
 
     def explore_in_one_batch(self, budget_bytes: float) -> None:
         """Adds the points that could be the best for a budget among those with no microbatches."""
@@ -144,6 +155,8 @@ class Frontier:
         tie_s, traffic_s = (1 + TIE) * self._seconds(ranked[0]), ranked[0].solution.reshard_seconds
         leaders = sorted({point.variant: point for point in reversed(ranked)}.values(), key=self._seconds)
         close = [point for point in leaders[: FINALISTS // 2] if self._seconds(point) <= tie_s + traffic_s / 2]
+        if self.root.target.accelerator and len(self._starts) > 1:  # The links are full, which the sums cannot show.
+            close += {point.variant.pipeline: point for point in reversed(ranked)}.values()
         close += [point for point in ranked if self._seconds(point) <= tie_s + traffic_s / FINALISTS]
         return sorted(list(dict.fromkeys(close))[:FINALISTS], key=_received_bytes)
 

@@ -52,17 +52,21 @@ def proposed_pipeline(variant: Variant, least_gain: float = CLEAR_GAIN) -> Varia
         best_s = min((formula.seconds(each[0]) for each in choices), default=math.inf)
         if not choices or least_gain * best_s > formula.seconds_without_stages():
             return None
-        # More stages send less, so they suffer less if the links are slower than they were said to be.
-        return _pipelined(
-            formula.variant, [each for each in choices if formula.seconds(each[0]) <= CLOSE_ENOUGH * best_s][-1]
-        )
+        # More stages send less, so they suffer less if TCP gets less out of the links than they were said to give.
+        enough_s = best_s if target.accelerator else CLOSE_ENOUGH * best_s
+        return _pipelined(formula.variant, [each for each in choices if formula.seconds(each[0]) <= enough_s][-1])
     except PassDoesNotApply:
         return None
 
 
 def _stage_counts(variant: Variant) -> list[int]:
-    """Returns the counts that give each stage whole machines, or each machine whole stages."""
+    """Returns the counts that give each stage whole machines, or on CPUs, each machine whole stages.
+
+    The latter leave a worker fewer weights to hold. Accelerators get that more cheaply, by splitting each layer.
+    """
     machines = variant.mesh.size // _sharing_a_machine(variant)
+    if variant.target.accelerator:
+        return divisors(machines)
     return [count for count in divisors(variant.mesh.size) if machines % count == 0 or count % machines == 0]
 
 
