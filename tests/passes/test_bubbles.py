@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import replace
+from itertools import pairwise
 
 import jax
 import jax.numpy as jnp
@@ -9,11 +10,15 @@ import numpy as np
 import optax
 import pytest
 from jax import lax
+from jax.extend.mlir import ir
 from jax.sharding import NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.backends.cpu.hlo import matmul
+from meshcut.backends import mlir
+from meshcut.backends.cpu import build
+from meshcut.backends.cpu.hlo import matmul, postconditions
+from meshcut.backends.cpu.platform import PinnedCpuPlatform
 from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import FunctionPlan
@@ -81,6 +86,27 @@ def test_recomputation_goes_before_the_receive_and_weight_gradients_after_the_se
     assert backward_tick(program) == [*early, "receive", "layers", "send", "filler"]
     monkeypatch.setattr(overlap, "split_slots", lambda *_: None)
     assert simulate(program, MACHINES).seconds < 0.9 * replace(candidate).lower().timeline.seconds
+
+
+def test_xla_cannot_move_the_fillers_between_the_receive_and_the_send(room, monkeypatch):
+    """Only dependences bind XLA, so this looks for a path from each of the five to the next."""
+    followed = []
+
+    def depends(op, earlier, seen):
+        makers = {each.owner.operation for each in op.operands if not isinstance(each.owner, ir.Block)} - seen
+        seen |= makers
+        return earlier in makers or any(depends(each, earlier, seen) for each in makers)
+
+    def check(module):
+        calls = mlir.operations(module, "stablehlo.custom_call")
+        *_, receive, send = (each for each in calls if mlir.call_target(each) in ("meshcut_receive", "meshcut_send"))
+        early, urgent, late = (each for each in mlir.operations(module, "stablehlo.while") if each.block == send.block)
+        followed.extend(depends(op, earlier, set()) for earlier, op in pairwise([early, receive, urgent, send, late]))
+
+    monkeypatch.setattr(postconditions, "check", check)
+    planned = best_candidate(staged(models.checkpointed, 8, 4, 4)[0], None).lower()
+    build.lower(planned.device_function, PinnedCpuPlatform())
+    assert followed == [True] * 4
 
 
 def test_a_slot_stays_whole_if_memory_has_no_room_for_its_parts(monkeypatch):

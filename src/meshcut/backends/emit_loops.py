@@ -22,6 +22,7 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut.backends.emit_streams import Iteration
+from meshcut.backends.interface import Collectives
 from meshcut.ir import Scan
 from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
@@ -37,7 +38,7 @@ iteration's own gradients, where no arithmetic is left to hide them.
 
 
 def emit_skippable_scan(
-    loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration, unfilled: Callable[..., Block] | None
+    loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration, collectives: Collectives
 ) -> tuple[Any, list[Any]]:
     """Emits a scan that makes no trips unless its stage is busy. Under a `cond`, XLA would copy its carries."""
     assert loop.only_if
@@ -52,16 +53,25 @@ def emit_skippable_scan(
         return token, carried, list(map(write, outputs, made))
 
     trips = jnp.where(blocks[loop.only_if.position][0], jnp.int32(length), jnp.int32(0))
+    unfilled, in_turn = collectives.kernel("unfilled"), loop.fills_bubbles and collectives.kernel("in_turn")
+    if in_turn:  # No data orders such a loop and the halves of a hop, and XLA would run it between the two.
+        trips = in_turn(trips)
     handed = loop.results[len(loop.results) - loop.handed :]
 
     def blank(stack: Array) -> Block:
-        if unfilled and stack in handed and not (stack.type.is_key or stack.type.is_packed):
+        if unfilled and stack in handed and _is_plain(stack):
             return unfilled(jax.ShapeDtypeStruct(*stack.block_type), trips)
         return jnp.zeros(*stack.block_type)
 
     start = token, carries, list(map(blank, loop.op.split_results(loop.results)[1]))
     token, carried, outputs = lax.fori_loop(jnp.int32(0), trips, one_iteration, start)
+    if in_turn and (last := next((n for n in range(-len(handed), 0) if _is_plain(handed[n])), None)):
+        outputs[last] = in_turn(outputs[last])
     return token, [*carried, *outputs]
+
+
+def _is_plain(array: Array) -> bool:
+    return not (array.type.is_key or array.type.is_packed)
 
 
 class Emitter(Protocol):

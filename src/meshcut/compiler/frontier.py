@@ -104,7 +104,9 @@ class Frontier:
             self._stages_wait = False
             if staged := proposed_pipeline(self.root, least_gain=0):
                 self._starts.append(staged)
-                Exploration([staged], self._solved, budget_bytes, variants).run()
+                # It is searched apart, because the others' sums are too low here, and would rule out its every move.
+                Exploration([staged], solved := list[Variant](), budget_bytes, variants // 2).run()
+                self._solved += solved
 
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):

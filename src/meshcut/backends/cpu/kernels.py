@@ -90,9 +90,16 @@ def unfilled(array: jax.ShapeDtypeStruct, after: jax.Array) -> jax.Array:
     return jax.ffi.ffi_call("meshcut_fence", [token, array])(after, token)[1]
 
 
+def in_turn(block: jax.Array) -> jax.Array:
+    """Passes a block through a call that comes after the earlier matmuls and collectives, and before the later ones."""
+    token = placeholder()
+    return jax.ffi.ffi_call("meshcut_fence", [token, block], input_output_aliases={0: 1})(block, token)[1]
+
+
 KERNELS: dict[str, Callable[..., Any]] = {
     **attention.KERNELS,
     "unfilled": unfilled,
+    "in_turn": in_turn,
     "materialize": materialize,
     "ragged_dot_general": ragged_dot_general,
     "sort": sorting.sort,
