@@ -15,6 +15,7 @@ from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
 from meshcut.passes.stages.residents import find_residents
 from meshcut.planner.exposure import straggling
+from meshcut.planner.memory_budget import TIE
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
 from meshcut.spmd.timeline import KERNEL_S
@@ -48,13 +49,11 @@ def proposed_pipeline(variant: Variant, least_gain: float = CLEAR_GAIN) -> Varia
     try:
         formula = _best_layers(variant, 2, None)
         layers = min(scan.layers for scan in formula.scans)
-        choices = [formula.ranked(stages, None) for stages in _stage_counts(variant) if 2 <= stages <= layers]
-        best_s = min((formula.seconds(each[0]) for each in choices), default=math.inf)
-        if not choices or least_gain * best_s > formula.seconds_without_stages():
+        choices = {stages: formula.ranked(stages, None) for stages in _stage_counts(variant) if 2 <= stages <= layers}
+        seconds = {stages: formula.seconds(ranked[0]) for stages, ranked in choices.items()}
+        if not choices or least_gain * min(seconds.values()) > formula.seconds_without_stages():
             return None
-        # More stages send less, so they suffer less if TCP gets less out of the links than they were said to give.
-        enough_s = best_s if target.accelerator else CLOSE_ENOUGH * best_s
-        return _pipelined(formula.variant, [each for each in choices if formula.seconds(each[0]) <= enough_s][-1])
+        return _pipelined(formula.variant, choices[_preferred(seconds, variant)])
     except PassDoesNotApply:
         return None
 
@@ -68,6 +67,18 @@ def _stage_counts(variant: Variant) -> list[int]:
     if variant.target.accelerator:
         return divisors(machines)
     return [count for count in divisors(variant.mesh.size) if machines % count == 0 or count % machines == 0]
+
+
+def _preferred(seconds: dict[int, float], variant: Variant) -> int:
+    """Chooses a number of stages, given the formula's time for each.
+
+    Up to one for each machine, more stages send less, so they suffer less if TCP makes the links slower than they were
+    said to be. Any more only add hops, and so must be faster than a tie.
+    """
+    best_s, machines = min(seconds.values()), variant.mesh.size // _sharing_a_machine(variant)
+    fastest = min(stages for stages, each_s in seconds.items() if each_s <= (1 + TIE) * best_s)
+    close = (stages for stages, each_s in seconds.items() if stages <= machines and each_s <= CLOSE_ENOUGH * best_s)
+    return fastest if variant.target.accelerator else max([fastest, *close])
 
 
 def _sharing_a_machine(variant: Variant) -> int:
@@ -204,8 +215,10 @@ class _Formula:
                 # Only the hops that leave a machine are slow.
                 filling_s = scan.urgent_fraction * slot_s + min(machines, 1) * (hop_s + link.latency_s)
                 total_s += (stages - 1) * filling_s + pipeline.microbatches * max(slot_s, hop_s)
-            weight_bytes = fetched * scan.stacked_bytes * schedule.rows / scan.layers + scan.shared_bytes
-            total_s += weight_bytes / bytes_per_s
+            own_bytes = scan.stacked_bytes * schedule.rows / scan.layers
+            total_s += (fetched * own_bytes + scan.shared_bytes) / bytes_per_s
+            gathered_bytes = own_bytes * (min(examples, devices) - 1) / devices
+            total_s += gathered_bytes / self.variant.target.inside.bytes_per_s
         return total_s
 
     def seconds_without_stages(self) -> float:
