@@ -8,27 +8,10 @@ import argparse
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
-from meshcut.backends.cpu.transport.message_plan import message_plan
-from meshcut.backends.executable import Bucket, Bundle, Move
 from meshcut.compiler import Options, compile_job
 from meshcut.job import JobSpec, load_job
-from meshcut.spmd.program import Program
-from meshcut.spmd.traffic import sendings
 from meshcut.target import Target
-
-
-def bytes_leaving(program: Program, bundle: Bundle, ranks: list[int]) -> int:
-    """What the workers of one machine send to other machines in a step, from the transport's own schedules."""
-    total = 0
-    for sending in sendings(program, bundle.target):
-        dtype = np.dtype(sending.instruction.transfers[sending.position][1])
-        bucket = Bucket((Move(sending.transfer, dtype.name),))
-        rounds = [each for rank in ranks for each in message_plan(bucket, bundle.mesh, bundle.target, rank).rounds]
-        leaving = [send.regions for each in rounds for send in each.sends if send.peer not in ranks]
-        total += sending.trips * sum(int(regions.rows[:, 2].sum()) * regions.itemsize for regions in leaving)
-    return total
 
 
 def main() -> None:
@@ -42,13 +25,10 @@ def main() -> None:
     args = parser.parse_args()
     mesh = {name: int(size) for name, size in (axis.split("=") for axis in args.mesh.split(","))}
     each = args.workers_per_machine
-    target = msgspec.json.decode(args.target.read_bytes(), type=Target) if args.target else Target.for_machines(each)
+    target = msgspec.json.decode(args.links.read_bytes(), type=Target) if args.links else Target.for_machines(each)
     job = load_job(JobSpec(args.job, dict(setting.split("=", 1) for setting in args.set)), mesh)
-    compiled = compile_job(job, Options(target=target))
-    bundle, program = compiled.bundle, compiled.functions["step"].program
-    placement = bundle.target.placement(bundle.mesh)
-    # Where blocks are uneven, the first machine has the largest.
-    megabytes = bytes_leaving(program, bundle, placement[:each]) / 1e6
+    bundle = compile_job(job, Options(target=target)).bundle
+    megabytes = bundle.machine_sent_bytes / 1e6
     bound_s = megabytes / args.megabytes_per_s
     print(f"Plan {bundle.plan_hash} sends {megabytes:.0f} MB a step out of a machine, in {bound_s:.2f} s or more.")
 
