@@ -58,7 +58,7 @@ def emit_skippable_scan(
         trips = in_turn(trips)
     handed = loop.results[len(loop.results) - loop.handed :]
 
-    def blank(stack: Array) -> Block:
+    def blank(stack: Array) -> Any:
         if unfilled and stack in handed and _is_plain(stack):
             return unfilled(jax.ShapeDtypeStruct(*stack.block_type), trips)
         return jnp.zeros(*stack.block_type)
