@@ -78,7 +78,7 @@ model's arithmetic at 750 TFLOP/s. The target `h100` sustains 600, so no plan ca
 | lora-123b (held out) | 64 x 32 | 29.07 | 11.84 | 2.46 | 30.8 | 27 | 63 | 29.41; 193 |
 
 Five of the held-out jobs have since been looked into, but nothing was tuned on them. All twenty are certified within 3 minutes, and no step is slower than before. **Fifteen miss the 15 s for first figures** at about a core and a half each. Alone on three cores, an earlier
-plan of the 235B took 21 s: 3 to start, 4 in tracing and passes, 9 solving five variants, 4 in the winner's thorough search and 1 on the finalists' timelines.
+plan of the 235B took 21 s: 3 to start, 4 in tracing and passes, 9 solving five variants, 4 in the winner's thorough search and 1 on the finalists' timelines. At 74edd768 it took 13 s, and was certified in 70.
 
 - **Why XLA had needed far more than the estimate [for microbatches](gpu-module.md#loops-over-microbatches-and-joined-matmuls).** `dense-8b` was estimated at 27.6 GB and needed 40.2, which cost four builds. XLA's live ranges showed eleven large stacks of gradients
   where there should be three. Our loop over microbatches was software-pipelined, and so ran two iterations a trip, and XLA then peeled a trip: four copies of the step. One iteration a trip (fcd402e2) took
