@@ -15,3 +15,92 @@ search removed most of that, but not the same part each time. The seeds now gath
 
 Under the job's own cap of 64 MiB there was a second cause. A worker's copy of its stage's weights and their gradients take 46 MB, and the plan of 43807c4 only just fitted.
 At 66007733 two builds missed the cap, and the third had 625 collectives for 344, and a prediction of 1.70 s for 1.48.
+
+## Where the time was
+
+By the timeline, 0.41 s of 1.39 went to moving the weights to their stages and the gradients back, and most of the rest to the two pipelines. More microbatches cannot shorten those, because
+a worker has one sequence of each already. Half of the time is thus one sequence's way through all 48 layers, forward and back, on one core at a time. So work has to leave that path.
+
+| Change | Its own gain, for 8 machines of 8 |
+|---|---|
+| The state stays on its stages | 62.5 to about 23 MB out of a machine, and a predicted 0.4 s |
+| A hop is a send and a later receive, and idle slots send nothing | About 23 to 15.1 MB |
+| Two stages in each machine | Half the weights in each worker, so a plan with no collective in its layers fits the cap. Those had cost a predicted 0.14 s |
+| Idle slots save no activations | 16 rows for 31: 3 MB here, and more where activations are kept. Filling the stack costs a predicted 1.7% in a pipeline of 2 stages |
+| Weight gradients go after the send | A predicted 0.89 to 0.80 s, for 3.6 MB |
+| Recomputation goes before the receive | A predicted 0.80 to 0.76 s, for 2.6 MB more. A build that just misses the cap is tried again without it |
+| The matmul kernel adds to the gradients' totals in place | 5%, measured below. The timeline does not count it |
+
+## Measurements
+
+Only six cores of a busy host were to be had, so **neither target has been timed at its own size.** The plans for those are:
+
+| Gigabit links for 64 machines, and 100 MB/s for 8 | Predicted step at 66007733, s | Now | MB out of a machine |
+|---|--:|--:|---|
+| 8 machines, no cap | 1.37 | 0.70 | 62.5, now 15.1 |
+| 8 machines, 64 MiB | 1.70 | 0.80 | 64.3, now 15.1 |
+| 64 machines, no cap | 1.28 | 0.96 | 62.9, now 41.7 |
+| 64 machines, 64 MiB | 1.22 | 1.00 | 62.9, now 41.7 |
+
+On 64 machines a stage has four, which must still exchange its weights and gradients. That is 0.16 s, and the first stage can hide none of it.
+
+**The whole job, eight times slower.** `benchmarks/one_host.py` ran half of it, 24 layers and 32 sequences, on 4 machines of 8 workers. Each machine had one core for eight, and 12.5 MB/s for 100,
+and the plans were those for the real machines. The builds alternated, and their losses agree to 1e-7 after six steps. Each figure is one run's median step.
+
+| | 66007733, s | Now | Times as fast | Predicted |
+|---|---|---|--:|--:|
+| No cap | 4.77, 4.75, 4.84 | 1.60, 1.70, 1.67 | **2.9**; worst 2.8 | 2.1 |
+| 64 MiB, before 47af3254 | 5.04 | 1.70 | 3.0 | 2.1 |
+
+Expect less on real machines. Here a worker has a whole core's cache and memory bandwidth, and two stages that share a core fill each other's bubbles, so links count for more.
+The gain also includes what the kernels have gained since 66007733.
+
+**The schedules.** These ran the gradient of 18 layers and 6 sequences on 6 workers, through shared memory and with no lending of cores. All took turns, 25 times. Each call also makes its weights.
+
+| 6 stages and 6 microbatches, unless stated | Median, ms | Best; worst | Predicted |
+|---|--:|--:|--:|
+| As before | 195 | 175; 209 | 321 |
+| Sums in place | 185 | 164; 218 | 321 |
+| And split hops | 181 | 162; 204 | 320 |
+| Those, and recomputation early | 180 | 162; 191 | 312 |
+| Those, and weight gradients late | 171 | 152; 187 | 285 |
+| **All four** | **169** | 152; 184 | 276 |
+| Interleaved in 3 laps, with sums in place | 174 | 154; 184 | 250 |
+| All four, with 3 microbatches | 186 | 168; 211 | 290 |
+| All four, in 3 stages with 3 microbatches | 164 | 148; 181 | 264 |
+| All four, in 3 stages, so that two workers split each layer | 162 | 143; 181 | 324 |
+
+The target was not calibrated for these cores. Relative to the row in bold, seven of the other nine predictions are within 9%. Interleaving is 14% slower than predicted. Split layers are 18% faster,
+since their collectives are charged for the interruptions of a real network. More stages gain more from the filled bubbles than these six do.
+
+## What lost, and what went wrong
+
+| | Why |
+|---|---|
+| Interleaved stages | They tie where links are free, as above. But no sharding gives a stage several runs of layers, so the weights would travel again, and each lap adds its hops. The formula still picks them for GPUs on fast links |
+| All weight gradients after the last microbatch, as one matmul | Not built. Their operands would take 58 MB of a worker's 67 |
+| The hop as a background transfer or a stream | Not built. The first cannot stay in flight from one trip of a loop to the next, and the second holds two rows for every tick |
+| Several stages in a machine whenever the formula is close | "Small" on 4 machines then took 8 stages, and a predicted 1.30 s for 1.20. They must now win outright |
+
+- **Cutting the slots first gained nothing** (dd0b5f5c): 175 ms without, and 186 with late weight gradients. No data orders a loop and a send, and XLA had run the weight gradients first.
+  Fences now order them (47af3254), and a test follows the dependences.
+- Before that, idle workers had lent their cores to busy ones, which hides a bubble on one host and not on several.
+- **Resident state first saved nothing either.** Transposing the summed gradients was left in a scan over all 48 layers, which cannot be split by layer. Each stage now runs that scan over its own.
+- A skipped receive leaves its result unwritten. An idle stage keeps its old array instead, or a repeated step could differ.
+
+Of 95 fuzzed models forced into stages on real workers, 17 allowed no pipeline, and the other 78 matched one device. Slots were cut in 63.
+
+## Accelerators
+
+There all stages keep in step, so only the resident state and the saved rows apply. On InfiniBand, FSDP hides its traffic behind the arithmetic, and stages lost 20% or more on all eight large jobs that we tried.
+They win where the links are full. The search had missed such cases: the solver counts hidden traffic as cheap even if no arithmetic is left to hide it. Now the timeline decides whether to try stages,
+they are searched apart from those sums, and the best of them is always a finalist.
+
+| H100s with 3 GB/s each between machines. All are estimates; XLA certified the memory | Step, s | Floor, s | Peak, GB | Out of a machine, GB |
+|---|--:|--:|--:|--:|
+| `dense-70b-wide`, `--stages 1`, which the search used to choose | 23.5 | 7.5 | 71.3 | 524 |
+| The same by default: 16 stages | 16.6 | 10.0 | 70.4 | 81 |
+| `dropless-30b`, `--stages 1` | 7.06 | | 68.9 | 163 |
+| The same by default: 8 stages | 3.63 | | 45.0 | 13 |
+
+At 1.5 GB/s the 72B rightly stays without stages, at 36.4 s against 36.9. The floor is an independent roofline over the compiled kernels, with communication free. It cannot read the mixture's module. Planning these with stages took 3.2 and 1.8 times as long as without.

@@ -2,7 +2,7 @@
 
 On 64 machines, decoder "deep" spent most of a step waiting while each machine fetched all the weights and returned all the
 gradients ([streams.md](streams.md)). Stages cut that traffic to a fifth. The first version's time was not predictable, so it had to be asked
-for. [The second](#the-second-version-an-open-chain) is taken unasked.
+for. [The second](#the-second-version-an-open-chain) is taken unasked. [bubbles.md](bubbles.md) has the third.
 
 ## Traffic of the first version
 

@@ -2,6 +2,7 @@
 
 import cProfile
 import pstats
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from meshcut.passes import AddReshardPoints, DecideOnce, RematerializeScans, Sim
 from meshcut.passes.base import sharing_work
 from meshcut.report.plan_time import time_spent, why_slow
 from meshcut.sharding import Mesh
+from meshcut.target import Link
 from meshcut.units import parse_bytes
 from tests.compiler.test_search import residual_job, variant_of
 from tests.passes.support import as_written, draw
@@ -48,6 +50,15 @@ def test_no_number_of_microbatches_beats_the_default_plan_of_a_72b_decoder():
     assert default.timeline.seconds <= 1.05 * min(each.timeline.seconds for each in forced)
     assert default.predicted_s == pytest.approx(default.timeline.seconds, rel=0.05)
     assert time_spent(default).utilization > 0.6 and not why_slow(default, time_spent(default))
+
+
+@sharing_work()
+def test_gpus_get_stages_where_their_links_cannot_hide_the_weights():
+    mesh, target = {"data": 8, "model": 8}, replace(TARGETS["h100"], between=Link(3e9, 1e-4))
+    job = load_job(JobSpec(str(JOBS), {"name": "dense-8b", "length": "512", "vocab": "1024"}), mesh)
+    as_traced = Variant.as_written(trace_job(job)["step"], Mesh.of(mesh), target)
+    default, plain = (Frontier(starting_point(as_traced, Options(stages=n))).best(None).lower() for n in (None, 1))
+    assert default.problem.stage_sub_axes and default.timeline.seconds < 0.9 * plain.timeline.seconds
 
 
 def test_the_openings_recompute_nothing_everything_and_what_is_cheap():

@@ -93,7 +93,10 @@ def test_xla_cannot_move_the_fillers_between_the_receive_and_the_send(room, monk
     followed = []
 
     def depends(op, earlier, seen):
-        makers = {each.owner.operation for each in op.operands if not isinstance(each.owner, ir.Block)} - seen
+        edges = [(each, each.owner.operation) for each in op.operands if not isinstance(each.owner, ir.Block)]
+        # The transport's token only passes through these loops, so XLA takes it out of them.
+        makers = {by for each, by in edges if str(each.type) != "tensor<1xi32>" or "while" not in op.name + by.name}
+        makers -= seen
         seen |= makers
         return earlier in makers or any(depends(each, earlier, seen) for each in makers)
 
