@@ -29,8 +29,8 @@ from checker.system import System, Workload
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
 
 FAULTS = ["kill-worker", "pause-machine", "partition", "drain", "kill-machine", "kill-coordinator", "pause-worker"]
-LASTS_S = 45.0
-"""A machine stays away for this long, so a spare has to take over."""
+AWAY_SHARE = 0.4
+"""A machine stays away for this share of the time between faults, so a spare has to take over."""
 MACHINES, SPARES = 4, 2
 
 # The 18B decoder on 512 H100s. Nothing has run there, so all of these are estimates.
@@ -49,14 +49,14 @@ class Decoder(Workload):
     path = EXAMPLES / "decoder.py"
 
 
-def drain(cluster: Cluster) -> None:
+def drain(cluster: Cluster, away_s: float) -> None:
     """Sends SIGTERM to a working machine that has no coordinator."""
     machine = next(each.machine for each in cluster.workers() if each.machine not in cluster.coordinators)
     strike = Strike([machine], lasts=False)
     machine.command.process.terminate()
     machine.command.wait(PATIENCE_S)
     scenario.write_fault(cluster, "stop-command", strike)
-    time.sleep(LASTS_S)
+    time.sleep(away_s)
     cluster.start(machine)
 
 
@@ -77,10 +77,10 @@ def train_under_faults(args: argparse.Namespace) -> tuple[float, list[tuple[str,
             time.sleep(max(submitted + (number + 0.75) * args.every - time.time(), 0))
             faults.append((name, time.time()))
             if name == "drain":
-                drain(cluster)
+                drain(cluster, AWAY_SHARE * args.every)
                 continue
             with scenario.recorded(cluster, name) as strike:
-                time.sleep(LASTS_S * strike.lasts)
+                time.sleep(AWAY_SHARE * args.every * strike.lasts)
         time.sleep(max(submitted + args.seconds - time.time(), 0))
         cluster.await_commits(1)
     return submitted, faults, sorted(cluster.recorder.events, key=lambda event: event["time"])
