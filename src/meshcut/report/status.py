@@ -6,11 +6,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.checkpoint.course import Resize
 from meshcut.checkpoint.records import Audit, Bar
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
+from meshcut.runtime.telemetry.usage import Usage
 
 RECENT_FAILURES = 5
 
@@ -22,6 +24,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Whether a command is training. It is unknown to a user who may only read the run directory."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
+    resizes: list[Resize]
+    """The steps after which the run went on with another mesh, each with that mesh."""
     committed_step: int | None
     state_digest: str | None
     kept_steps: list[int]
@@ -33,6 +37,12 @@ class RunStatus(msgspec.Struct, frozen=True):
     step_time: float | None
     metrics: dict[str, Any] | None
     median_step_s: float | None
+    usage: Usage
+    """The latest `usage` event: the step's size, the workers' memory and the machines."""
+    tokens_per_s: float | None
+    utilization: float | None
+    machines: dict[str, list[int]]
+    """The ranks that were last started on each machine."""
     steps_per_hour: float | None
     """The goodput: committed steps, divided by the time from the run's start to its last event."""
     goodput_kept: float | None
@@ -68,6 +78,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         live=live,
         slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
         mesh=run.schema.mesh.sizes if run else None,
+        resizes=list(run.course.resizes) if run else [],
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],
@@ -77,6 +88,10 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         step_time=step_time,
         metrics=history.metrics,
         median_step_s=step_s,
+        usage=history.usage,
+        tokens_per_s=history.usage.tokens_per_s(step_s),
+        utilization=history.usage.utilization(step_s),
+        machines=history.ranks_by_host(),
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
         steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),
