@@ -4,7 +4,7 @@
     python -m benchmarks.corruption one-in-ten            a machine that spoils a tenth of its runs, at the default rate
     python -m benchmarks.corruption cost                  the main job's repeated steps against its ordinary ones
 
-The first two train the tiny decoder on machines of two workers, which are agents on this host.
+The first two train the tiny decoder on this host.
 """
 
 import argparse
@@ -127,11 +127,12 @@ def flips(args: argparse.Namespace) -> None:
 
 
 def one_in_ten(args: argparse.Namespace) -> None:
+    """A wrong batch on this mesh leaves all replicas equal, so no save gives it away, and only a repeat can."""
     for seed in range(args.seed, args.seed + args.repeats):
         with Trial(args.engine) as trial:
-            trial.train(TINY, "--steps=5000")
+            trial.train(Case("decoder", "data=4,model=1", "tiny"), "--steps=5000")
             trial.wait(lambda: trial.events("step"))
-            rank, where = seed % 4, ("result", "batch")[seed % 2]
+            rank, where = seed % 4, "batch"
             pid = trial.events("worker_started", rank=rank)[-1]["pid"]
             trial.wrong_bits.order(pid, where, seed, chance=0.1, once=False)
             code = trial.command.wait()
