@@ -90,6 +90,8 @@ def default_interval(storage: str, scratch: Path, steps: int, workers: int) -> d
     for save in (saves := sorted(commits)[:-1]):
         usual_s = statistics.mean(took[step] for step in sorted(quiet, key=lambda step: abs(step - save))[:NEIGHBOURS])
         costs.append(sum(took[step] - usual_s for step in during[save]))
+    if len(saves) < 2:
+        sys.exit(f"{steps} steps hold too few commits to a {storage}. Give more --steps.")
     seconds = ends[steps] - ends[1]
     return {
         "seconds": seconds,

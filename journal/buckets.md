@@ -38,8 +38,29 @@ share one disk and loopback. The three ended with one digest. A restore also cou
 A commit reaches 81% to 101% of the plain client's rate, and a restore 74% to 82%. The last two rows say more about this disk than about the designs: its speed varied,
 local disks wrote to it twice, and a directory's shards bypass the page cache. We recommend the bucket because it has the fewest parts and survives the most.
 
-**The cost of commits at the default interval has not been measured.** The interval is 200 times a save's measured pause and processor time, the client's threads included, which
-should give 0.5%. Three runs that were to confirm that hit a time limit which was too short. `benchmarks/storages.py` has the row.
+## The cost of commits at the default interval
+
+A bucket's interval is 200 times a save's measured pause and processor time, the client's threads included, which should give 0.5%. The others aim at 2%, since their saves are not billed.
+
+**The first benchmark never finished, but nothing hung.** Its 16 workers took 4.3 s a step on three cores, and committed every 40 s. Three storages of 200 steps would have taken 43 minutes, and it printed
+nothing meanwhile. It also compared the mean of all steps with that of the quiet ones, and a busy host drifts by more than the 1% that was sought. It now shows its progress, keeps the same state of about 470 MB
+with steps of 0.27 s, and compares the steps during each save with their eight neighbours.
+
+These are single runs of two workers under two agents, on three cores of a busy host. The errors are standard errors over the commits. The first three rows ended with one digest.
+
+| | steps | commits | interval, s | a commit costs, s | share of the time |
+|---|--:|--:|--:|--:|--:|
+| shared directory | 320 | 11 | 9 | 0.14 | 1.6 ± 0.2% |
+| local disks, two copies | 320 | 4 | 32 | 0.57 | 2.2 ± 0.6% |
+| bucket, with MinIO on the workers' cores | 320 | 2 | 72 | 0.77 | 1.7 ± 0.2% |
+| bucket, with MinIO on a core of its own | 1,300 | 7 | 60 | 0.41 | **0.62 ± 0.15%** |
+
+The last row is `python -m benchmarks.storages . --gigabytes 0 --workers 2 --steps 1300 --store-cores 1 --storages bucket`. It meets the target of 1%, and a real store does not run on the workers' cores.
+The third row misses it. Its two commits fell into 88 s, and over their interval they would cost 1.1%.
+
+The interval does not allow for workers that share a core. In the first benchmark's crowded run a commit took about 1 s in 40, as read from its events, with MinIO on those cores too.
+
+So the bucket takes the least time, because it commits least often. A failure then loses 30 s of work on average, against 4 s in a shared directory. We still recommend it for several machines, for what it survives.
 
 ## What went wrong
 
