@@ -23,7 +23,7 @@ no NaN. The gates are added as the per-device program is emitted, so the plan an
 
 ## What it costs
 
-The small decoder on 2 x 2 has about 1,600 gate times, so a search is at most 27 steps. Bytes a device, as certified:
+The small decoder on 2 x 2 has about 1,600 gate times, so a search is about 16 steps, or 27 if an infinity came first. Bytes a device, as certified:
 
 | | The step | With gates | The bundle's bound | With the search |
 |---|--:|--:|--:|--:|
@@ -34,8 +34,14 @@ Compiling the gates took 26 s and 18 s, beside 9 s and 30 s for planning and com
 compiles them only if the record has a NaN, and starts again if it meets one that it did not expect. On a cluster it always compiles them,
 because the agents leave when the first scratch run ends.
 
+For SmolLM2-135M under PyTorch, on three shared cores, the whole command took 249 s. Tracing each kind of gate once cut the time in Python from 44 s to 21 s.
+With no experiment repeated either, it took 188 s, of which the search itself is under 27 s. Most of the rest is XLA, on the gates of 272 unrolled updates.
+
 **A wrong guess.** I expected the gates to need the memory. It is the function that counts NaNs which adds the 12 KB, and a cap that equals the
 plan's peak has no room for them. A search that saves nothing does without the 1.5 MB of buffers for saving, so that is tried first.
+
+**Another.** At first only the state was traced. A loss of 0 / 0 was then blamed on a product in the backward pass, which is true, since the gradient does
+not read the loss, but is not the line that anybody expects. So a metric that has turned NaN is traced too, and the earlier cause is shown first.
 
 ## Limits
 

@@ -1,16 +1,19 @@
 """Evaluation, prints, checks and replays, through the real commands."""
 
+import dataclasses
 import json
 import subprocess
 import sys
 
 import jax
+import msgspec
 import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
 import meshcut
 from meshcut import checkpoint, rpc
+from meshcut.compiler.probe import with_probe
 from tests.checkpoint.etcd_cluster import free_ports
 from tests.inspecting import jax_job
 from tests.inspecting.support import JAX_JOB, line_of
@@ -44,8 +47,9 @@ def look(command: str, run_dir, *arguments, exit_code: int = 0) -> dict:
 
 def test_a_run_is_evaluated_and_replayed_without_being_changed(tmp_path):
     run_dir, flags = tmp_path / "run", ("--eval-every", 2, "--commit-every", 2, "--keep", 0)
-    with train(run_dir, *flags, job=JAX_JOB, mesh="data=2", steps=5) as run:
+    with train(run_dir, *flags, "--set", f"marker={tmp_path / 'died'}", job=JAX_JOB, mesh="data=2", steps=5) as run:
         trained, events = run.result(), {event["step"]: event["metrics"] for event in run.events("eval")}
+    assert (tmp_path / "died").exists() and trained["failures"] == 0
     assert list(events) == [2, 4, 5] and trained["evaluation"] == events[5]
     assert_equals_one_large_batch(events[5], steps=5)
     before = files_of(run_dir)
@@ -112,3 +116,18 @@ def test_a_failed_check_keeps_the_step_before_and_a_printed_value_can_be_saved(t
     assert saved[norm].max((1, 2, 3)) == pytest.approx([float(number) for _, number in wanted[-4:]], abs=2e-3)
     lengths = np.linalg.norm(saved["hidden"], axis=-1, keepdims=True)
     np.testing.assert_allclose(lengths, saved[norm] / (1 + saved[norm]), rtol=1e-5)
+
+
+def test_a_search_that_is_over_the_cap_gets_a_smaller_plan_for_the_step(tmp_path, monkeypatch):
+    def with_larger_probe(*arguments):
+        probed, timetable = with_probe(*arguments)
+        bundle = msgspec.structs.replace(probed.bundle, peak_bytes=probed.peak_bytes + 3_000_000)
+        return dataclasses.replace(probed, bundle=bundle), timetable
+
+    job = jax_job.build({"data": 2}, "overflow", rows="64", length="128")
+    trained = meshcut.train(job, steps=4, run_dir=tmp_path, on_nan="continue", observers=[])
+    monkeypatch.setattr("meshcut.compiler.probe.with_probe", with_larger_probe)
+    found = meshcut.replay(job, tmp_path, memory=trained.peak_bytes)
+    assert found.plan_hash != trained.plan_hash and found.peak_bytes <= trained.peak_bytes
+    assert found.nan.made_at.line == line_of("overflow")
+    assert found.nan.infinity.line == line_of("the infinity of overflow")
