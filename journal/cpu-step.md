@@ -168,6 +168,14 @@ Our guess was that the longer polling keeps the loader from a core. That was wro
 The profile did show that XLA's merge sort was a quarter of the arithmetic. A radix sort now serves every sort by one key of up to 32 bits (425483f3). On 2x2, in turn and with equal digests, the release
 took 0.111, 0.102 and 0.121 s, and this build 0.088, 0.096 and 0.083 s. What is left is mostly a scatter that misses the cache, and a minimum over columns whose operand XLA stores.
 
+| Two million elements, in ms: XLA, radix | Lines of 64 | Lines of 1,024 | One line |
+|---|--:|--:|--:|
+| int32 | 39, 25 | 56, 15 | 120, 18 |
+| float32 | 179, 35 | 286, 18 | 632, 27 |
+| float32 with int32 values | 229, 44 | 350, 33 | 722, 25 |
+
+It costs memory where there are many lines, since ranks and positions are arrays of their own: these calls held 1.5 times as much. With one line they held 0.5 to 0.8 times as much.
+
 For `unet`, our kernels and XLA's loops took 29,600 and 36,000 samples before, and 27,900 and 29,800 after, in two pairs on a busy machine. We changed nothing for it.
 
 **Float32 has not moved.** In a profile of four workers with the same batch each, the kernels for matmuls and attention had 75% of the samples, XLA's loops 6%, and copies and the transport 5%.

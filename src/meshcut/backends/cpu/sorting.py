@@ -13,7 +13,7 @@ from jax import lax
 from meshcut.ir.settings import LONG_DIMENSION
 
 SHORTEST_LINE = 64
-"""For a shorter line, clearing and summing the counts of the digits takes as long as XLA's whole sort."""
+"""The counts of the digits cost the same for any line, so at this length integers gain only a third."""
 _SIGN = np.uint32(1 << 31)
 _INTEGERS = ("int8", "int16", "int32", "bool", "uint8", "uint16", "uint32")
 _FLOATS = ("bfloat16", "float16", "float32")
