@@ -57,7 +57,7 @@ All are from four cores of a busy machine.
 | Trial | Result |
 |---|---|
 | `python -m benchmarks.corruption flips`, on each engine | All 200 flips were caught with the right rank, on both: 66 in the state, 58 in the batch and 76 in the result. There was no other alarm, and all 171 and 51 commits had an undisturbed run's digests |
-| `python -m checker campaign --audit 1`, native engine | Over 10,000 repeated steps under 159 faults in 32 runs raised no false alarm, and broke no other promise. Each run was judged by itself; we did not wait for the undisturbed run to compare with |
+| `python -m checker campaign --audit 1`, native engine | 10,092 repeated steps raised no false alarm. The 32 runs that had ended by then had 157 faults, their closing stops included, and broke no promise. Each was judged by itself, since we did not wait for an undisturbed run |
 | `peak_bytes` on the jax engine, six examples on 8 devices | It fell by 0.1% to 18%, presumably because the trail's call makes XLA take each checksum at once. `process_bytes` moved by −6% to +3.4%. The native engine's figures are unchanged, and so is the tiny decoder's digest on both |
 
 The flips are made at the edges of a call, since nothing outside can find an intermediate result. A flip in the batch or the state stands for a wrong first operation.

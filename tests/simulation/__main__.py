@@ -138,6 +138,7 @@ if __name__ == "__main__":
     additions |= {"frozen": "leaves that seldom change, so that commits use earlier saves"}
     additions |= {"compacted": "a log in etcd that is compacted at every commit"}
     additions |= {"driven": "a caller that gives batches and makes calls"}
+    additions |= {"audited": "a repeat of every step, and a machine that computes wrongly"}
     additions |= {"resizing": "a machine that is lost for long, in a run that may shrink and change its shapes"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")

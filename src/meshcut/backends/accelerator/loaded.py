@@ -34,9 +34,10 @@ class AcceleratorFunctions:
         if "init" in modules and (shapes := nans.counted_blocks(bundle.state)):
             text, own = partial(nans.counter_module, shapes, platform_name), device.pjrt.local_devices()
             modules[_NAN_COUNTER] = Module(repr(shapes).encode(), text, own, modules["init"].options)
-        if "init" in modules:
-            test, own = partial(self_test.self_test_module, platform_name), device.pjrt.local_devices()
-            modules[_SELF_TEST] = Module(_SELF_TEST.encode(), test, own, modules["init"].options)
+        if {"init", "step"} <= modules.keys():
+            is_full = self_test.is_full_size(bundle, platform_name)
+            test, own = partial(self_test.self_test_module, platform_name, is_full), device.pjrt.local_devices()
+            modules[_SELF_TEST] = Module(f"{_SELF_TEST} {is_full}".encode(), test, own, modules["step"].options)
         self._executables = load_modules(modules, device.pjrt, member)
         if platform_name == "cuda":
             _report_excess(bundle, max(device_bytes(self._executables[name]) for name in bundle.functions))

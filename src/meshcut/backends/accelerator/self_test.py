@@ -6,16 +6,23 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends import lowering, self_test
+from meshcut.backends.executable import Bundle
 
+FULL_SIZE_BYTES = 32 << 20
 SEED = np.zeros((), np.uint32)
 """The module's argument. Without one, the host's compiler could work out the answer in the device's place."""
 
 
-def self_test_module(platform_name: str) -> str:
+def is_full_size(bundle: Bundle, platform_name: str) -> bool:
+    """Returns whether the large test is run. It needs a real device, and room in the memory bound between two steps."""
+    room_bytes = bundle.peak_bytes - sum(leaf.block_bytes for leaf in bundle.functions["step"].outputs)
+    return platform_name != "cpu" and room_bytes >= FULL_SIZE_BYTES
+
+
+def self_test_module(platform_name: str, is_full: bool) -> str:
     """Returns the text of a module that takes `SEED`, and returns the answer."""
-    is_stand_in = platform_name == "cpu"
-    size = self_test.CPU_SIZE if is_stand_in else self_test.GPU_SIZE
-    rounds = self_test.CPU_ROUNDS if is_stand_in else self_test.GPU_ROUNDS
+    size = self_test.GPU_SIZE if is_full else self_test.CPU_SIZE
+    rounds = self_test.GPU_ROUNDS if is_full else self_test.CPU_ROUNDS
 
     def run(seed: jax.Array) -> jax.Array:
         first = self_test.first_words(jnp, size) + seed
