@@ -89,3 +89,14 @@ log. So the real coordinator and agent now share a thread of the caller, with no
 
 Their leases never end, since the workers die with that thread's process. It can be paused, by Ctrl-Z or by code that holds the interpreter's lock. A call that such a pause aborts
 is made again from its start, where it used to go on.
+
+## What an independent test found
+
+Its caller ran on three agents while workers, agents, the coordinator and the caller itself were killed and paused, and every answer was compared with NumPy's. The faults below came from plain use instead.
+
+| Fault | Cause | Remedy |
+|---|---|---|
+| A PyTorch loop that evaluated after some steps ended with another digest when it was resumed. | A call's key counted all calls since the step, and a resumed loop skips that evaluation. | Only calls with the same name and arguments are counted together. |
+| A PyTorch function kept the old value of a temperature or a tensor. | It was cached as by `jax.jit`, but its reference is eager PyTorch. | What it can read is hashed at each call. The step's own snapshots would have seen every counter of a trainer, and recorded its method again in each round. |
+| An observer that raised lost all uncommitted steps. | It ended the thread that supervises the run. | The caller's next method raises the exception. |
+| An observer that read `steps_done` hung `close`. | Each waited for the other. | `steps_done` waits for no other thread. |

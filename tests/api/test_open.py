@@ -222,3 +222,19 @@ def test_arrays_of_any_type_and_size_come_back_as_they_went(tmp_path):
     with meshcut.open(job(), run_dir=tmp_path) as run:
         assert_same(run.call(through, *given), given)
         assert run.call(lambda _: None) is None
+
+
+def test_an_observer_may_read_the_step_and_its_exception_loses_none(tmp_path):
+    committed = []
+
+    def observe(event):
+        if event["event"] == "commit":
+            committed.append(run.steps_done)
+        elif event["event"] == "step":
+            run.commit()
+
+    run = meshcut.open(job(), run_dir=tmp_path, commit_every=10**9, observers=[observe])
+    with pytest.raises(meshcut.BadInput, match="An observer cannot use the run"), run:
+        while True:
+            run.step()
+    assert committed == [run.result.committed_step] == [run.steps_done]

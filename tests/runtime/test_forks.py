@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 import meshcut
 from meshcut import checkpoint
@@ -12,6 +12,7 @@ from meshcut.runtime import Cluster, Training
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.launch.run_record import record_run
+from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
 from tests.runtime.commands import eventually, files_of, train
 
 pytestmark = pytest.mark.processes
@@ -125,3 +126,32 @@ def test_new_leaves_come_from_init_and_dropped_ones_are_listed(job):
 
     resumed = run(job, "parent", 6, "--set", "extra=average", "--from-step", 3, "--allow-change", "state")
     assert resumed["state_digest"] == forked["state_digest"] and "spare" in exported(job, "parent", 3)
+
+
+def test_the_weights_of_a_new_leaf_may_be_gone_once_it_is_committed(job):
+    run(job, "run", 1)
+    save_file({"average": np.int32([1, 2, 3])}, weights := job.parent / "average.safetensors")
+    flags = "--set", "extra=average", "--allow-change", "state", "--init-from", weights
+    run(job, "run", 2, *flags)
+    weights.unlink()
+    run(job, "run", 3, *flags)
+    assert exported(job, "run")["average"].tolist() == [3, 4, 5]
+
+
+@pytest.mark.needs("etcd")
+def test_a_fork_of_shards_that_no_machine_offers_ends_and_says_what_to_do(job):
+    with TrialCluster(job.parent / "etcd", size=1) as etcd:
+        secret = "--secret-file", etcd.secret_file
+        local = "--etcd", etcd.members.endpoints[0], "--copies", 1, "--listen", f"127.0.0.1:{free_ports(1)}"
+        run(job, "parent", 1, *secret, *local, "--workers", 2)
+        next((job.parent / "parent").rglob("rank-00001.*")).unlink()
+        with train(job.parent / "fork", *secret, "--fork-from", job.parent / "parent", mesh="data=2", job=job) as fork:
+            assert "`meshcut serve`" in fork.refusal(1)
+    assert not (job.parent / "fork").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=meshcut.BadInput, reason="A replay takes no leaf from `init`.")
+def test_the_first_steps_of_a_new_leaf_can_be_replayed(job):
+    run(job, "run", 1)
+    run(job, "run", 2, "--set", "extra=average", "--allow-change", "state")
+    meshcut.replay(job, job.parent / "run")

@@ -1,11 +1,14 @@
 """`meshcut.open` on a PyTorch job: functions take the model, and a loop computes what eager PyTorch does."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
 from jax.sharding import PartitionSpec as P
 from torch import nn
 
 import meshcut.torch
+from meshcut.frontend.torch.readings import readings_of
 
 pytestmark = pytest.mark.processes
 
@@ -55,3 +58,52 @@ def test_a_loop_that_samples_and_trains_equals_eager_pytorchs(tmp_path):
         with pytest.raises(meshcut.BadInput, match="would fail"):
             run.call(greedy, prompts + 20, offset=0)
         assert run.step()["loss"] == pytest.approx(step(model, optimizer, first)["loss"].item(), 1e-4)
+
+
+def small_job():
+    return meshcut.torch.job({"data": 1}, make, step, lambda _: torch.zeros(5, 4, dtype=torch.int64))
+
+
+def test_a_resumed_loop_draws_the_same_although_it_skips_an_evaluation(tmp_path):
+    with meshcut.open(small_job(), run_dir=tmp_path) as run:
+        run.call(draw)
+        run.step()
+        run.call(lambda model: model[1].bias.sum())
+        wanted = run.call(draw)
+    with meshcut.open(small_job(), run_dir=tmp_path) as run:
+        assert torch.equal(run.call(draw), wanted)
+
+
+def cooled(logits, settings):
+    return logits / settings.temperature
+
+
+class Trainer:
+    def __init__(self):
+        self.settings, self.teacher, self.losses = SimpleNamespace(temperature=1.0), nn.Linear(11, 2), []
+        self.recordings = 0
+
+    @torch.no_grad()
+    def judge(self, model):
+        self.recordings += 1
+        return cooled(self.teacher(torch.ones_like(model[1].bias)), self.settings)
+
+
+def test_a_function_sees_the_present_values_of_what_it_closes_over(tmp_path):
+    trainer, (model, _) = Trainer(), make()
+    with meshcut.open(small_job(), run_dir=tmp_path) as run:
+        trainer.losses.append(run.call(trainer.judge))
+        recordings = trainer.recordings
+        assert torch.equal(run.call(trainer.judge), trainer.losses[0]) and trainer.recordings == recordings
+        trainer.settings.temperature = 0.5
+        torch.testing.assert_close(run.call(trainer.judge), 2 * trainer.losses[0])
+        trainer.teacher.weight.data += 1
+        torch.testing.assert_close(run.call(trainer.judge), trainer.judge(model))
+
+
+def test_a_change_to_a_tensor_of_any_layout_is_noticed():
+    for tensor in torch.ones(()), torch.ones(4, 3, dtype=torch.bfloat16).T, torch.ones(6)[::2], torch.ones(2).numpy():
+        before = readings_of(read := lambda _, tensor=tensor: tensor)
+        assert readings_of(read) == before
+        tensor += 1
+        assert readings_of(read) != before

@@ -21,6 +21,8 @@ class Arguments(NamedTuple):
     signature: Hashable
     """Everything about them that can change the program."""
     translate: Callable[[Callable[..., Any]], Translated]
+    readings: Callable[[Callable[..., Any]], Hashable] = lambda _: None
+    """Describes what else a function reads at present. Under `jax.jit`'s rules that does not count."""
 
 
 class Dialect(Protocol):
@@ -29,5 +31,5 @@ class Dialect(Protocol):
     def batch(self, given: Any, step: int) -> Any:
         """Returns a batch that the caller gives as the job's own `batch(step)` would, or raises BadInput."""
 
-    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], earlier_calls: int) -> Arguments:
-        """Takes the arguments of a call, and the number of calls since the last step."""
+    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
+        """Takes the arguments of a call, the name of its function, and the step that it follows."""

@@ -1,7 +1,7 @@
 """Keeps the functions that a caller has called on an open run, each traced once for each signature, as by `jax.jit`."""
 
 from collections.abc import Callable, Hashable
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import jax
@@ -61,10 +61,12 @@ class Functions:
         """Returns a function for these arguments and the state after so many steps. It may raise DoesNotFit."""
         states, first_repeated = self._states
         age = min(steps_done, first_repeated + (steps_done - first_repeated) % (len(states) - first_repeated))
-        key = _identity(function), arguments.signature, age, trace_settings()
+        call = _identity(function), arguments.signature, age, trace_settings()
+        key = call, arguments.readings(function)
         found = self._known.pop(key)[0] if key in self._known else None
         if not (found and found.name in self.bundle):
             found = self._certify(function, arguments, states[age])
+            key = call, arguments.readings(function)  # It may have filled a cache of its own.
         self._known[key] = found, function  # While it is held here, no other function can have its `id`.
         if len(self._known) > MOST_KEPT:
             del self._known[next(iter(self._known))]
@@ -72,7 +74,7 @@ class Functions:
         return found
 
     def _certify(self, function: Callable[..., Any], arguments: Arguments, state: Any) -> Function:
-        title, platform = getattr(function, "__name__", "the function"), self._target.platform
+        title, platform = title_of(function), self._target.platform
         with on_host():
             with as_target(self._target.accelerator):
                 in_jax, restore = arguments.translate(function)
@@ -93,6 +95,11 @@ class Functions:
                 batch = jax.tree.map(shape_of, job.batch(0) if job.batch_shapes is None else job.batch_shapes)
                 state = make_jaxpr(job.step, [state, batch], job.mesh, "step").result[0]
         return states, known[0]
+
+
+def title_of(function: Callable[..., Any]) -> str:
+    """Returns a name for a function that is the same in every process."""
+    return getattr(function.func if isinstance(function, partial) else function, "__name__", "the function")
 
 
 def _identity(function: Callable[..., Any]) -> Hashable:

@@ -25,7 +25,7 @@ class JaxDialect:
     def batch(self, given: Any, step: int) -> Any:
         return self._batches.check(given, "The batch")
 
-    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], earlier_calls: int) -> Arguments:
+    def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         call = Call(_ALL_TRACED, args, kwargs)
         return Arguments(call.arguments, call.signature, partial(_translate, call))
 

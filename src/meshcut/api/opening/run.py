@@ -14,7 +14,7 @@ import jax
 import numpy as np
 
 from meshcut import runtime
-from meshcut.api.opening.functions import Functions, as_pytree
+from meshcut.api.opening.functions import Functions, as_pytree, title_of
 from meshcut.api.opening.jax_dialect import JaxDialect
 from meshcut.api.opening.job_files import as_this_process_sees_it
 from meshcut.api.training import Request
@@ -92,7 +92,7 @@ class Run:
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program, self._calls_since_step = "", 0
+        self._program = ""
         self._has_loaders = bool(training.job_file) or not cluster.secret_file
         """Whether every machine can make the job's own batches."""
         atexit.register(self._close_after)
@@ -101,11 +101,15 @@ class Run:
     @property
     def steps_done(self) -> int:
         """The number of steps that the state has had, with those from before the run was opened."""
-        with self._turn:
-            if self._is_open and not self._is_settled:
-                with contextlib.suppress(MeshcutError):
-                    self._ask(caller.Settle())
-            return self._driven.steps_done
+        # An observer or the job's `batch` may ask while another thread's method waits for it.
+        if not (self._is_settled or self._driven.is_in_observer) and self._turn.acquire(blocking=False):
+            try:
+                if self._is_open and not self._is_settled:
+                    with contextlib.suppress(MeshcutError):
+                        self._ask(caller.Settle())
+            finally:
+                self._turn.release()
+        return self._driven.steps_done
 
     @property
     def peak_bytes(self) -> int:
@@ -126,7 +130,6 @@ class Run:
             else:
                 arrays = self._arrays_of(batch, step)
                 request = caller.Step(arrays, sum(array.nbytes for array in arrays))
-            self._calls_since_step = 0
             return as_pytree(self._metric_shapes, self._ask(request).arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -138,14 +141,13 @@ class Run:
         if not callable(function):
             raise BadInput(f"run.call was given a {type(function).__name__}. Give a function of the state.")
         with self._using():
-            arguments = self._dialect.arguments(args, kwargs, self._calls_since_step)
+            arguments = self._dialect.arguments(args, kwargs, title_of(function), self.steps_done)
             found = self._functions.find(function, arguments, self.steps_done)
             if found.name not in self._bundle.functions:
                 bundle = self._functions.bundle.with_latest()
                 self._program, self._bundle = self._driven.load(bundle), bundle
             leaves = self._bundle.functions[found.name].inputs[len(self._bundle.state) :]
             arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
-            self._calls_since_step += 1
             return found.results(self._ask(caller.Call(arrays, found.name, self._program)).arrays)
 
     def commit(self) -> int:
@@ -157,6 +159,7 @@ class Run:
     def close(self) -> runtime.TrainResult | None:
         """Commits, ends the workers, and returns `result`. Leaving a `with` block does this."""
         self._close(is_patient=True)
+        self._driven.raise_observers_error()
         return self.result
 
     def __enter__(self) -> Self:
@@ -189,9 +192,12 @@ class Run:
     def _using(self) -> Iterator[None]:
         if os.getpid() != self._pid:
             raise BadInput("This run was opened by another process. Use it only there.")
+        if self._driven.is_in_observer:
+            raise BadInput("An observer cannot use the run, which may be waiting for it. Do that in your loop.")
         with self._turn, on_host():
             if not self._is_open:
                 raise BadInput("This run is closed. Open it again to go on from its latest commit.")
+            self._driven.raise_observers_error()
             yield
 
     def _ask(self, request: caller.Request) -> Answer:

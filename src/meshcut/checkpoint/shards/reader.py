@@ -86,6 +86,12 @@ class Reader:
         for save, checksums in self._checksums.items():
             self._use_shards(save, checksums, lambda _, shard: shard.verify())
 
+    def reach(self) -> None:
+        """Checks that every shard has a copy that can be opened now."""
+        for save, checksums in self._checksums.items():
+            self._use_shards(save, checksums, lambda *_: None)
+        self._open.clear()
+
     def _leaf(self, name: str) -> SavedLeaf:
         if name not in self.schema.by_name:
             raise BadInput(f"Step {self.commit.step} has no leaf {name!r}. Start a new run directory to add one.")

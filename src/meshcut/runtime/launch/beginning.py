@@ -51,16 +51,23 @@ def find_beginning(
     if recorded and (not asked or _names(asked, recorded)):  # The parent may have gone on since.
         origin = (asked or Origin(recorded.run_dir))._replace(step=recorded.save.step)
         return _borrow(origin, training, cluster, pins)._replace(run=log.run)
-    return _borrow(asked, training, cluster, pins) if asked else Beginning(None, log.run or training.like)
+    if asked:
+        return _borrow(asked, training, cluster, pins, is_new_fork=asked.is_fork)
+    return Beginning(None, log.run or training.like)
 
 
 def _names(origin: Origin, parent: Parent | None) -> bool:
     return parent is not None and locate(origin.run_dir) == parent.run_dir and origin.step in (None, parent.save.step)
 
 
-def _borrow(origin: Origin, training: Training, cluster: Cluster, pins: contextlib.ExitStack) -> Beginning:
+def _borrow(
+    origin: Origin, training: Training, cluster: Cluster, pins: contextlib.ExitStack, is_new_fork: bool = False
+) -> Beginning:
     run_dir, secret = locate(origin.run_dir), rpc.Secret.read(cluster.secret_file) if cluster.secret_file else None
-    saved = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret)).checkpoint
+    reader = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret))
+    saved = reader.checkpoint
+    if is_new_fork and saved.current:
+        reader.reach()  # Its workers would wait for ever for machines that nobody has been asked to start.
     if training.steps < (commit := saved.commit).step:
         raise BadInput(
             f"--steps is {training.steps}, and the fork begins at step {commit.step} of {run_dir}. "

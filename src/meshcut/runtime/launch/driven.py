@@ -11,6 +11,7 @@ import signal
 import threading
 import time
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -28,7 +29,7 @@ from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
 from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
 from meshcut.runtime.services.caller import CallerService
-from meshcut.runtime.telemetry.events import Observer
+from meshcut.runtime.telemetry.events import Event, Observer
 
 LOOK_EVERY_S = 0.5
 
@@ -39,8 +40,11 @@ class DrivenRun:
     def __init__(self, training: Training, cluster: Cluster | None, observers: Sequence[Observer]) -> None:
         training, cluster = located(training, cluster)
         _check_drivable(training, cluster)
-        self._signals, reporter = Signals(), Reporter(observers, time.time(), has_standbys=False)
+        self._observers_error: BaseException | None = None
+        guarded = [partial(self._observe, observer) for observer in observers]
+        self._signals, reporter = Signals(), Reporter(guarded, time.time(), has_standbys=False)
         self._result: TrainResult | BaseException | None = None
+        self._supervisor = threading.Thread(target=self._supervise, name="meshcut-supervisor", daemon=True)
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
             training = dataclasses.replace(training, steps=NO_LAST_STEP, caller_port=listener.getsockname()[1])
@@ -49,7 +53,6 @@ class DrivenRun:
             self._launched, self.prepared = launched, launched.prepared
             self._service = CallerService(listener, launched.secret, self.prepared.program)
             stack.callback(self._service.close)
-            self._supervisor = threading.Thread(target=self._supervise, name="meshcut-supervisor", daemon=True)
             self._supervisor.start()
             stack.callback(self._abandon)
             self.ask(Settle())
@@ -59,6 +62,17 @@ class DrivenRun:
     def steps_done(self) -> int:
         """The number of steps that have been answered, with those of the commit that the run began at."""
         return self._service.machine.steps_done
+
+    @property
+    def is_in_observer(self) -> bool:
+        """Whether this is the thread that calls the observers, and that also restarts the run's processes."""
+        return threading.current_thread() is self._supervisor
+
+    def raise_observers_error(self) -> None:
+        """Raises the first exception of any observer since the last call."""
+        if error := self._observers_error:
+            self._observers_error = None
+            raise error
 
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
@@ -108,6 +122,15 @@ class DrivenRun:
         if isinstance(reply, BaseException):
             raise reply
         return self._service.parcels.assemble(reply.order, reply.results) if reply.order else Answer([], 0, 0)
+
+    def _observe(self, observer: Observer, event: Event) -> None:
+        """Keeps an observer's exception for the caller. Here it would end the run without a commit."""
+        try:
+            observer(event)
+        except BaseException as error:
+            if not self.is_in_observer:
+                raise  # The run is still being opened.
+            self._observers_error = self._observers_error or error
 
     def _supervise(self) -> None:
         try:

@@ -57,8 +57,7 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
     declared = parse_sources(job.init_from)
     if not (given or declared or job.init_reading):
         return None
-    with as_target(accelerator := compiler.accelerator_of(options)):
-        graph = trace_init(job, Target(accelerator=accelerator).platform)
+    graph = _init_of(job, options)
     if not (given or declared or graph.reads):
         return None
     choice = WeightChoice({name: stored_type(value.type) for name, value in graph.values.items()})
@@ -83,12 +82,12 @@ def initial_weights(
     """Returns the weights that step 0 of a run starts from, and notes for the user.
 
     Until there is a commit, the run remembers its flags. After that the weights are not read, and may be gone, unless
-    the state may gain leaves: those come from `init` and its weights.
+    the state gains leaves: those come from `init` and its weights.
     """
     run, saved, given = beginning.run, beginning.checkpoint, training.weights
     recorded = run.invocation.weights if run else None
     awaits_init = not (saved and run and run.schema.by_name.keys() <= saved.schema.by_name.keys())
-    if not awaits_init and "state" not in training.allow_changes:
+    if run and not awaits_init and ("state" not in training.allow_changes or _has_leaves_of(run, job, options)):
         return recorded, []
     remembered = recorded.sources if recorded and given is UNSET and awaits_init else ()
     if not (start := choose_start(job, remembered if given is UNSET else given, options)):
@@ -107,6 +106,15 @@ def initial_weights(
         *([f"The run goes on with {flags}, as before."] if remembered else []),
         *([] if saved else [start.note]),
     ]
+
+
+def _has_leaves_of(run: checkpoint.Run, job: Job, options: compiler.Options) -> bool:
+    return _init_of(job, options).leaves.keys() == run.schema.by_name.keys()
+
+
+def _init_of(job: Job, options: compiler.Options) -> InitGraph:
+    with as_target(accelerator := compiler.accelerator_of(options)):
+        return trace_init(job, Target(accelerator=accelerator).platform)
 
 
 def compile_from(job: Job, start: Start | None, options: compiler.Options) -> compiler.Compiled:
