@@ -244,19 +244,31 @@ def test_a_deadlock_is_found(in_workers, engine):
             workers.call([X])
 
 
-def test_a_deadlock_is_timed_by_the_workers_own_waits():
-    """The one worker briefly waits for a core, and reports no wait for its peers in that heartbeat."""
+def faults_after(beats) -> Iterator[str]:
+    """Each beat has the time since the last, and the wait that the one worker reports."""
     mesh = LoneMesh(0.0, generation=1, workers=1, infers_stalls=False)
     (worker,) = (effect.child for effect in mesh.handle(0.0, events.Tick()) if isinstance(effect, events.Spawn))
     mesh.handle(0.0, events.ChildStarted(worker, 1))
     for message in (Ready(b"address"), HasState(1)):
         mesh.handle(0.0, events.ChildSaid(worker, message))
     mesh.handle(0.0, OrderArrived(Order(1, 0, 1, "call")))
-    for beat, stuck_s in enumerate([*(each / 2 for each in range(12)), 0.0, 6.5], 1):
-        assert not mesh.fault
-        mesh.handle(beat / 2, events.ChildSaid(worker, Heartbeat(beat, beat / 2, stuck_s=stuck_s)))
-        mesh.handle(beat / 2, events.Tick())
-    assert "no worker can go on" in mesh.fault.reason
+    now = 0.0
+    for beat, (gap_s, stuck_s) in enumerate(beats, 1):
+        now += gap_s
+        mesh.handle(now, events.ChildSaid(worker, Heartbeat(beat, now, stuck_s=stuck_s)))
+        mesh.handle(now, events.Tick())
+        yield mesh.fault.reason if mesh.fault else ""
+
+
+def test_a_deadlock_is_timed_by_the_workers_own_waits():
+    """The one worker briefly waits for a core, and reports no wait for its peers in that heartbeat."""
+    *earlier, last = faults_after([*[(0.5, each / 2) for each in range(12)], (0.5, 0.0), (0.5, 6.5)])
+    assert not any(earlier) and "no worker can go on" in last
+
+
+def test_a_minute_in_which_everything_is_stopped_is_no_deadlock():
+    beats = [*[(0.5, 0.0)] * 20, (60.0, 60.0), (0.5, 60.0), *[(0.5, 0.0)] * 20]
+    assert not any("no worker can go on" in fault for fault in faults_after(beats))
 
 
 STOPPED_AND_CONTINUED = """
