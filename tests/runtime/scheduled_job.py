@@ -14,8 +14,9 @@ TOKENS = 4096
 SHAPES = {0: (4, 8), 6: (6, 8), 10: (2, 32), 14: (4, 8)}
 
 
-def build(mesh, corpus, phases="4", hurry=""):
+def build(mesh, corpus, phases="4", hurry="", first_change="6"):
     shapes = list(SHAPES.items())[: int(phases)]
+    shapes[1] = int(first_change), shapes[1][1]
     schedule = Schedule({first: TokenFiles(corpus, *shape) for first, shape in shapes})
 
     def batch(number):

@@ -57,6 +57,8 @@ def test_a_run_recovers_and_resumes_across_changes_and_sees_no_token_twice(tmp_p
     before = files_of(tmp_path / "run")
     with start("run", 20, "--set", "phases=3") as run:
         assert "not those that step 18 has had" in run.refusal()
+    with start("run", 20, "--set", "first_change=5") as run:
+        assert "not those that step 6 has had" in run.refusal()
     assert files_of(tmp_path / "run") == before
 
 

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from meshcut import checkpoint, runtime
+from meshcut.backends.executable import Bundle
 from meshcut.checkpoint.course import Course, Resize
 from meshcut.errors import BadInput
 from meshcut.runtime.launch.plans import certify_smaller
@@ -35,7 +36,9 @@ def build(mesh, quirk=""):
         return w + rate * x.sum(), {}
 
     batch = lambda number: np.ones(rows, np.float32)
-    return meshcut.Job(mesh, lambda key: jnp.zeros(12_000_000), batch, step, {".*": P("data")}, {".*": P("data")})
+    valid = meshcut.Evaluation(lambda w, x: {"sum": x.sum()}, np.ones(24, np.float32), batch_size=2 * mesh["data"])
+    rules, sets = {".*": P("data")}, {"valid": valid} if quirk == "evaluates" else {}
+    return meshcut.Job(mesh, lambda key: jnp.zeros(12_000_000), batch, step, rules, rules, evaluations=sets)
 """
 
 
@@ -60,6 +63,12 @@ def own_importers(monkeypatch):
 def test_a_smaller_mesh_runs_the_very_same_program_whatever_build_makes_of_it(tmp_path, quirk):
     (result,) = results_of(run := prepared(tmp_path, quirk))
     assert result.plan.mesh == {"data": 3} and result.plan.stored.program_hash == run.run.program_hash
+
+
+def test_a_smaller_mesh_evaluates_the_batches_that_are_made_for_the_runs_own(tmp_path):
+    (result,) = results_of(prepared(tmp_path, "evaluates"))
+    (leaf,) = msgspec.msgpack.decode(result.bundle, type=Bundle).batch_of("evaluate/valid")
+    assert leaf.shape == (8,)
 
 
 def test_a_step_that_reads_the_mesh_gets_no_smaller_plan(tmp_path):

@@ -79,11 +79,11 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
 
 
 @without_garbage_collection()
-def is_plan_for(plan_file: bytes, job: Job, ignore_constraints: bool) -> bool:
+def is_plan_for(plan_file: bytes, job: Job, ignore_constraints: bool, with_evaluations: bool = False) -> bool:
     """Returns whether a job traces to the very program that a stored plan was made for."""
     plan = PlanFile.decode(plan_file)
     with as_target(plan.target.accelerator):
-        return not plan.changed_among(trace_job(job, ignore_constraints, plan.target.platform))
+        return not plan.changed_among(trace_job(job, ignore_constraints, plan.target.platform), with_evaluations)
 
 
 def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:

@@ -9,6 +9,7 @@ from functools import reduce
 
 import msgspec
 
+from meshcut.backends.executable import is_evaluation
 from meshcut.compiler.auxiliary import auxiliary_variant
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.compiler.variant import Variant
@@ -142,15 +143,17 @@ class PlanFile(_Versioned, frozen=True):
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
-    def changed_among(self, functions: Mapping[str, TracedFunction]) -> list[str]:
+    def changed_among(self, functions: Mapping[str, TracedFunction], with_evaluations: bool = False) -> list[str]:
         """Returns the names of the functions that are not those which the plan was made for.
 
-        `evaluate` is left out. It does not change the state, so a user may add or edit it in the middle of a run.
-        So is `derive`, which depends on the weights that are given.
+        Evaluations are left out by default. They do not change the state, so a user may add or edit them in the middle
+        of a run. `derive` always is, since it depends on the weights that are given.
         """
         stored = {name: each.fingerprint for name, each in self.functions.items()}
-        deciding = (name for name in functions if defines_run(name))
-        return [name for name in deciding if stored.get(name) != functions[name].fingerprint.digest]
+        given = {name: each.fingerprint.digest for name, each in functions.items()}
+        compared = [name for name in given if defines_run(name)]
+        compared += [name for name in given | stored if with_evaluations and is_evaluation(name)]
+        return [name for name in compared if stored.get(name) != given.get(name)]
 
     def replay(self, functions: Mapping[str, TracedFunction], mesh: Mesh) -> dict[str, PlannedFunction]:
         """Lowers the functions as the plan says, other than `evaluate` and a `derive` for other weights."""

@@ -191,14 +191,18 @@ def _compile_on_other_mesh(build: Build, recipe: Recipe, order: PlanOrder) -> co
     """Compiles the run's very program for another mesh.
 
     What `build` makes for that mesh may have another batch size or learning rate, or it may refuse the mesh. The job
-    that it makes for the run's own mesh is then laid out on the other one.
+    that it makes for the run's own mesh is then laid out on the other one. That goes for its evaluations too, whose
+    batches the loaders always make for the run's own mesh.
     """
     for built_for in (order.mesh, recipe.mesh):
         jax.clear_caches()  # `build` may set globals, and JAX has kept its traces of what read the old values.
-        with contextlib.suppress(*([BadInput] if built_for is order.mesh else [])):
+        is_rebuilt = built_for is order.mesh
+        with contextlib.suppress(*([BadInput] if is_rebuilt else [])):
             with as_target(recipe.options.target.accelerator):
                 job = dataclasses.replace(build(built_for).with_shapes_of(order.after), mesh=order.mesh)
-            if compiler.is_plan_for(order.whole_plan_file, job, recipe.options.ignore_constraints):
+            if compiler.is_plan_for(
+                order.whole_plan_file, job, recipe.options.ignore_constraints, with_evaluations=is_rebuilt
+            ):
                 return _compile(job, recipe.options, order.recorded)
     raise BadInput(f"On {Mesh.of(order.mesh)} the step would compute something else, since it reads the mesh's sizes.")
 
