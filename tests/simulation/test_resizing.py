@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
 from meshcut.runtime.services import log_requests
@@ -55,6 +56,24 @@ def test_it_loses_two_machines_and_gets_both_back(copies):
         assert world.sizes == [3, 2, 4] and world.kernel.stopped
         assert len(world.events("abort")) == aborts, "growing has aborted a step"
         assert FOUR.shrink_after_s < world.events("resized")[0]["time"] - 20 < DETECTION_S + FOUR.shrink_after_s + 2
+
+
+@pytest.mark.parametrize("has_plan", [True, False])
+def test_a_bar_during_planning_ends_the_run_only_if_no_smaller_mesh_gets_a_plan(has_plan):
+    with ResizingWorld(replace(FOUR, planning_s=30 if has_plan else 1000)) as world:
+        world.run(10)
+        leader = world.coordinator_hosts[0].coordinator
+        core = leader.core
+        core._training.corruption.bars.impose([(core._membership.working[3], "wrong")], core.generation, 9, False)
+        core._fail(m.Fault(m.Cause.CORRUPTION, "wrong", 3))
+        world.run(15)
+        assert not world.kernel.stopped
+        if has_plan:
+            assert is_committing(world, 30) and world.sizes == [3]
+        else:
+            effects = core.handle(core._now, s.SmallerPlans())
+            (ending,) = (each for each in effects if isinstance(each, s.Conclude))
+            assert "No spare can take its place" in ending.outcome.error
 
 
 def test_without_the_flag_it_waits():

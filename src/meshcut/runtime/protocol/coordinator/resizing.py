@@ -167,6 +167,11 @@ class Resizing:
         return min(sizes) <= self.slots and self._membership.can_fill(self.slots)
 
     @property
+    def awaits_plan(self) -> bool:
+        """Whether it depends on a plan that is still being made if the machines that are left can go on."""
+        return self.has_machines_to_shrink and not self._best(self.plan.after, self.slots)
+
+    @property
     def may_have_rival(self) -> bool:
         """Whether the machines that this coordinator cannot hear could fill a mesh under another."""
         fewest, seen = self._membership.min_workers, self._attendance
