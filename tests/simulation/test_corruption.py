@@ -133,6 +133,20 @@ def test_a_bar_binds_the_next_leader_and_a_new_agent_until_a_command_lifts_it():
     assert hosts(world) == {"host0", "host1"} and not world.open_log().bars
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_standbys_command_lifts_a_bar_while_another_leads():
+    world = Scripted(audit=1, hosts=3, num_coordinators=2)
+    spoil(world, "result", 25)
+    world.run(6)
+    (bar,) = world.open_log().bars
+    usual = world.coordinator_config
+    world.coordinator_config = lambda index: msgspec.structs.replace(usual(index), lifted_bars=(bar,) * index)
+    world.machines["coordinator1"].power_off()
+    world.machines["coordinator1"].power_on()
+    world.run(15)
+    assert not world.open_log().bars
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_a_machine_that_spoils_one_step_in_ten_is_found_at_the_default_rate(seed):
     world, random = Scripted(last_step=5000, commit_every=5000), Random(seed)
