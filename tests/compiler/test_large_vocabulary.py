@@ -27,6 +27,10 @@ def capped_with_z_loss(logits, labels):
     return jnp.mean(total - picked(logits, labels) + 1e-4 * total**2)
 
 
+def indexed(logits, labels):
+    return -jax.nn.log_softmax(logits)[jnp.arange(len(labels)), labels].mean()
+
+
 LOSSES = {
     "integer labels": lambda x, y: optax.softmax_cross_entropy_with_integer_labels(x, y).mean(),
     "flat log_softmax": lambda x, y: -picked(jax.nn.log_softmax(x.reshape(-1, VOCABULARY)), y.ravel()).mean(),
@@ -36,6 +40,8 @@ LOSSES = {
     "masked and shifted": masked_and_shifted,
     "shifted and flat": lambda x, y: LOSSES["flat log_softmax"](x[:, :-1], y[:, 1:]),
     "shifted and smoothed": lambda x, y: LOSSES["smoothed"](x[:, 2:], y[:, :-2]),
+    "indexed": lambda x, y: -jax.nn.log_softmax(x)[np.arange(EXAMPLES)[:, None], jnp.arange(LENGTH), y].mean(),
+    "shifted and indexed": lambda x, y: indexed(x[:, :-1].reshape(-1, VOCABULARY), y[:, 1:].ravel()),
     "capped with a z-loss": capped_with_z_loss,
 }
 

@@ -60,7 +60,7 @@ def test_every_rewrite_is_drawn_on_a_mesh():
     """Draws as the mode "rewritten_forced" does, and runs each case that has a rewrite which none before it had."""
     missing = {each.__name__ for each in typing.get_args(Rewrite)} | MADE_BY_PIPELINES
     missing.remove("FuseAttention")  # Random programs hold no attention. attention.py and models/ draw that.
-    missing.remove("DelaySlices")  # Nor a shifted loss, which models/ has.
+    missing -= {"DelaySlices", "LookUpByRow"}  # Nor a shifted or indexed loss, which models/ has.
     missing.remove("RouteExperts")  # Nor any mixture of experts, which experts.py and models/ draw.
     for seed in range(MAX_DRAWS):
         rng = random.Random(seed)

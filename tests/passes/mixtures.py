@@ -94,6 +94,7 @@ WRONG_ACTIVATIONS = {
     "neighbour": lambda h, w, ids: jnp.roll(h[:, :HIDDEN], 1, axis=0),
     "flipped": lambda h, w, ids: h[::-1, :HIDDEN],
     "first_row": lambda h, w, ids: (h - h[0])[:, :HIDDEN],
+    "some_rows": lambda h, w, ids: h[:, :HIDDEN].at[np.array([0, 5])].add(1.0),
     "where_largest": lambda h, w, ids: (h * jnp.cos(h.argmax(0)))[:, :HIDDEN],
 }
 

@@ -109,6 +109,12 @@ def test_pipeline_stages_have_blocks_too():
     assert_same(program_of(graph), mixture, given)
 
 
+@pytest.mark.parametrize("rewrite", [Microbatch(4, ((5, 0),)), PipelineStages(2, 1, 4, ((5, 0),))], ids=str)
+def test_the_microbatches_of_a_mixture_need_not_divide_its_batch(rewrite):
+    mixture, given = Mixture(activation="bias", is_scanned=True, is_checkpointed=True), arguments()
+    assert_same(program_of(routed(mixture, given, rewrite)), mixture, given)
+
+
 def along(dim):
     """Gives the whole mesh to one dimension of a block's matrices."""
 

@@ -28,6 +28,7 @@ from meshcut.passes.reshard_points import AddReshardPoints
 from meshcut.passes.routing import RouteExperts
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
+from meshcut.passes.tiling.lookups import LookUpByRow
 from meshcut.passes.tiling.microbatches import Microbatch
 from meshcut.passes.tiling.slices import DelaySlices
 from meshcut.passes.tiling.temporaries import TileTemporaries
@@ -36,6 +37,7 @@ Rewrite = (
     FuseAttention
     | DelaySlices
     | KeepActivations
+    | LookUpByRow
     | TileTemporaries
     | MergeRowSlices
     | Microbatch
@@ -55,6 +57,7 @@ __all__ = [
     "DelaySlices",
     "FuseAttention",
     "KeepActivations",
+    "LookUpByRow",
     "MergeRowSlices",
     "Microbatch",
     "Pass",

@@ -160,6 +160,8 @@ class Model:
         match self.loss:
             case "cross_entropy":
                 loss = optax.softmax_cross_entropy_with_integer_labels(logits, labels).mean(where=labels > 0)
+            case "indexed":
+                loss = -jax.nn.log_softmax(logits)[(*jnp.indices(labels.shape, sparse=True), labels)].mean()
             case "next_token":
                 loss = optax.softmax_cross_entropy_with_integer_labels(logits[:, :-1], labels[:, 1:]).mean()
             case "squared_error":

@@ -126,7 +126,18 @@ class _Joiner:
             for result in op.results:
                 outside[result] = level + (op in members)
                 inside[result] = level if result.rank == 2 else outside[result]
-        return [ops for ops in parts.values() if not self.matmuls.isdisjoint(ops)]
+        return [self._without_strays(ops) for ops in parts.values() if not self.matmuls.isdisjoint(ops)]
+
+    def _without_strays(self, part: list[Op]) -> list[Op]:
+        """Leaves out what follows from none of a part's matmuls and is read elsewhere, as a later part's zeros are."""
+        made, kept = set[Value](), set(part)
+        for op in part:
+            if op in self.matmuls or not made.isdisjoint(op.operands):
+                made.update(op.results)
+        for op in reversed(part):
+            if made.isdisjoint(op.results) and not kept.issuperset(self._readers(op)):
+                kept.remove(op)
+        return [op for op in part if op in kept]
 
     def _joined(self, ops: list[Op]) -> Op:
         first = next(op for op in ops if op in self.matmuls)

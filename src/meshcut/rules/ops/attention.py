@@ -60,7 +60,9 @@ def attention(op: Op) -> Rule:
             params["out_dtype"] = context.op.results[1].dtype
         devices = DeviceGroup(context, context.sub_axes(queries))
         if devices.size > 1:
-            params["form"] = form._replace(band=None, may_have_empty_rows=_may_have_empty_rows(form, queries, devices))
+            # Nothing is known of the rows that pad an uneven split.
+            may_have_empty_rows = form.may_have_empty_rows or context.operand().is_padded(len(batch))
+            params["form"] = form._replace(band=None, may_have_empty_rows=may_have_empty_rows)
         trade = partial(_traded, devices if is_uneven else DeviceGroup(context, ()), queries)
         kernel = context.kernel(op.name) or _BY_PLAIN_OPERATIONS[op.primitive]
         made = kernel(*map(trade, operands, blocks), **params)
@@ -80,11 +82,6 @@ def _is_uneven(form: Form, queries: int, keys: int) -> bool:
     lowest, highest = form.band
     seen = (min(row + highest, keys - 1) - max(row + lowest, 0) + 1 for row in (0, queries - 1))
     return max(seen) > 1.25 * form.density * keys
-
-
-def _may_have_empty_rows(form: Form, queries: Factor, devices: DeviceGroup) -> bool:
-    """Nothing is known of the rows that pad an uneven split."""
-    return form.may_have_empty_rows or queries.size % devices.size > 0
 
 
 def _traded(devices: DeviceGroup, queries: Factor, dims: list[Dim], block: jax.Array) -> jax.Array:

@@ -79,7 +79,7 @@ def scatter(op: Op) -> Rule:
         if writers.sub_axes and not overwrites:
             table = where_rows(context.is_first(writers.sub_axes), table, identity(reduce_op, table.dtype))
         shard = context.operand(2)
-        padded = any(shard.shape[dim] % shard.num_shards(dim) for dim in addressing.free)
+        padded = any(map(shard.is_padded, addressing.free))
         if addressing.is_local(context.operand(0), shard) and not padded and not (overwrites and writers.sub_axes):
             return context.apply(table, indices, updates, indices_are_sorted=False, unique_indices=False)
 
