@@ -76,3 +76,16 @@ The new side also has the other changes of its day, among them a faster sort.
 - An operation such as `order == arange` keeps the true sort, but the analysis of integers still took the order to be the identity there. We found that by reading, not by a test.
 - `tests/fuzz/experts.py` draws spellings under random rewrites and strategies, and also changes one integer operand of a graph at random. None of 258 seeds gave a wrong answer.
   One was left alone needlessly, because its saved mask had been packed along the rows. That is not fixed.
+
+## What an independent review found
+
+It ran 119 further spellings and near misses of a mixture, with and without gradients, and 17 losses over a large vocabulary. It found one wrong answer and three false refusals, which are mended.
+
+- `h.at[rows].add(...)` on the sorted rows was routed, and gave a wrong answer. The proof read "the rows never meet" from the scatter's rule, and took that for "the rows are treated alike".
+  But the indices name rows by their places. The pass that delays a slice asked the same question, so `dims_sharing` now answers it for both.
+- Microbatches had to divide the batch if a scanned layer flattened its tokens, as every mixture does. A tile could be padded by one position, but not by one example's run of rows.
+- A loss written as `x[arange(n), labels]` held its logits, and needed 19 to 31 MB where `take_along_axis` fitted in 8. `LookUpByRow` drops the indices that only count. It is a rewrite
+  that is offered with tiling, and no clean-up of every graph, so that stored plans keep their fingerprints.
+- Under stages, a checkpointed mixture with a ReLU and a bias for each expert was refused with an internal message. The zeros of the ReLU's gradient, which have no stage, had joined the block before their reader's.
+
+One loss is still refused under that cap: it adds to the shifted logits at a list of positions, `z[:, 1:].at[:, rows, columns].add(...)`.

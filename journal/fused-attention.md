@@ -81,6 +81,21 @@ The price leaves out what the loop around cuDNN costs for such lengths: a read b
   offset in their keys and values. Each row's mean comes from the rounded result, so its scores' gradients no longer sum to zero. The remedies are weighed below.
   Those inputs were constructed. On SmolLM2's real activations the queries' gradient was at most 0.9% off, against 0.3%.
 
+## Forty near misses, written blind
+
+An independent review wrote [forty near misses and ten true attentions](../tests/passes/near_misses.py) from the manual alone, before it had read the pass or its tests.
+Each ran through `meshcut.jit` on two devices with the CPU kernel, once with its gradients and once without, against `jax.jit`. This is the first result, and the pass was not changed for it.
+
+| | fused wrongly | fused, with the right answer | left alone |
+|---|--:|--:|--:|
+| 40 near misses, with gradients | **0** | 12 | 28 |
+| the same, forward only | **0** | 17 | 23 |
+| 10 true ones, either way | **0** | 10 | 0 |
+
+The near misses that were fused are those that the operation can express, such as a fill of zero or positions that wrap around. None was off by more than 4e-6 of its largest element.
+Five more are plain attention until their gradient is taken. One that was left alone was 3.6% from `jax.jit`, over the review's limit of 3%. It rounds bfloat16 weights to 8 bits, and
+its result equals that of JAX without `jit` exactly. All the sequences have 16 tokens, so the set tests the proof, and not how the kernel skips blocks.
+
 ## One rule for masks and biases
 
 The review then found that `scores + alibi + (pad * 1e9 - 1e9)` lost ALiBi altogether, because the pass took every sum apart and added the terms again.
