@@ -49,3 +49,18 @@ not read the loss, but is not the line that anybody expects. So a metric that ha
   and the same operation makes a harmful one from infinities, the harmless one is blamed.
 - A collective has no gate. If two devices' infinities meet in a sum, the operation that made the terms is named, with no device.
 - All trips of a `while` loop share their times, so the first NaN there is the first in the body's order.
+
+## What an independent review found
+
+It took SmolLM2-135M through training, evaluation, a NaN, a replay, a fork and an export. It also compared five data sets with a plain loop on three workers, while workers
+and the command were killed, paused and stopped during evaluations. Those all agreed, and each finished step had its print once. These were wrong:
+
+| What | Cause | Now |
+|---|---|---|
+| After a resume with another setting or mesh, the replay of a sound earlier step exited with 1. | It took the run's latest record. | `replay` and `eval` take the record of their step. The log had kept them all. |
+| `eval` of a run with `--keep 1` that was training said that its step was retired. | It opened the commit once to choose it, and again to read it. | One hold serves for both. |
+| After a failed check, `replay` ran the steps before it and exited with 0. | Only `nan` events chose the step. | It replays the check. |
+| A PyTorch evaluation's `int64` metric wrapped at 2³¹. | Only the step's were tested. | The evaluation is spoilt, and a print says why. |
+| A last batch with less padding weighed less. | Any dimension that differed counted as the examples. | A later dimension counts only if all arrays differ. |
+
+A replay still has one program. If the run changed at a commit that it has since retired, a replay across that step differs, and says why.

@@ -4,12 +4,15 @@ A marked metric is a plain dict whose keys start with "#", so it passes through 
 it by the end of its leaves' names.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from meshcut.media import kind_of
+
+Shapes = Sequence[tuple[int, ...]]
+"""The shapes of one batch's leaves."""
 
 _SUM, _MAX, _MIN, _MEAN, _WEIGHT = "#sum", "#max", "#min", "#mean", "#weight"
 _COMBINE = {_SUM: np.add, _MAX: np.maximum, _MIN: np.minimum, _MEAN: np.add}
@@ -67,6 +70,19 @@ class Totals:
         with np.errstate(invalid="ignore", divide="ignore"):
             means = {name: self._totals[name] / weight for name, weight in self._weights.items()}
         return {name: np.asarray(total) for name, total in (self._totals | means).items()}
+
+
+def count_examples(batch: Shapes, kinds: Sequence[Shapes]) -> int:
+    """Returns a batch's length along the dimension in which a set's `kinds` of batch differ, or else 1.
+
+    A later dimension than the first counts only if every array differs. So the examples may come second, after the
+    time, but sequences that are padded to another length beside the same number of labels weigh the same.
+    """
+    leaves = [alike for alike in zip(batch, *kinds, strict=True) if alike[0]]
+    dims = (enumerate(zip(*alike, strict=True)) for alike in leaves)
+    differing = [(dim, sizes[0]) for each in dims for dim, sizes in each if len(set(sizes)) > 1]
+    dim, size = min(differing, key=lambda pair: pair[0], default=(0, 1))
+    return size if dim == 0 or all(len(set(alike)) > 1 for alike in leaves) else 1
 
 
 def unmarked(metrics: Mapping[str, np.ndarray]) -> dict[str, np.ndarray]:

@@ -101,6 +101,8 @@ def test_a_failed_check_keeps_the_step_before_and_a_printed_value_can_be_saved(t
         assert f"step 4: jax_job.py:{line_of('check')}: example 5 is bad" in run.refusal(exit_code=1)
         prints = run.events("print")
     assert checkpoint.open_log(tmp_path / "run").latest.step == 3
+    again = look("replay", tmp_path / "run", exit_code=1)
+    assert (again["from_step"], again["step"]) == (3, 4) and "example 5 is bad" in again["message"]
     capsys.readouterr()
     state_after(3, jax_job.build({"data": 1}, prints="1"))
     jax.effects_barrier()

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.combining import Totals
+from meshcut.combining import Totals, count_examples
 from meshcut.corpus import recording_sources
 from meshcut.data import Examples, TokenFiles
 from meshcut.frontend.trace import trace_job
@@ -70,6 +70,7 @@ def test_totals_are_those_of_the_whole_set():
         ([], {}, "no examples"),
         ((ROWS, ROWS[1:]), {"batch_size": 4}, "10 and 11 rows"),
         ([ROWS, ROWS / 2], {}, "same leaves and dtypes"),
+        ([ROWS, ROWS[:, :1], ROWS], {}, "Batch 1 .* Pad"),
         (ROWS, {"batch_size": 0}, "above 0"),
     ],
 )
@@ -77,3 +78,15 @@ def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):
     with pytest.raises(meshcut.BadInput, match=text):
         evaluations = {"valid": meshcut.Evaluation(lambda state, batch: state, data, **options)}
         trace_job(meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations))
+
+
+@pytest.mark.parametrize(
+    ("first", "last", "weights"),
+    [
+        ([(4, 8), (8,)], [(3, 2), (8,)], [4, 3]),
+        ([(8, 4), ()], [(8, 3), ()], [4, 3]),
+        ([(4, 8), (4,)], [(4, 2), (4,)], [1, 1]),
+    ],
+)
+def test_a_last_batch_weighs_as_its_examples_and_not_as_its_padding(first, last, weights):
+    assert [count_examples(batch, [first, last]) for batch in (first, last)] == weights

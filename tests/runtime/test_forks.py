@@ -150,8 +150,7 @@ def test_a_fork_of_shards_that_no_machine_offers_ends_and_says_what_to_do(job):
     assert not (job.parent / "fork").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=meshcut.BadInput, reason="A replay takes no leaf from `init`.")
 def test_the_first_steps_of_a_new_leaf_can_be_replayed(job):
     run(job, "run", 1)
     run(job, "run", 2, "--set", "extra=average", "--allow-change", "state")
-    meshcut.replay(job, job.parent / "run")
+    assert meshcut.replay(job, job.parent / "run").passed

@@ -400,6 +400,15 @@ def test_evaluation_is_in_eval_mode_and_leaves_training_as_it_was():
     np.testing.assert_allclose(job.evaluate(state, job.eval_batch(0))["mean"], want, rtol=1e-4)
 
 
+@pytest.mark.parametrize(("factor", "total"), [(1, int(batch(0)["y"].sum())), (2**32 + 1, -(2**31))])
+def test_an_evaluations_integer_never_wraps(factor, total, capsys):
+    evaluate = lambda model, batch: {"total": (batch["y"] * factor).sum()}
+    job = meshcut.torch.job({"data": 1}, making(), step, batch, evaluate=evaluate, eval_batch=batch)
+    assert job.evaluate(initial_state(job), job.eval_batch(0))["total"] == total
+    jax.effects_barrier()
+    assert ("more than 32 bits" in capsys.readouterr().out) == (total < 0)
+
+
 def test_each_pass_over_a_shuffled_dataset_takes_every_example_once():
     job = meshcut.torch.job({"data": 1}, making(), step, torch.arange(20), batch_size=20, shuffle=True)
     first, second = (np.asarray(job.batch(n)[""]).tolist() for n in range(2))

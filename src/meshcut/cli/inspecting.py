@@ -72,8 +72,13 @@ def eval(
     choices = choices_for(given.option_fields(), given.engine_name(), mesh, given.weights())
     with planning_progress(partial(print, file=sys.stderr)):
         result = evaluate(where.subject(given.job, run_dir, given.settings, choices), step, show)
-    lines = [f"Evaluation of step {result.step}:", *(f"  {name}  {value}" for name, value in result.metrics.items())]
+    lines = [f"Evaluation of step {result.step}:", *(f"  {name}  {_shown(x)}" for name, x in result.metrics.items())]
     print(json.dumps(dataclasses.asdict(result)) if as_json else "\n".join(lines))
+
+
+def _shown(metric: Any) -> Any:
+    """Only names a histogram, an image or a text, whose encoding may fill many screens."""
+    return f"({next(iter(metric))}; see --json)" if isinstance(metric, dict) else metric
 
 
 @with_flag_group(MachineFlags)

@@ -1,5 +1,6 @@
 """Traces the user's functions into graphs, from shapes alone, so the state never has to exist on one machine."""
 
+import inspect
 import logging
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -29,6 +30,7 @@ from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import Settings, function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job.definition import Job, named_leaves
+from meshcut.job.evaluation import COMPARED_BATCHES, SAME_SHAPES
 from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
@@ -105,6 +107,12 @@ def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
                 f'The last batch of the evaluation "{name}" has {leaf_types(last)}, and the first has '
                 f"{leaf_types(first)}. It may be shorter, but needs the same leaves and dtypes."
             )
+        for number in range(1, 1 if inspect.isfunction(each.data) else min(length - 1, COMPARED_BATCHES)):
+            if (types := leaf_types(_batch_shapes(make, f"{name}'s batch", number))) != leaf_types(first):
+                raise BadInput(
+                    f'Batch {number} of the evaluation "{name}" has {types}, and the first has {leaf_types(first)}. '
+                    + SAME_SHAPES
+                )
         if leaf_types(last) != leaf_types(first):
             found[SET_PREFIX + name + LAST_BATCH] = each.evaluate, last
     return found

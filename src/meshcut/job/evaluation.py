@@ -12,6 +12,10 @@ from meshcut.corpus import forget_source
 from meshcut.data import Examples, Rows
 from meshcut.errors import BadInput
 
+COMPARED_BATCHES = 4
+"""This many of a set's first batches are compared before a run starts, unless the job's own function makes them."""
+SAME_SHAPES = 'Only the last batch may have other shapes. Pad the others alike, as a tokenizer does with "max_length".'
+
 
 class Pass(NamedTuple):
     """One pass over a data set."""

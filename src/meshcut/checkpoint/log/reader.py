@@ -175,6 +175,19 @@ class LogReader:
         """The record of the run, or None if there is none yet."""
         return None if self._head.run_at is None else self._run(self._head.run_at)
 
+    @keeping_up
+    def run_of(self, step: int) -> Run | None:
+        """Returns the record under which a step was taken. A resume may have replaced it since."""
+        since = [entry.head for entry, commit in self._kept(self._skip_damaged) if commit.step >= step]
+        head = since[-1] if since else self._head
+        with contextlib.suppress(Damaged):
+            while head.run_at and head.run_at > (head.went_back_at or 0):
+                resumed = self._entry(head.run_at).head.latest
+                if resumed is None or resumed.step < step:
+                    break
+                head = self._head_before(head.run_at, skip_damaged=True)
+        return self.run if head.run_at is None else self._run(head.run_at)
+
     @property
     @keeping_up
     def placement(self) -> Placement | None:

@@ -5,7 +5,7 @@ random draws come from, and a leaf under `checks/` for each error that eager PyT
 """
 
 from collections.abc import Callable, Mapping
-from functools import cache, reduce
+from functools import cache, partial, reduce
 from typing import Any
 
 import jax
@@ -126,9 +126,7 @@ class Program:
         emit_prints(self._prints, metrics)
         narrow = _narrowed(metrics)
         if _TOO_LARGE in self._checks:
-            with jax.enable_x64():
-                fits = [(x == narrow[name]).all() for name, x in metrics.items() if x.dtype.kind in "iu"]
-            results[_TOO_LARGE] = reduce(jnp.logical_and, fits)
+            results[_TOO_LARGE] = reduce(jnp.logical_and, _integers_fit(metrics, narrow))
         checks = {}
         for name in self._checks:
             with source_info_util.user_context(self._check_lines.get(name)):  # `meshcut replay` then names that line.
@@ -142,9 +140,16 @@ class Program:
         arrays, count = list(results.values()), len(recorded.metrics)
         metrics = dict(zip(recorded.metrics, arrays[:count], strict=True))
         emit_prints(recorded.prints, metrics)
-        metrics = _narrowed(metrics)
-        is_sound = reduce(jnp.logical_and, arrays[count:], jnp.array(True))
-        return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in metrics.items()}
+        narrow, tests = _narrowed(metrics), iter(arrays[count:])
+        checks = {text: [next(tests) for _ in each] for text, each in recorded.checks.items()}
+        if any(_is_narrowed_integer(x.dtype) for x in metrics.values()):
+            checks[_TOO_LARGE.removeprefix("checks/")] = _integers_fit(metrics, narrow)
+        is_sound = jnp.array(True)
+        for text, each in checks.items():
+            holds = reduce(jnp.logical_and, each)
+            jax.lax.cond(holds, lambda: None, partial(jax.debug.print, "The evaluation is spoilt: {}", text))
+            is_sound &= holds
+        return {name: jnp.where(is_sound, x, _spoilt(x.dtype)) for name, x in narrow.items()}
 
     def apply(self, state: dict[str, Any], arguments: Mapping[str, Any], key: Any) -> tuple[dict[str, Any], ...]:
         """Returns the results of a caller's function, and for each error that it could raise, whether it does not."""
@@ -192,6 +197,11 @@ def _as_leaves(arrays: Mapping[str, Any]) -> dict[str, Any]:
 
 def _narrowed(metrics: Mapping[str, Any]) -> dict[str, Any]:
     return {name: wide.converted(x, jax.dtypes.canonicalize_dtype(x.dtype)) for name, x in metrics.items()}
+
+
+def _integers_fit(metrics: Mapping[str, Any], narrow: Mapping[str, Any]) -> list[Any]:
+    with jax.enable_x64():
+        return [(x == narrow[name]).all() for name, x in metrics.items() if x.dtype.kind in "iu"]
 
 
 def _is_narrowed_integer(dtype: Any) -> bool:

@@ -64,10 +64,11 @@ def _borrow(
     origin: Origin, training: Training, cluster: Cluster, pins: contextlib.ExitStack, is_new_fork: bool = False
 ) -> Beginning:
     run_dir, secret = locate(origin.run_dir), rpc.Secret.read(cluster.secret_file) if cluster.secret_file else None
-    reader = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret))
-    saved = reader.checkpoint
-    if is_new_fork and saved.current:
-        reader.reach()  # Its workers would wait for ever for machines that nobody has been asked to start.
+    if (saved := origin.held) is None:
+        reader = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret))
+        saved = reader.checkpoint
+        if is_new_fork and saved.current:
+            reader.reach()  # Its workers would wait for ever for machines that nobody has been asked to start.
     if training.steps < (commit := saved.commit).step:
         raise BadInput(
             f"--steps is {training.steps}, and the fork begins at step {commit.step} of {run_dir}. "
@@ -76,4 +77,4 @@ def _borrow(
     parent = Parent(run_dir, saved.run, commit.save, commit.data.places if commit.data else ())
     if (run := checkpoint.open_log(run_dir, skip_damaged=True).run) and run.parent and not commit.data:
         parent = parent._replace(places=run.parent.places)  # It is itself a fork, at its first commit.
-    return Beginning(saved, run, parent, ParentCommit(run_dir, saved, origin.is_fork))
+    return Beginning(saved, training.like or run, parent, ParentCommit(run_dir, saved, origin.is_fork))

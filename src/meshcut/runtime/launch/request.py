@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 
 from meshcut import storage
 from meshcut.backends.registry import check_engine
-from meshcut.checkpoint import Etcd, Run, Storage, storage_of
+from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import JaxSettings, callers_settings
@@ -52,6 +52,8 @@ class Origin(NamedTuple):
     """By default, its latest commit."""
     is_fork: bool = True
     """A fork may differ from its parent, and first commits the state. Otherwise the job must match, as in a resume."""
+    held: Checkpoint | None = None
+    """The commit, if the caller keeps it from being collected. A run that is training may have retired it since."""
 
     @staticmethod
     def parse(given: str | Path) -> "Origin":

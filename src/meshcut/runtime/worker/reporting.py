@@ -7,7 +7,7 @@ import numpy as np
 from meshcut.backends.effects import Transcript, count_arrays
 from meshcut.backends.executable import SET_PREFIX, Bundle
 from meshcut.backends.interface import Block, Device
-from meshcut.combining import Totals, unmarked
+from meshcut.combining import Totals, count_examples, unmarked
 from meshcut.runtime.input.evaluation_feed import SetBatch, batch_at
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
@@ -66,9 +66,7 @@ class StepReport:
 
 
 def _examples(bundle: Bundle, batch: SetBatch) -> int:
-    """Returns a batch's length along the first dimension in which the set's last batch differs, or else 1."""
+    """Returns the weight of a batch's plain metrics among those of its set."""
     functions = [each for each in bundle.evaluations if (each + "/").startswith(f"{SET_PREFIX}{batch.name}/")]
-    leaves = zip(*map(bundle.batch_of, (batch.function, *functions)), strict=True)
-    shapes = (zip(*(leaf.shape for leaf in alike), strict=True) for alike in leaves)
-    differing = [(dim, sizes[0]) for each in shapes for dim, sizes in enumerate(each) if len(set(sizes)) > 1]
-    return min(differing, key=lambda pair: pair[0], default=(0, 1))[1]
+    shapes = {function: [leaf.shape for leaf in bundle.batch_of(function)] for function in functions}
+    return count_examples(shapes[batch.function], list(shapes.values()))

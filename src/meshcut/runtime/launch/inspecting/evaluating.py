@@ -33,13 +33,17 @@ def evaluate(subject: Subject, step: int | None, observe: Observer) -> EvalResul
             raise BadInput(f"--step {step} names a commit. Give --run-dir with it, and no --init-from.")
         if subject.run_dir is None and "mesh" not in subject.choices:
             raise BadInput("Say what to evaluate: a commit with --run-dir, or the job's first state with --mesh.")
-        step = 0
-    elif step != 0:
-        with subject.reading(step) as reader:
-            step = reader.commit.step
-    is_commit = step or (subject.run_dir and not subject.choices.get("init_from") and _has_step_0(subject))
-    origin = Origin(str(subject.run_dir), step, is_fork=False) if is_commit else None
-    fields: dict[str, Any] = subject.as_it_ran(origin) if subject.run_dir else {"settings": subject.settings}
+    elif step != 0 or _has_step_0(subject):
+        with subject.holding(step) as origin:
+            return _evaluate_at(subject, origin, observe)
+    return _evaluate_at(subject, None, observe)
+
+
+def _evaluate_at(subject: Subject, origin: Origin | None, observe: Observer) -> EvalResult:
+    step = origin.step or 0 if origin else 0
+    fields: dict[str, Any] = {"settings": subject.settings}
+    if subject.run_dir:
+        fields = subject.as_it_ran(subject.run_of(step), origin)
     if subject.run_dir and subject.choices.get("compiler_options"):
         fields["allow_changes"] |= {"plan"}
     with subject.scratch_run(observe, **fields, steps=step + 1, inspect=_only_evaluate) as run:

@@ -17,6 +17,8 @@ class Record:
         self.digests: dict[int, str] = {}
         self.nans: dict[int, str] = {}
         """The leaf that gained a NaN in each step in which one did."""
+        self.failed_check: tuple[int, str] | None = None
+        """The step and the text of a check that has ended the run, unless it has taken a step since."""
         for event in events:
             match event["event"]:
                 case "step":
@@ -25,18 +27,21 @@ class Record:
                     self.digests[event["step"]] = event.get("digest", "")
                 case "nan":
                     self.nans[event["step"]] = event["leaf"]
+                case "check_failed":
+                    self.failed_check = event["step"], event["text"]
 
     def _take_step(self, step: int, metrics: dict[str, Any]) -> None:
         for table in (self.metrics, self.digests, self.nans):
             while table and next(reversed(table)) >= step:
                 table.popitem()
-        self.metrics[step] = metrics
+        self.metrics[step], self.failed_check = metrics, None
 
     def step_to_replay(self, commits: Iterable[Commit]) -> int:
-        """Returns the step of the first NaN that the run has not got over, or else that of its latest commit."""
+        """Returns the first step with a NaN or a failed check that the run has not got over, or its latest commit."""
         steps = {commit.step: bool(commit.nans) for commit in commits}
         clean = max((step for step, has_nans in steps.items() if not has_nans), default=0)
-        if not (step := min((step for step in self.nans if step > clean), default=max(steps, default=0))):
+        bad = [*self.nans, *(self.failed_check[:1] if self.failed_check else ())]
+        if not (step := min((step for step in bad if step > clean), default=max(steps, default=0))):
             raise BadInput("The run has met no NaN, and committed no step. Name one with --step.")
         return step
 

@@ -12,11 +12,11 @@ import msgspec
 from meshcut import checkpoint
 from meshcut.errors import BadInput
 from meshcut.runtime.launch.inspecting.record import Record, differing_leaves
-from meshcut.runtime.launch.inspecting.scratch import ScratchRun, Subject
+from meshcut.runtime.launch.inspecting.scratch import CheckFailed, ScratchRun, Subject, first
 from meshcut.runtime.launch.inspecting.search import NeedsRoom, Search
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.protocol.findings import FirstNan
-from meshcut.runtime.telemetry.events import Observer
+from meshcut.runtime.telemetry.events import Event, Observer
 from meshcut.runtime.telemetry.history import read_events
 from meshcut.storage import locate
 from meshcut.units import describe_bytes
@@ -54,36 +54,46 @@ class Replay:
     ) -> None:
         self._subject, self._observe, self._saved, self._keep = subject, observe, tuple(saved), keep
         self._is_replanned = bool(saved)
-        self._commits = {commit.step: commit for commit in subject.log.commits}
-        assert subject.run_dir and subject.log.run
-        self._run, self._record = subject.log.run, Record(read_events(locate(subject.run_dir)))
-        self._record.digests |= {step: commit.digest for step, commit in self._commits.items()}
         self._search: Search | None = None
+        log = subject.log
+        self._record = self._read_record()
+        log.refresh()  # A run that is training has gone on while its events were read.
+        self._commits = {commit.step: commit for commit in log.commits}
+
+    def _read_record(self) -> Record:
+        assert self._subject.run_dir
+        return Record(read_events(locate(self._subject.run_dir)))
 
     def run(self, step: int | None = None, searches: bool = False) -> ReplayResult:
         """Replays up to a step. Compiling the search takes time, so it is left out unless a NaN is expected."""
-        subject, record = self._subject, self._record
-        step = record.step_to_replay(self._commits.values()) if step is None else step
+        step = self._record.step_to_replay(self._commits.values()) if step is None else step
         if step < 1:
             raise BadInput(f"--step is {step}. The first step is step 1.")
-        origin = self._origin_before(step)
-        start = origin.step or 0 if origin else 0
-        if not self._saved:
-            step = min([step, *(at for at in record.nans if at > start)])
-        fields, metrics = self._fields(origin), record.metrics_that_turned_nan(step)
-        if searches or step in record.nans or metrics or subject.scratch_dir:
-            fields["inspect"] = self._search = Search(subject.cap_bytes, metrics, always_commits=bool(self._saved))
-            fields["step_deadline_s"] *= MOST_EXPERIMENTS
-        self._note(f"Replaying {_steps(start, step)}, from {f'the commit of step {start}' if origin else '`init`'}.")
         with contextlib.ExitStack() as stack:
-            scratch = self._launch(fields | {"steps": step}, stack)
+            origin = self._origin_before(step, stack)
+            start = origin.step or 0 if origin else 0
+            if step not in self._record.metrics:
+                self._record = self._read_record()
+            self._record.digests |= {at: commit.digest for at, commit in self._commits.items()}
+            if not self._saved:
+                step = min([step, *(at for at in self._record.nans if at > start)])
+            self._run = self._subject.run_of(step)
+            self._note(
+                f"Replaying {_steps(start, step)}, from {f'the commit of step {start}' if origin else '`init`'}."
+            )
+            try:
+                scratch = self._launch(self._fields(origin, step, searches), stack)
+            except CheckFailed as error:
+                if self._saved:
+                    raise
+                return _failed_check(error.events, start)
             if self._saved:
                 self._keep(scratch.run_dir)
             nan = scratch.first("nan")
             # Other machines' agents have left with the scratch run, and a given directory serves only once.
-            if not nan or searches or subject.scratch_dir or (nan["step"] == step and "inspect" in fields):
+            if not nan or searches or self._subject.scratch_dir or (nan["step"] == step and self._search):
                 return self._judge(scratch, start, step)
-        return Replay(subject, self._observe).run(nan["step"], searches=True)
+        return Replay(self._subject, self._observe).run(nan["step"], searches=True)
 
     def _launch(self, fields: dict[str, Any], stack: contextlib.ExitStack) -> ScratchRun:
         """Runs the steps. If the search is over the cap by the run's own plan, the step is planned to leave it room."""
@@ -97,9 +107,9 @@ class Replay:
                 subject, self._is_replanned = dataclasses.replace(subject, choices=choices), True
                 fields["allow_changes"] |= {"plan"}
 
-    def _origin_before(self, step: int) -> Origin | None:
-        """Returns the latest commit before a step, which for a fork may be its parent's."""
-        start, parent = max((at for at in self._commits if at < step), default=None), self._run.parent
+    def _origin_before(self, step: int, stack: contextlib.ExitStack) -> Origin | None:
+        """Returns the latest commit before a step, and holds it. For a fork it may be its parent's."""
+        start, parent = max((at for at in self._commits if at < step), default=None), self._subject.run_of(step).parent
         for commit in self._commits.values():
             chain = commit.data.chain if commit.data else None
             if chain and chain.follows_given and (start or 0) < chain.first - 1 and self._follows(commit.step, step):
@@ -108,7 +118,13 @@ class Replay:
                     "kept. Only steps on the job's own batches can be replayed."
                 )
         if start is not None:
-            return Origin(str(self._subject.run_dir), start, is_fork=False)
+            try:
+                return stack.enter_context(self._subject.holding(start))
+            except BadInput:
+                (log := self._subject.log).refresh()
+                if self._commits.pop(start) in log.commits:
+                    raise
+                return self._origin_before(step, stack)  # The run has just retired it.
         if parent and step <= parent.save.step:
             raise BadInput(f"This run is a fork of {parent.run_dir}@{parent.save.step}. Replay step {step} there.")
         return parent and Origin(parent.run_dir, parent.save.step, is_fork=False)
@@ -117,8 +133,14 @@ class Replay:
         """Returns whether a commit is the first that holds a step."""
         return commit == min((at for at in self._commits if at >= step), default=None)
 
-    def _fields(self, origin: Origin | None) -> dict[str, Any]:
-        fields = self._subject.as_it_ran(origin)
+    def _fields(self, origin: Origin | None, step: int, searches: bool) -> dict[str, Any]:
+        subject, metrics = self._subject, self._record.metrics_that_turned_nan(step)
+        fields = subject.as_it_ran(self._run, origin) | {"steps": step}
+        if searches or step in self._record.nans or metrics or subject.scratch_dir:
+            self._note(f"The search for a NaN compiles step {step} again, and runs it up to 60 times or so.")
+            self._search = Search(subject.cap_bytes(self._run), metrics, always_commits=bool(self._saved))
+            fields["inspect"] = self._search
+            fields["step_deadline_s"] *= MOST_EXPERIMENTS
         if self._saved:
             fields["compiler_options"] |= {"saved": self._saved}
             fields["allow_changes"] |= {"state", "plan"}
@@ -129,7 +151,9 @@ class Replay:
         diagnosis, faults = self._find_nan(scratch, replayed, step)
         leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
         if differences and result.plan_hash != self._run.plan_hash:
-            differences.append("This job is not the one that the run last had: its code or its settings differ.")
+            differences.append("This job is not the one that the run had then: its code or its settings differ.")
+        if differences and self._subject.run_of(start + 1).key != self._run.key:
+            differences.append("The run was resumed with changes within these steps, at a commit that it has not kept.")
         if differences and any(each.data and each.data.chain.follows_given for each in self._commits.values()):
             differences.append("A caller of `meshcut.open` has given this run batches. The replay used the job's own.")
         message = "\n".join(faults + differences) or self._all_is_well(start, step, replayed)
@@ -146,6 +170,9 @@ class Replay:
             return None, [f'At step {at}, the leaf "{leaf}" gains a NaN. {advice}']
         if leaf := self._record.nans.get(step):
             return None, [f'In the run, the leaf "{leaf}" gained a NaN at step {step}. In the replay it does not.']
+        if (failed := self._record.failed_check) and failed[0] == step:
+            outcome = "In the replay, which leaves out the evaluations, it does not."
+            return None, [f"In the run, a check failed at step {step}: {failed[1]}\n{outcome}"]
         return None, []
 
     def _compare(self, scratch: ScratchRun, replayed: Record, step: int) -> tuple[list[str], list[str]]:
@@ -154,7 +181,7 @@ class Replay:
         digest, recorded = scratch.result.state_digest, self._record.digests.get(step)
         if digest and recorded and digest != recorded:
             where = "That commit is no longer kept, so its leaves cannot be compared."
-            if step in self._commits:
+            with contextlib.suppress(BadInput):
                 with self._subject.reading(step) as theirs, checkpoint.read_saved(scratch.run_dir) as ours:
                     leaves = differing_leaves(theirs, ours)
                 more = f" and {len(leaves) - LEAVES_LISTED} more" * (len(leaves) > LEAVES_LISTED)
@@ -189,6 +216,14 @@ class Replay:
 
     def _note(self, text: str) -> None:
         self._observe({"time": time.time(), "event": "note", "text": text})
+
+
+def _failed_check(events: list[Event], start: int) -> ReplayResult:
+    failed, plan = first(events, "check_failed"), first(events, "compiled")
+    assert failed and plan
+    message = f"A check fails at step {failed['step']}: {failed['text']}"
+    figures = plan["about"]["mesh"], plan["plan_hash"], plan["peak_bytes"]
+    return ReplayResult(False, start, failed["step"], message, None, (), None, *figures)
 
 
 def _steps(start: int, last: int) -> str:

@@ -11,7 +11,7 @@ from typing import Any
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.registry import numerics_differences
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.launch.request import Cluster, Origin, Training
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.runtime.launch.train import Stopped, train
@@ -21,6 +21,12 @@ from meshcut.storage import locate
 
 NEVER = 1 << 62
 """A commit interval with which only the last step is saved."""
+
+
+class CheckFailed(MeshcutError):
+    """One of the job's checks has ended a scratch run, which had these events."""
+
+    events: list[Event]
 
 
 @dataclass(frozen=True)
@@ -45,13 +51,15 @@ class Subject:
             raise BadInput(f"There is no run in {self.run_dir}. Name the --run-dir of `meshcut train`.")
         return log
 
-    @property
-    def cap_bytes(self) -> int | None:
+    def run_of(self, step: int) -> checkpoint.Run:
+        """Returns the run's settings, mesh and plan as they were at a step."""
+        run = self.log.run_of(step)
+        assert run
+        return run
+
+    def cap_bytes(self, run: checkpoint.Run) -> int | None:
         """The memory cap: the one that was chosen, or else the run's."""
-        assert self.log.run
-        cap_bytes: int | None = self.choices.get("compiler_options", {}).get(
-            "memory", self.log.run.invocation.cap_bytes
-        )
+        cap_bytes: int | None = self.choices.get("compiler_options", {}).get("memory", run.invocation.cap_bytes)
         return cap_bytes
 
     def reading(self, step: int | None) -> contextlib.AbstractContextManager[checkpoint.Reader]:
@@ -60,12 +68,18 @@ class Subject:
         secret = rpc.Secret.read(self.cluster.secret_file) if self.cluster.secret_file else None
         return checkpoint.read_saved(locate(self.run_dir), step, secret=secret)
 
-    def as_it_ran(self, origin: Origin | None) -> dict[str, Any]:
+    @contextlib.contextmanager
+    def holding(self, step: int | None) -> Iterator[Origin]:
+        """Yields a commit to begin at, by default the latest. It is not collected until the block ends."""
+        with self.reading(step) as reader:
+            yield Origin(str(self.run_dir), reader.commit.step, is_fork=False, held=reader.checkpoint)
+
+    def as_it_ran(self, run: checkpoint.Run, origin: Origin | None) -> dict[str, Any]:
         """Returns the fields of a `Training` that repeats the run from a commit, or else from its first state."""
-        run = self.log.run
-        assert run
         policy, weights = Policy.of(run), run.invocation.weights
         changes = {"program", "data", "mesh", "engine", *["numerics"] * bool(numerics_differences(run.numerics))}
+        if origin and origin.held and origin.held.schema.by_name.keys() != run.schema.by_name.keys():
+            changes.add("state")  # The run was resumed there with other leaves.
         return {
             "origin": origin,
             "like": run,
@@ -75,7 +89,7 @@ class Subject:
             "engine": run.engine,
             "stand_in": bool(run.target.accelerator) and run.numerics.get("device") == "cpu",
             "compiler_options": {"memory": run.invocation.cap_bytes, "target": run.target, **run.plan_flags},
-            "init_from": weights.sources if weights and not origin else (),
+            "init_from": weights.sources if weights and (not origin or "state" in changes) else (),
             "allow_changes": frozenset(changes),
             "step_deadline_s": policy.step_deadline_s,
             "stall_limit_s": policy.stall_limit_s,
@@ -102,6 +116,12 @@ class Subject:
             except Stopped as stopped:
                 stopped.args = ("Stopped. The run is as it was.",)
                 raise
+            except MeshcutError:
+                if not (failed := first(events, "check_failed")):
+                    raise
+                error = CheckFailed(f"A check failed: {failed['text']}")
+                error.events = events
+                raise error from None
             yield ScratchRun(locate(run_dir), result, events)
 
     def _check_scratch_dir(self, training: Training) -> None:
@@ -124,4 +144,9 @@ class ScratchRun:
 
     def first(self, kind: str) -> Event | None:
         """Returns its first event of a kind."""
-        return next((event for event in self.events if event["event"] == kind), None)
+        return first(self.events, kind)
+
+
+def first(events: list[Event], kind: str) -> Event | None:
+    """Returns the first of these events that is of a kind."""
+    return next((event for event in events if event["event"] == kind), None)

@@ -1,0 +1,61 @@
+"""Replays and evaluations of a run that has been resumed with changes, or that goes on meanwhile."""
+
+import contextlib
+
+import pytest
+
+import meshcut
+from meshcut import checkpoint
+from meshcut.runtime.launch.inspecting.evaluating import evaluate
+from meshcut.runtime.launch.inspecting.replaying import Replay
+from meshcut.runtime.launch.inspecting.scratch import Subject
+
+pytestmark = pytest.mark.processes
+
+JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+
+def build(mesh, rate="1"):
+    step = lambda w, x: (w + int(rate) * x, {})
+    evaluate = lambda w, x: {"w": w[0], "rate": int(rate) * x}
+    ones = lambda n: np.float32(1)
+    return meshcut.Job(mesh, lambda key: jnp.zeros(2), ones, step, evaluate=evaluate, eval_batch=ones)
+"""
+
+
+@pytest.fixture
+def subject(tmp_path):
+    (job := tmp_path / "job.py").write_text(JOB)
+    return Subject(job, tmp_path / "run")
+
+
+def train(subject, steps, workers=1, **flags):
+    meshcut.train(subject.job, mesh={"data": workers}, steps=steps, run_dir=subject.run_dir, observers=[], **flags)
+
+
+def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject):
+    train(subject, 3, keep=1, keep_every=2)
+    train(subject, 4, workers=2, settings={"rate": "10"}, allow_changes=frozenset({"program", "mesh"}))
+    assert [commit.step for commit in subject.log.commits] == [2, 4]
+    assert [subject.run_of(step).schema.mesh.size for step in range(6)] == [1, 1, 1, 1, 2, 2]
+    assert Replay(subject, print).run(2).passed
+    evaluated = evaluate(subject, 2, print)
+    assert (evaluated.metrics, evaluated.mesh) == ({"w": 2, "rate": 1}, {"data": 1})
+    assert "resumed with changes within these steps" in Replay(subject, print).run(4).message
+
+
+def test_a_commit_may_be_retired_once_it_has_been_chosen(subject, monkeypatch):
+    @contextlib.contextmanager
+    def reading_while_training(self, step):
+        monkeypatch.setattr(Subject, "reading", reading)
+        with self.reading(step) as reader:
+            train(subject, 3, keep=1)
+            yield reader
+
+    train(subject, 2, commit_every=1, keep=2)
+    replay, reading = Replay(subject, print), Subject.reading
+    monkeypatch.setattr(Subject, "reading", reading_while_training)
+    assert evaluate(subject, None, print).metrics["w"] == 2
+    assert [commit.step for commit in checkpoint.open_log(subject.run_dir).commits] == [3]
+    replayed = replay.run()
+    assert (replayed.passed, replayed.from_step, replayed.step) == (True, 0, 2)
