@@ -104,18 +104,22 @@ def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
         kinds = [{path: (x.dtype, x.ndim) for path, x in named_leaves(one).items()} for one in (first, last)]
         if kinds[0] != kinds[1]:
             raise BadInput(
-                f'The last batch of the evaluation "{name}" has {leaf_types(last)}, and the first has '
-                f"{leaf_types(first)}. It may be shorter, but needs the same leaves and dtypes."
+                f'The last batch of the evaluation "{name}" has {_listed(last)}, and the first has '
+                f"{_listed(first)}. It may be shorter, but needs the same leaves and dtypes."
             )
         for number in range(1, 1 if inspect.isfunction(each.data) else min(length - 1, COMPARED_BATCHES)):
-            if (types := leaf_types(_batch_shapes(make, f"{name}'s batch", number))) != leaf_types(first):
+            if leaf_types(other := _batch_shapes(make, f"{name}'s batch", number)) != leaf_types(first):
                 raise BadInput(
-                    f'Batch {number} of the evaluation "{name}" has {types}, and the first has {leaf_types(first)}. '
-                    + SAME_SHAPES
+                    f'Batch {number} of the evaluation "{name}" has {_listed(other)}, and the first has '
+                    f"{_listed(first)}. {SAME_SHAPES}"
                 )
         if leaf_types(last) != leaf_types(first):
             found[SET_PREFIX + name + LAST_BATCH] = each.evaluate, last
     return found
+
+
+def _listed(batch: Any) -> str:
+    return ", ".join(f"{name} {type}".strip() for name, type in leaf_types(batch).items())
 
 
 def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> TracedFunction | None:
