@@ -33,7 +33,7 @@ def train(subject, steps, workers=1, **flags):
     meshcut.train(subject.job, mesh={"data": workers}, steps=steps, run_dir=subject.run_dir, observers=[], **flags)
 
 
-def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject):
+def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject, monkeypatch):
     train(subject, 3, keep=1, keep_every=2)
     train(subject, 4, workers=2, settings={"rate": "10"}, allow_changes=frozenset({"program", "mesh"}))
     assert [commit.step for commit in subject.log.commits] == [2, 4]
@@ -41,7 +41,9 @@ def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject):
     assert Replay(subject, print).run(2).passed
     evaluated = evaluate(subject, 2, print)
     assert (evaluated.metrics, evaluated.mesh) == ({"w": 2, "rate": 1}, {"data": 1})
-    assert "resumed with changes within these steps" in Replay(subject, print).run(4).message
+    monkeypatch.setattr(f"{Replay.__module__}.numerics_differences", lambda _: ["other kernels"])
+    message = Replay(subject, print).run(4).message
+    assert "resumed with changes within these steps" in message and "other kernels" in message
 
 
 def test_a_commit_may_be_retired_once_it_has_been_chosen(subject, monkeypatch):

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.backends.registry import numerics_differences
 from meshcut.errors import BadInput
 from meshcut.runtime.launch.inspecting.record import Record, differing_leaves
 from meshcut.runtime.launch.inspecting.scratch import CheckFailed, ScratchRun, Subject, first
@@ -150,7 +151,9 @@ class Replay:
         result, replayed = scratch.result, Record(scratch.events)
         diagnosis, faults = self._find_nan(scratch, replayed, step)
         leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
-        if differences and result.plan_hash != self._run.plan_hash:
+        if differences and (versions := "; ".join(numerics_differences(self._run.numerics))):
+            differences.append(f"The run's last bits cannot be reproduced here: {versions}.")
+        elif differences and result.plan_hash != self._run.plan_hash:
             differences.append("This job is not the one that the run had then: its code or its settings differ.")
         if differences and self._subject.run_of(start + 1).key != self._run.key:
             differences.append("The run was resumed with changes within these steps, at a commit that it has not kept.")
