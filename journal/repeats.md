@@ -58,8 +58,27 @@ All are from four cores of a busy machine.
 |---|---|
 | `python -m benchmarks.corruption flips`, on each engine | All 200 flips were caught with the right rank, on both: 66 in the state, 58 in the batch and 76 in the result. There was no other alarm, and all 171 and 51 commits had an undisturbed run's digests |
 | `python -m checker campaign --audit 1`, native engine | 10,092 repeated steps raised no false alarm. The 32 runs that had ended by then had 157 faults, their closing stops included, and broke no promise. Each was judged by itself, since we did not wait for an undisturbed run |
+| `python -m benchmarks.corruption one-in-ten` | The right rank was named in each of 6 runs, at steps 64, 597, 200, 64, 64 and 272. On a mesh where the wrong bits also made replicas differ, it was by step 49 in each of 8 |
+| `python -m benchmarks.corruption cost --mesh data=2,model=2 --steps 15` | A step of "small" took 1.82 s and a repeated one 3.66 s, so the default costs 1.01%, in one run. A repeated step of "tiny" took 18 ms against 6, so there it costs about 2%. The jax engine's extra calls have not been timed |
+| `python -m tests.simulation --audited` | 1,800 further schedules broke no promise |
 | `peak_bytes` on the jax engine, six examples on 8 devices | It fell by 0.1% to 18%, presumably because the trail's call makes XLA take each checksum at once. `process_bytes` moved by −6% to +3.4%. The native engine's figures are unchanged, and so is the tiny decoder's digest on both |
 
 The flips are made at the edges of a call, since nothing outside can find an intermediate result. A flip in the batch or the state stands for a wrong first operation.
 The first run of that benchmark said that 8 of 141 commits differed. Its undisturbed run committed only every 20th step, whereas a run that keeps failing also commits the step before
 the failure. We did not keep that record, and the second run, which compares with every step, found none.
+
+## Goodput with a fault every two minutes
+
+`python -m benchmarks.kept_goodput DIR --mesh data=2,model=2`, once: 373 steps of 2.22 s in 904 s, with 163 commits. **That keeps 91.6%, and misses the target of 93%.**
+
+| Where the 76 s went | s |
+|---|--:|
+| A paused machine, a cut and a paused worker, each of which takes 5 s to notice | 19 |
+| Eight steps that were run again after the seven faults | 18 |
+| The start, with six machines' commands and two compilers on four cores | 14 |
+| Saves, and the restarts of lost machines on the same cores (the remainder) | 13 |
+| Three repeats | 7 |
+| A killed worker, machine and coordinator, and a drain | 5 |
+
+Without the start it would be 93.0%. For the 18B step and a failure every 12 hours the benchmark estimates 98.3%, against a target of 98%. That rests on
+guesses: a step of 2.5 s, a save that costs 0.5 s, and a restart of 60 s. The audit is 1.1 of the 1.7 points that are lost there.
