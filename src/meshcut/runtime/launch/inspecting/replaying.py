@@ -136,7 +136,7 @@ class Replay:
 
     def _fields(self, origin: Origin | None, step: int, searches: bool) -> dict[str, Any]:
         subject, metrics = self._subject, self._record.metrics_that_turned_nan(step)
-        fields = subject.as_it_ran(self._run, origin) | {"steps": step}
+        fields: dict[str, Any] = subject.as_it_ran(self._run, origin) | {"steps": step}
         if searches or step in self._record.nans or metrics or subject.scratch_dir:
             self._note(f"The search for a NaN compiles step {step} again, and runs it up to 60 times or so.")
             self._search = Search(subject.cap_bytes(self._run), metrics, always_commits=bool(self._saved))
