@@ -13,11 +13,11 @@ from meshcut.runtime.launch.inspecting.scratch import Subject
 pytestmark = pytest.mark.processes
 
 JOB = """
-import jax.numpy as jnp, numpy as np, meshcut
+import jax, jax.numpy as jnp, numpy as np, meshcut
 
 def build(mesh, rate="1"):
     step = lambda w, x: (w + int(rate) * x, {})
-    evaluate = lambda w, x: {"w": w[0], "rate": int(rate) * x}
+    evaluate = lambda w, x: jax.debug.print("{}", x) or {"w": w[0], "rate": int(rate) * x}
     ones = lambda n: np.float32(1)
     return meshcut.Job(mesh, lambda key: jnp.zeros(2), ones, step, evaluate=evaluate, eval_batch=ones)
 """
@@ -39,7 +39,8 @@ def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject, monkeypa
     assert [commit.step for commit in subject.log.commits] == [2, 4]
     assert [subject.run_of(step).schema.mesh.size for step in range(6)] == [1, 1, 1, 1, 2, 2]
     assert Replay(subject, print).run(2).passed
-    evaluated = evaluate(subject, 2, print)
+    evaluated = evaluate(subject, 2, (events := []).append)
+    assert [event["step"] for event in events if event["event"] == "print"] == [2]
     assert (evaluated.metrics, evaluated.mesh) == ({"w": 2, "rate": 1}, {"data": 1})
     monkeypatch.setattr(f"{Replay.__module__}.numerics_differences", lambda _: ["other kernels"])
     message = Replay(subject, print).run(4).message

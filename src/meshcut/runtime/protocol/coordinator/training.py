@@ -117,7 +117,7 @@ class Training:
         if self.doubts.is_replayed(state.generation, step) and step not in self.doubts.steps:
             return
         for text in done.prints:
-            self._record("print", step=step, text=text)
+            self._record("print", step=step - done.is_inspection, text=text)
         if done.failed_check:
             self._record("check_failed", step=step, text=done.failed_check)
             state.bad_step = BadStep(step, explain_failed_check(step, done.failed_check), now)
