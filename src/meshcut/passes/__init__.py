@@ -18,6 +18,7 @@ CONTRIBUTING.md shows how to add a pass.
 from meshcut.passes.attention import FuseAttention
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.decide_once import DecideOnce
+from meshcut.passes.lookups import LookUpByRow
 from meshcut.passes.remat.branches import RematerializeBranches
 from meshcut.passes.remat.groups import RematerializeGroups
 from meshcut.passes.remat.keep_activations import KeepActivations
@@ -28,7 +29,6 @@ from meshcut.passes.reshard_points import AddReshardPoints
 from meshcut.passes.routing import RouteExperts
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
-from meshcut.passes.tiling.lookups import LookUpByRow
 from meshcut.passes.tiling.microbatches import Microbatch
 from meshcut.passes.tiling.slices import DelaySlices
 from meshcut.passes.tiling.temporaries import TileTemporaries

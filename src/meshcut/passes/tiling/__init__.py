@@ -7,7 +7,6 @@
 
 Two passes are built on these. They differ only in where the tiling starts, and in which operations it may reach.
 
-    lookups.py       lets a loss that indexes its rows by `arange` be tiled along them
     slices.py        lets a loss that shifts its logits be tiled along the sequence
     temporaries.py   tiles one large temporary, such as attention's scores
     microbatches.py  tiles a whole step
