@@ -18,6 +18,8 @@ REHEARSAL_VARIABLE = "MESHCUT_REHEARSAL"
 HOW_TO_REHEARSE = f"give --rehearsal, or set {REHEARSAL_VARIABLE}=1"
 STORE_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
 """The scheme of each kind of bucket, and the prefix of the variables that configure its client."""
+BUCKET_CLIENT_BYTES = 32 << 20
+"""What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
 
 _URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
 """One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""

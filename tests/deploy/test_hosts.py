@@ -11,6 +11,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from meshcut.deploy.roles import Report
+from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.ssh.launch import verdict
 from meshcut.errors import BadInput
@@ -131,6 +132,47 @@ def test_it_says_which_host_lacks_what_and_changes_nothing(hosts):
         shutil.copy(JOB, hosts.folder / name)
     assert "needs three of them" in refusal("a,b")
     assert {path.name for name in ("disk", *"abc") for path in (hosts.folder / name).iterdir()} == {"job.py"}
+
+
+@needs_hosts
+def test_a_coordinator_with_another_version_of_a_helper_module_is_refused(hosts, tmp_path):
+    for name in ("disk", "a", "b"):
+        (hosts.folder / name / "job.py").write_text("from model import build")
+        (hosts.folder / name / "model.py").write_text(JOB.read_text() + "# An older one." * (name == "b"))
+    with submit(tmp_path / "run", "--ssh", hosts.ssh, "--hosts", "a,b,c", job=hosts.disk / "job.py") as run:
+        assert f"hosts:\n  b: has another version of {hosts.disk}/model.py" in run.refusal()
+    assert not (tmp_path / "run").exists()
+
+
+@needs_hosts
+@pytest.mark.parametrize("in_bucket", [False, True])
+def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile(in_bucket, hosts, bucket, tmp_path):
+    (job := tmp_path / "job.py").write_text(
+        f"{JOB.read_text()}\nif 'SSH_CONNECTION' in os.environ and os.environ['USER'] == 'lab':\n"
+        f"    open('{tmp_path}/compiling', 'w').close()\n    time.sleep(1000)\n"
+    )
+    arguments = bucket if in_bucket else tmp_path / "run", "--ssh", hosts.ssh, "--hosts", "a,b"
+    with submit(*arguments, job=job) as first:
+        eventually(lambda: (tmp_path / "compiling").exists() or first.process.poll() is not None)
+        with submit(*arguments, job=job) as second:
+            assert "in use" in second.refusal() and first.process.poll() is None
+
+
+@needs_hosts
+def test_a_command_for_logins_in_the_users_configuration_is_set_aside(hosts):
+    with open(hosts.folder / "config", "a") as config:
+        config.write("RemoteCommand tmux attach\nRequestTTY force\n")
+    facts, silent = survey.ask(parse_hosts("a", hosts.ssh, sys.executable))
+    assert facts and not silent
+
+
+def test_a_host_is_asked_again_if_a_busy_server_has_hung_up(tmp_path):
+    (ssh := tmp_path / "ssh").write_text(
+        f"if mkdir {tmp_path}/called; then echo Connection closed by UNKNOWN port 65535 >&2; exit 255; fi\n"
+        'shift $(($# - 1)); SSH_CONNECTION="- - 127.0.0.1 -" exec sh -c "$1"'
+    )
+    facts, silent = survey.ask(parse_hosts("a", f"sh {ssh}", sys.executable))
+    assert facts and not silent
 
 
 def test_a_dry_run_calls_no_host_and_prints_no_credentials(bucket):

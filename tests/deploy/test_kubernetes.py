@@ -1,6 +1,7 @@
 """`meshcut submit --kubernetes`, against a real API server and Job controller."""
 
 import base64
+import os
 import signal
 import subprocess
 import sys
@@ -103,6 +104,15 @@ def test_a_dry_run_prints_the_patched_manifests_without_credentials(bucket, tmp_
     assert pod["subdomain"] == service["metadata"]["name"] and "hand-over" in pod["containers"][0]["args"]
     assert base64.b64encode(SECRET_KEY.encode()).decode() not in said
     assert_no_credentials(said)
+
+
+def test_a_dry_run_needs_no_store_and_does_not_take_a_key_for_a_path(monkeypatch):
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "/dummy+key")
+    monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
+    flags = "--mesh", "data=2,model=2", "--steps", 1, "--run-dir", "s3://lab/7", "--dry-run"
+    said = meshcut("submit", JOB, *flags, "--kubernetes", "--image", "x")
+    assert "AWS_SECRET_ACCESS_KEY" in said and "dummy+key" not in said and "AWS_CONFIG_FILE" not in said
+    assert "s3://lab/7" in said and "--rehearsal" not in said
 
 
 def test_only_the_named_stores_variables_go_along(monkeypatch):

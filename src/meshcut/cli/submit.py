@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,14 +21,14 @@ from meshcut.deploy.slurm import queueing
 from meshcut.deploy.slurm.commands import batch_script
 from meshcut.deploy.ssh import launch
 from meshcut.deploy.ssh.hosts import parse_hosts
-from meshcut.deploy.variables import forwarded
+from meshcut.deploy.variables import forwarded, is_local_path
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.hardware import find_target
 from meshcut.rpc import Secret
 from meshcut.runtime.launch.result import TrainResult, describe_result
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
-from meshcut.storage import locate
+from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
@@ -169,9 +170,8 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
         raise BadInput("A pod's own disk goes with it, so --etcd cannot keep the run. Use a bucket, or a --volume.")
     options.read_file(flags.patch, "--patch")
     volumes = [manifests.Volume.parse(text) for text in flags.volume or ()]
-    # A variable that names one of this machine's files would lead nowhere in a pod.
     named = flags.env or ()
-    variables = {name: value for name, value in flags.variables.items() if name in named or not value.startswith("/")}
+    variables = {name: value for name, value in flags.variables.items() if name in named or not is_local_path(name)}
     run, figures = _plan(flags)
     workload = manifests.Workload(run, flags.image, volumes, variables, flags.namespace)
     job = kubectl.job_of(workload, flags.patch)
@@ -211,12 +211,17 @@ def _plan(
     uses_gpus = find_target(flags.target).platform == "cuda" and not flags.has("--stand-in")
     access = ["--secret-file", str(flags.secret_file)] if flags.has("--etcd") else []  # The trial reads the log.
     trial = [*arguments, *access, "--run-dir", flags.run_dir, "--engine", engine, *in_trial, "--dry-run", "--json"]
-    answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True)
+    skips_bucket = flags.dry_run and bucket_url(flags.run_dir)  # A dry run needs neither the cluster nor its store.
+    with tempfile.TemporaryDirectory() as scratch:
+        trial += ["--run-dir", scratch, "--rehearsal"] if skips_bucket else []
+        answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True)
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")
     if answer.returncode:
         raise typer.Exit(answer.returncode)
     figures = json.loads(answer.stdout.splitlines()[-1])
+    if skips_bucket:
+        figures["process_bytes"] += BUCKET_CLIENT_BYTES
     workers, arguments = Mesh.of(figures["mesh"]).size, [*arguments, *more]
     copies = int(flag_value(arguments, "--copies") or Policy().copies) if flag_value(arguments, "--etcd") else 1
     run = Submission(
@@ -232,5 +237,6 @@ def _plan(
         warning_s=flags.warning,
         copies=copies,
         failure_domain=flags.failure_domain,
+        sources=figures.pop("sources"),
     )
     return run, figures

@@ -181,8 +181,9 @@ def train(
         copies=_if_given(copies),
     )
     if dry_run:
-        bundle = runtime.preview(training, cluster, partial(print, file=sys.stderr if as_json else sys.stdout))
-        print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
+        bundle, sources = runtime.preview(training, cluster, partial(print, file=sys.stderr if as_json else sys.stdout))
+        figures = bundle.figures | {"sources": sources}
+        print(json.dumps(figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
     with Monitor(run, True, tensorboard, metrics_port, wandb) as monitor, planning_progress(monitor.say):

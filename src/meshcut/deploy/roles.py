@@ -93,6 +93,8 @@ class Submission:
     """How many machines must keep each shard."""
     failure_domain: str | None = None
     """How each machine's failure domain is found: a word that its shell expands, or a label of Kubernetes' nodes."""
+    sources: Sequence[str] = ()
+    """The job's file, and then those of the user's modules that it imports."""
 
     @property
     def roles(self) -> Roles:

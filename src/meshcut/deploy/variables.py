@@ -34,3 +34,9 @@ def forwarded(arguments: Sequence[str], named: Sequence[str], own_credentials: b
         if name not in os.environ:
             raise BadInput(f"--env {name} names no variable. Export it first.")
     return {name: value for name, value in sorted(os.environ.items()) if name in named or is_needed(name)}
+
+
+def is_local_path(name: str) -> bool:
+    """Returns whether a variable names a place on this machine. A key in base64 may begin with a slash too."""
+    value = os.environ[name]
+    return value.startswith("/") and (name.startswith(SETTINGS) or os.path.exists(value))

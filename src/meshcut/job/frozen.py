@@ -86,6 +86,11 @@ class JobCode(msgspec.Struct, frozen=True):
         )
 
     @property
+    def paths(self) -> list[str]:
+        """Where the files are."""
+        return [file.path for file in (self.job_file, *self.modules.values())]
+
+    @property
     def hash(self) -> str:
         """A hash of the texts."""
         texts = [self.job_file.text, *(self.modules[name].text for name in sorted(self.modules))]

@@ -19,8 +19,13 @@ from meshcut.threads import start_helper
 
 T = TypeVar("T")
 
-SSH_OPTIONS = ("BatchMode=yes", "ConnectTimeout=15", "ServerAliveInterval=5", "ServerAliveCountMax=6")
-"""Nobody is there to type a password, and a dead connection must end about when its host gives up on it."""
+SSH_OPTIONS = (
+    "BatchMode=yes",  # Nobody is there to type a password.
+    "RemoteCommand=none",  # A user's configuration may start a shell or tmux at each login.
+    "ConnectTimeout=15",
+    "ServerAliveInterval=5",  # A dead connection must end about when its host gives up on it.
+    "ServerAliveCountMax=6",
+)
 HEARTBEAT_S = 2.0
 
 

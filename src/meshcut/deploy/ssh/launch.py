@@ -31,6 +31,7 @@ from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.os.processes import allow_many_files
 from meshcut.runtime.os.supervisor import Interrupted, Signals
+from meshcut.storage import bucket_url
 
 SETTLE_S = 10.0
 """Once the run is finished, the other hosts get this long to hear of it and exit by themselves."""
@@ -88,14 +89,15 @@ class Launch:
     def _prepared(self, plan: Plan) -> Iterator[Submission]:
         """Plans the run and has etcd running. A new run is planned first, so that a refusal leaves nothing behind."""
         if (note := self._note) is None:
-            yield self._checked(plan((), ()))
+            planned = self._checked(plan((), ()))
+            with _only_submission(str(planned.run_dir)) if self._survey.is_own_here else contextlib.nullcontext():
+                yield planned
             return
         run = None
         if not (self._earlier and self._earlier.members):
             with tempfile.TemporaryDirectory() as scratch:
                 run = self._checked(plan(note.etcd_flags, ["--run-dir", scratch, "--rehearsal"]))
-        make_run_directory(note.run_dir)
-        with checkpoint.storage_of(Path(note.run_dir, "submit")).lock(shared=False):
+        with _only_submission(note.run_dir):
             Secret.read_or_create(note.secret_file)
             note.write()
             with note.running_etcd(self._grace_s, list(self._coordinators.values())):
@@ -134,6 +136,13 @@ class Launch:
         results = [one.report.result for one in leaders if one.report and one.report.result]
         latest = max(results, key=lambda result: json.loads(result)["committed_step"] or 0, default="")
         return Report(end.exit_code, result=end.result or ("" if end.is_diagnosis else latest))
+
+
+def _only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:
+    """Keeps a second submission out. The coordinators' own locks cannot, since those are shared and taken late."""
+    if not bucket_url(run_dir):
+        make_run_directory(run_dir)
+    return checkpoint.storage_of(f"{run_dir}/submit").lock(shared=False)
 
 
 def verdict(coordinators: Sequence[Report | None], received: int | None) -> Report | None:

@@ -7,6 +7,7 @@ import collections
 import contextlib
 import importlib.metadata
 import os
+import re
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -20,9 +21,13 @@ from meshcut.storage import HOW_TO_REHEARSE, Medium, bucket_url, is_rehearsal
 from meshcut.units import describe_bytes
 
 CALLS_AT_ONCE = 64
+CALLS_TO_BUSY_SERVER = 4
+"""By default sshd hangs up on some callers while ten are logging in, and one jump host may stand before all hosts."""
 ETCD_MEMBERS = 3
 
 Problems = Iterator[tuple[Host, str]]
+
+_HUNG_UP = re.compile("Connection (reset|closed)")
 
 
 def ask(hosts: Sequence[Host], paths: Sequence[str] = ()) -> tuple[dict[Host, Facts], dict[Host, str]]:
@@ -34,6 +39,9 @@ def ask(hosts: Sequence[Host], paths: Sequence[str] = ()) -> tuple[dict[Host, Fa
 
     with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
         answers = dict(zip(hosts, pool.map(ask_one, hosts), strict=True))
+    dropped = [host for host, why in answers.items() if isinstance(why, str) and _HUNG_UP.search(why)]
+    with ThreadPoolExecutor(CALLS_TO_BUSY_SERVER) as pool:
+        answers.update(zip(dropped, pool.map(ask_one, dropped), strict=True))
     addresses = {host: answer.address for host, answer in answers.items() if isinstance(answer, Facts)}
     if elsewhere := next((address for address in addresses.values() if not is_loopback(address)), None):
         # If this machine is one of the hosts, its own name usually leads to loopback.
@@ -72,6 +80,8 @@ class Survey:
     """The file that the first host kept beside the run directory. A bucket has none."""
     is_seen_here: bool
     """Whether this machine reaches the same run directory as the first host."""
+    is_own_here: bool
+    """Whether it also writes there as the same user, so that the hosts can use what it creates."""
 
     @staticmethod
     def take(hosts: Sequence[Host], run_dir: str, files: Sequence[str]) -> "Survey":
@@ -87,7 +97,8 @@ class Survey:
             facts, silent = ask(hosts, [os.getcwd(), *files, *places])
             if not (mark or bucket_url(run_dir)):
                 refuse(iter((silent or {hosts[0]: "has only just begun to answer. Try again."}).items()))
-            return Survey(run_dir, facts, silent, mark, mark is None or os.path.exists(mark))
+            is_own = mark is None or (os.access(mark, os.W_OK) and os.stat(mark).st_uid == os.getuid())
+            return Survey(run_dir, facts, silent, mark, mark is None or os.path.exists(mark), is_own)
 
     @property
     def hosts(self) -> list[Host]:
@@ -118,7 +129,12 @@ class Survey:
         yield from self._unfit_disks(has_domains) if self.mark else ()
 
     def lacks_to_train(self, run: Submission) -> Problems:
-        """Yields what the hosts lack for the plan."""
+        """Yields what the hosts lack for the plan. Only planning has shown which modules the job imports."""
+        if modules := run.sources[1:]:
+            coordinators, silent = ask(self.hosts[:COORDINATORS], [os.getcwd(), *modules])
+            yield from silent.items()
+            for host, facts in coordinators.items():
+                yield from ((host, problem) for problem in _missing_files(facts, modules))
         needed_bytes = run.workers_per_machine * run.process_bytes
         for host, facts in self.facts.items():
             if facts.memory_bytes < needed_bytes:

@@ -28,10 +28,7 @@ from meshcut.runtime.launch.request import Training
 from meshcut.runtime.other_plans import Certified, OtherPlans, PlannerSetup, PlanOrder, Shrinkable, describe_plan
 from meshcut.runtime.services.plan_keeper import read_records, write_record
 from meshcut.sharding import Mesh
-from meshcut.storage import bucket_url, locate
-
-BUCKET_CLIENT_BYTES = 32 << 20
-"""What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
+from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate
 
 Build = Callable[[dict[str, int]], Job]
 """Builds the job for a mesh."""

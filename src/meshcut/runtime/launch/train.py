@@ -120,8 +120,8 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
     return training, dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
 
 
-def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> Bundle:
-    """Compiles the job, and refuses whatever `train` would. It starts nothing and changes nothing on disk."""
+def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> tuple[Bundle, list[str]]:
+    """Returns the compiled job and its source files, or refuses as `train` would. It starts and changes nothing."""
     from meshcut.backends.accelerator.drivers import require_closed_ports
     from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
@@ -135,7 +135,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
         for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
-    return prepared.worst_bundle
+    return prepared.worst_bundle, prepared.program.code.paths if prepared.program.code else []
 
 
 def launch(
