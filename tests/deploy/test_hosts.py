@@ -145,6 +145,21 @@ def test_a_coordinator_with_another_version_of_a_helper_module_is_refused(hosts,
 
 
 @needs_hosts
+def test_a_coordinator_that_is_started_again_does_not_see_an_edit(hosts, slowly, hurry, undisturbed, tmp_path):
+    (job := tmp_path / "job.py").write_text("from model import build")
+    model = shutil.copy(JOB, tmp_path / "model.py")
+    with submit(tmp_path / "run", *slowly, "--hosts", "a,b", "--ssh", hosts.ssh, job=job) as run:
+        run.await_event("commit")
+        for file in (job, model):
+            file.write_text("half an edit")
+        killed_at = time.time()
+        connection_to(run, "a").kill()
+        run.await_event("coordinator_started", killed_at)
+        hurry.touch()
+        assert run.result()["state_digest"] == undisturbed["state_digest"] and not run.events("job_changed")
+
+
+@needs_hosts
 @pytest.mark.parametrize("in_bucket", [False, True])
 def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile(in_bucket, hosts, bucket, tmp_path):
     (job := tmp_path / "job.py").write_text(

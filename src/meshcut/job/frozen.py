@@ -23,6 +23,7 @@ from types import CodeType, ModuleType
 import msgspec
 
 from meshcut.garbage import without_garbage_collection
+from meshcut.job.submitted import read_source
 from meshcut.own_code import is_users_code, loaded_namespaces
 
 
@@ -40,8 +41,8 @@ class SourceFile(msgspec.Struct, frozen=True):
 
     @staticmethod
     def read(path: str | Path) -> "SourceFile":
-        """Reads a file from the disk."""
-        return SourceFile.of(path, Path(path).read_bytes())
+        """Reads a file from the disk, unless its text was submitted with the run."""
+        return SourceFile.of(path, read_source(path))
 
     @property
     def text(self) -> bytes:

@@ -13,6 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.garbage import without_garbage_collection
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
+from meshcut.job.submitted import read_source
 from meshcut.job.target_devices import as_target
 from meshcut.job.user_code import user_code
 from meshcut.permissions import refuse_if_exposed
@@ -50,7 +51,7 @@ def read_job_file(path: str) -> bytes:
         raise BadInput(f"There is no job file at {path}. Give the path of a Python file that defines build(mesh).")
     refuse_if_exposed(path)
     try:
-        return Path(path).read_bytes()
+        return read_source(path)
     except OSError as error:
         raise BadInput(f"Cannot read the job file {path}: {error.strerror}. Check its permissions.") from None
 

@@ -114,10 +114,12 @@ class Launch:
         path = self._note.secret_file if self._note else self._secret_file
         key = (Secret.read_or_create(path) if path else Secret.generate()).key
         ends: queue.SimpleQueue[tuple[Connection, Report]] = queue.SimpleQueue()
+        sources = {file: Path(file).read_bytes() for file in run.sources}
 
         def connect(host: Host) -> Connection:
             arguments = _arguments(run, host, self._coordinators)
-            orders = Orders(host.name, arguments, key, self._variables, os.getcwd(), run.warning_s)
+            texts = sources if host in self._coordinators else {}
+            orders = Orders(host.name, arguments, key, self._variables, os.getcwd(), run.warning_s, sources=texts)
             return Connection(host, orders, lambda *end: ends.put(end))
 
         spares = max(len(self._hosts) - run.machines, 0)

@@ -27,6 +27,7 @@ import psutil
 from meshcut.deploy import roles
 from meshcut.deploy.roles import Report
 from meshcut.errors import BadInput
+from meshcut.job.submitted import offer
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import network_towards, open_listener
@@ -88,6 +89,8 @@ class Orders(msgspec.Struct, frozen=True, tag=True):
     outlasts: tuple[str, ...] = ()
     """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone."""
     secret_flag: str = "--secret-file"
+    sources: dict[str, bytes] = {}
+    """The text that each of the job's files had when the run was submitted."""
 
     def __repr__(self) -> str:
         return f"Orders({self.machine!r}, {self.arguments!r}, ...)"
@@ -154,7 +157,7 @@ def _run(orders: Orders) -> Report:
         process = subprocess.Popen(
             [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
             cwd=orders.directory if os.path.isdir(orders.directory) else None,
-            env=os.environ | orders.variables,
+            env=os.environ | orders.variables | offer(orders.sources),
             stdin=subprocess.DEVNULL,
             stdout=output if "--json" in orders.arguments else sys.stderr,
             preexec_fn=processes.die_with_parent,

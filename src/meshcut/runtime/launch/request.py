@@ -18,6 +18,7 @@ from meshcut.checkpoint import Etcd, Run, Storage, storage_of
 from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import JaxSettings, callers_settings
+from meshcut.job.submitted import read_source
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.findings import Inspection
@@ -173,7 +174,7 @@ class Training:
         text = b""
         with contextlib.suppress(OSError):  # Building the job reports it.
             if self.job_file and os.path.isfile(self.job_file):
-                text = Path(self.job_file).read_bytes()
+                text = read_source(self.job_file)
         job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every, self.origin
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()
