@@ -46,6 +46,18 @@ These are single runs of a tiny job on three hosts, all on three cores of one bu
   We found it by reading. Such a host now gives the address from which it reaches another.
 - **The tests first ran 600 steps with 200 commits each,** which took over 80 s side by side on three cores. They now run 240 with the default interval.
 
+## What an independent test found
+
+| Find | Cause | Now |
+|---|---|---|
+| Hosts with a stale helper module trained to another digest, and exited with 0 | Only the job's own file was compared | The trial lists every module of the user's, and the coordinators' copies are compared |
+| A comment added to the job, and then one lost connection, stopped the run for good | The restarted coordinator read the edit, and the running one refused it | Coordinators get the submitted text. Refusing edited files would have ended the run instead |
+| Two submissions 2 s apart took the lead from each other every 15 s or less | The trial only looks for locks, and those of coordinators are shared | The command holds a lock of its own |
+| 2 of 32 hosts behind one `sshd` were refused | It drops some callers while ten are logging in | Those are asked again, four at a time. Asking all so slowly would cost large clusters minutes |
+| A secret key that begins with `/`, as one base64 text in 64 does, did not reach the pods | It was taken for a path | It is a path only if it exists |
+| `RemoteCommand` in a user's configuration made every host fail | `ssh` takes only one command | It is set aside |
+| A dry run failed after 33 s if the bucket was not at hand | The trial read the commit log | It plans a new run, so it no longer shows whether a resume would be refused |
+
 ## What has never run
 
 A kubelet, a scheduler, the cluster's DNS, the image, GPUs under either launcher, and SSH between real machines. Nor has either launcher run more than three machines at once.
