@@ -18,6 +18,7 @@ CONTRIBUTING.md shows how to add a pass.
 from meshcut.passes.attention import FuseAttention
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.decide_once import DecideOnce
+from meshcut.passes.lookups import LookUpByRow
 from meshcut.passes.remat.branches import RematerializeBranches
 from meshcut.passes.remat.groups import RematerializeGroups
 from meshcut.passes.remat.keep_activations import KeepActivations
@@ -36,6 +37,7 @@ Rewrite = (
     FuseAttention
     | DelaySlices
     | KeepActivations
+    | LookUpByRow
     | TileTemporaries
     | MergeRowSlices
     | Microbatch
@@ -55,6 +57,7 @@ __all__ = [
     "DelaySlices",
     "FuseAttention",
     "KeepActivations",
+    "LookUpByRow",
     "MergeRowSlices",
     "Microbatch",
     "Pass",
