@@ -70,3 +70,14 @@ def test_the_logits_are_neither_held_nor_computed_twice(name):
     for rewrite in best.rewrites:
         root = root.then(rewrite)
     assert_unchanged(root, step, arguments)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No loop tiles the rows that a scatter's indices name.")
+def test_logits_that_are_changed_at_listed_positions_are_not_held():
+    def loss(x, table, labels):
+        logits = (x @ table.T)[:, 1:].at[:, np.array([0, 7]), np.array([1, 2])].add(3.0)
+        return LOSSES["integer labels"](logits, labels[:, 1:])
+
+    arguments = draw(EXAMPLES, LENGTH, WIDTH), draw(VOCABULARY, WIDTH), np.zeros((EXAMPLES, LENGTH), np.int32)
+    root, budget_bytes = as_written(jax.value_and_grad(loss, (0, 1)), *arguments), 2 * LENGTH * VOCABULARY
+    assert best_candidate(root.in_one_batch(), budget_bytes).estimated_bytes <= budget_bytes
