@@ -104,3 +104,13 @@ they are searched apart from those sums, and the best of them is always a finali
 | The same by default: 8 stages | 3.63 | | 45.0 | 13 |
 
 At 1.5 GB/s the 72B rightly stays without stages, at 36.4 s against 36.9. The floor is an independent roofline over the compiled kernels, with communication free. It cannot read the mixture's module. Planning these with stages took 3.2 and 1.8 times as long as without.
+
+## What an independent review found
+
+- **A wrong answer.** When two forward passes ran one stack of layers that normalise their weights, the loss was 28% off with the native engine. `decide_once` gave
+  the second pass the weights that the first had computed in its first tick, which every stage but the first skips. Such a step had been refused until `on_stages` gave
+  the two copies loops of one length. A loop that is read in this way is no longer skipped, and so its hops are not split. Reading each stage's first busy tick would keep both,
+  but `decide_once` would have to know the schedule.
+- **A false refusal.** A stack that stays on its stages is padded to a multiple of them. With 8 stages and Adam, 9, 12 and 15 layers all needed 647 MB, where the release had needed
+  456, 532 and 607 MB. The predicted step went from 2.5 s to 3.3, 3.3 and 1.9 s. So the state now stays only if padding adds at most a tenth. Within that limit, a plan may still need
+  a few percent more memory than before; the search does not try both layouts.

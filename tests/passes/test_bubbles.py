@@ -195,6 +195,36 @@ def test_weights_and_their_optimizer_state_never_leave_their_stages(stages):
     assert largest < 256 * 256
 
 
+def descending(model, layers, stages):
+    """Returns a job's step that trains a model, and its variant in stages."""
+
+    def step(w, x):
+        loss, gradient = models.training(model)(w, x)
+        return w - gradient, loss
+
+    job = meshcut.Job({"data": 4}, lambda _: jnp.zeros((layers, 16, 16)), lambda _: draw(12, 16), step)
+    return step, with_stages(Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), MACHINES, QUICK), stages, 3)
+
+
+@pytest.mark.parametrize(("layers", "stays"), [(5, False), (9, False), (11, True), (12, True)])
+def test_the_state_stays_on_its_stages_only_if_they_hold_about_equal_shares(layers, stays):
+    assert bool(descending(models.plain, layers, 4)[1].pipeline.residents) == stays
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("layers", [4, 5])
+def test_weights_that_one_pipeline_computes_for_another_do_not_come_from_a_skipped_slot(layers, workers):
+    def twice(w, x):
+        for _ in range(2):
+            x = lax.scan(lambda x, w: (models.layer(x, w / jnp.linalg.norm(w, axis=0)), None), x, w)[0]
+        return x
+
+    (step, variant), arguments = descending(twice, layers, 2), (draw(4, 16, 16), draw(12, 16))
+    program = best_candidate(variant.frozen(), None).lower().program
+    results = run_on_workers(program, arguments, MACHINES, workers)
+    assert_all_close(results, run_on_one_device(step, arguments), 1e-4, outline(program))
+
+
 def test_a_caller_who_holds_the_state_gets_it_back_as_it_was_annotated():
     mesh = jax.sharding.Mesh(jax.devices()[:2], ["d"])
     held = NamedSharding(mesh, P(None, "d"))

@@ -33,6 +33,8 @@ PASSES_OVER_WEIGHTS = 2.5
 """How often a layer reads or writes an array the size of its weights for each microbatch, on average over its scans."""
 URGENT_IN_BACKWARD = 0.5
 """The part of a backward slot that lies between its receive and its send, on CPUs (spmd/overlap/slots.py)."""
+MOST_IMBALANCE = 1.1
+"""The state stays on its stages only if none of them then holds more than this many times an even share of it."""
 COLLECTIVES_PER_LAYER = 4
 """How often a layer gathers or scatters its activations in each scan, if several devices share an example."""
 
@@ -246,11 +248,13 @@ class _Formula:
         machines = self.variant.mesh.size // _sharing_a_machine(self.variant)
         most = min(max(self.examples * stages // machines, stages), self.examples)
         counts = {1, *divisors(self.examples), *(stages << power for power in range(most.bit_length()))}
+        lengths = (scan.layers for scan in self.scans if scan.has_weights)
+        is_balanced = all(math.ceil(layers / stages) <= MOST_IMBALANCE * layers / stages for layers in lengths)
         for count in [microbatches] if microbatches else sorted(count for count in counts if count <= most):
             most_laps = 1 if count % stages else min(scan.layers for scan in self.scans) // stages
             for laps in range(1, most_laps + 1):
                 # No sharding can give a stage the separate runs of layers that it has in several laps.
-                residents = self.residents if laps == 1 else ()
+                residents = self.residents if laps == 1 and is_balanced else ()
                 yield PipelineStages(stages, laps, count, self.batch, residents, is_compact=True)
 
 

@@ -13,7 +13,7 @@ from meshcut.passes.decide_once import decide_once
 from meshcut.passes.floats.copies import mark_equal_operations
 from meshcut.passes.floats.decisions import Decisions, mark_originals
 from meshcut.passes.remat.keep_activations import keep_forward_values
-from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers
+from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers, stacked_weights
 from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.residents import on_stages
 from meshcut.passes.stages.schedule import Schedule
@@ -49,12 +49,15 @@ class PipelineStages(Pass, frozen=True):
             batch, found = self.find(graph)
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
         shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages), self.is_compact))
+        read = {stack for scan, _ in found if not scan.source.is_backward for stack in stacked_weights(scan, batch)}
         for scan, region in found:
             split, ops = splits[scan], list[Op]()
+            # Weights that it computes for another forward pass must be made by stage, for `decide_once` to match them.
+            stays = self.residents or (self.is_compact and self.laps == 1 and not read.isdisjoint(scan.results))
             for level in split.levels:
                 ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
             for op in write_untiled_results(split, scan, shared[region].wholes):
-                ops += on_stages(op, self.schedule(scan.length), shared[region].lifter) if self.residents else [op]
+                ops += on_stages(op, self.schedule(scan.length), shared[region].lifter) if stays else [op]
             position = region.ops.index(scan)
             region.ops[position : position + 1] = ops
         for region, each in shared.items():
