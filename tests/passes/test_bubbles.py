@@ -219,10 +219,26 @@ def test_weights_that_one_pipeline_computes_for_another_do_not_come_from_a_skipp
             x = lax.scan(lambda x, w: (models.layer(x, w / jnp.linalg.norm(w, axis=0)), None), x, w)[0]
         return x
 
-    (step, variant), arguments = descending(twice, layers, 2), (draw(4, 16, 16), draw(12, 16))
+    (step, variant), arguments = descending(twice, layers, 2), (draw(layers, 16, 16), draw(12, 16))
     program = best_candidate(variant.frozen(), None).lower().program
     results = run_on_workers(program, arguments, MACHINES, workers)
     assert_all_close(results, run_on_one_device(step, arguments), 1e-4, outline(program))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=meshcut.BadInput, reason="`on_stages` leaves a scan with a branch's results whole"
+)
+def test_two_forward_passes_can_share_computed_weights_that_a_branch_reads():
+    def block(x, row):
+        w = row[0] / jnp.linalg.norm(row[0], axis=0)
+        return models.layer(lax.cond(row[1] % 2 == 0, lambda x: jnp.sin(x @ w), lambda x: 2 * x, x), w), None
+
+    def twice(w, x):
+        for _ in range(2):
+            x = lax.scan(block, x, (w, jnp.arange(len(w))))[0]
+        return x
+
+    assert descending(twice, 4, 2)[1].pipeline
 
 
 def test_a_caller_who_holds_the_state_gets_it_back_as_it_was_annotated():
