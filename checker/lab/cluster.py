@@ -141,6 +141,7 @@ class Cluster:
         self.mark()
         latest = {event["rank"]: event for event in self.events("worker_started")}
         holders = [Worker(rank, self._named(event["host"]), event["pid"]) for rank, event in sorted(latest.items())]
+        holders = [worker for worker in holders if worker.machine.has_process(worker.pid)]
         return [worker for worker in holders if worker.rank < self.mesh_size and processes.is_running(worker.pid)]
 
     @property
@@ -164,9 +165,10 @@ class Cluster:
         return self.layout.racks[self.machines.index(machine)]
 
     def pid_of(self, role: str, machine: Machine) -> int:
-        """NO_PROCESS if there has been none."""
+        """NO_PROCESS if there has been none, or if it has ended."""
         started = reversed(self.events(f"{role}_started"))
-        return next((event["pid"] for event in started if event["host"] == machine.name), NO_PROCESS)
+        pid = next((event["pid"] for event in started if event["host"] == machine.name), NO_PROCESS)
+        return pid if machine.has_process(pid) else NO_PROCESS
 
     def has(self, role: str, machine: Machine) -> bool:
         return processes.is_running(self.pid_of(role, machine))

@@ -45,12 +45,14 @@ class Machine:
 
     def pids(self) -> list[int]:
         """Every process on this machine, whoever its parent is by now."""
-        here, found = self._namespace.stat().st_ino, []
-        for name in filter(str.isdigit, os.listdir("/proc")):
-            with contextlib.suppress(OSError):
-                if os.stat(f"/proc/{name}/ns/net").st_ino == here:
-                    found.append(int(name))
-        return found
+        return list(filter(self.has_process, map(int, filter(str.isdigit, os.listdir("/proc")))))
+
+    def has_process(self, pid: int) -> bool:
+        """On a busy host, the id of a process that has ended is another's within seconds, or a thread's."""
+        with contextlib.suppress(OSError):
+            if self._namespace.samefile(f"/proc/{pid}/ns/net"):
+                return f"\nTgid:\t{pid}\n" in Path(f"/proc/{pid}/status").read_text()
+        return False
 
     def freeze(self) -> None:
         for _ in range(2):  # Again, for any child that was born meanwhile.
