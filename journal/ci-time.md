@@ -102,3 +102,10 @@ The last 4.5 minutes belong to the idle queue alone. Its dearest tests are the f
 
 With fused attention and buckets, at cf46b89d, it took 20 minutes 45 s and 559 core-minutes. One test failed, which timed the skipping of masked blocks: with a bias, it took 0.61 of the unmasked time, against a limit of 0.6.
 Reading the bias made that 0.45 even on a quiet machine. The test now has wider heads and alternates its two cases, with the same limit.
+
+A run at 8483303f failed on another machine, after passing here. A test counted a plan's processes, and an idle compiler was among them whenever three plans took under five seconds.
+So the test failed when the machine was *quick*.
+
+With the audit, resizing, `open`, `replay`, the launchers and the new pipelines, at 594dddb1, it passed in **25 minutes 34 s** and used 636 core-minutes, with the promise check beside it for seven.
+The target is missed. An earlier run, on a very busy machine, lost one of the checker's commands to a SIGKILL that no fault explained. Its record was deleted before anyone read it.
+The checker did signal process ids from old events, which that machine reused within seconds, so it now makes sure of each first. That this was the cause is a guess.

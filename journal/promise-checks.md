@@ -1211,4 +1211,9 @@ The six for Slurm's and etcd's newer releases and for moving etcd were not run, 
 
 The same check ran unchanged at e6825450, with seed 280209, beside other tests. All 45 promises that it judges held, through 81 faults. The worst abort took 8.8 s, and the worst recovery 27 s.
 It has no bucket. Separate reviews tried buckets and frozen leaves, and each lost a commit: through [a late request of an earlier run](buckets.md), which is mended, and through silent decay of a partner's
-copy of an old file, for which [a window remains](../docs/promises.md). The reproduction for 144 machines and the six for Slurm and etcd exit with 0.
+copy of an old file, which was [mended later](unchanged-leaves.md). The reproduction for 144 machines and the six for Slurm and etcd exit with 0.
+
+## After the audit, resizing, forks and the launchers
+
+It ran unchanged again at 52a2119f, with seed 280310, beside other tests. All 45 held, through 81 faults. The worst abort took 7.6 s, and the worst recovery 27 s.
+It judges none of the new capabilities, though the default audit was on. Each of those had an independent review of its own, and none of those lost a commit.
