@@ -55,6 +55,15 @@ and the plans were those for the real machines. The builds alternated, and their
 Expect less on real machines. Here a worker has a whole core's cache and memory bandwidth, and two stages that share a core fill each other's bubbles, so links count for more.
 The gain also includes what the kernels have gained since 66007733.
 
+**The whole job at its real size.** `benchmarks/one_host.py` then ran all 48 layers and 64 sequences on 8 machines of 8 workers, at 100 MB/s and with no cap on memory. The machines were network namespaces
+of one quiet 32-core Zen 3, so two workers shared each core. 66007733 and 52a2119f alternated, and their first three steps' metrics agreed to 1e-3. Each figure is the median of a run's ten steps.
+
+| 66007733, s | 52a2119f, s | Times as fast | Target |
+|---|---|---|---|
+| 3.09, 3.00, 3.16 | 1.77, 1.73, 1.81 | 1.75, 1.74, 1.74 | 2: **missed** |
+
+The slowest single steps took 3.32 and 2.04 s, and the plans need 155 and 104 MB a worker. The job has not been timed with a core for each worker.
+
 **The schedules.** These ran the gradient of 18 layers and 6 sequences on 6 workers, through shared memory and with no lending of cores. All took turns, 25 times. Each call also makes its weights.
 
 | 6 stages and 6 microbatches, unless stated | Median, ms | Best; worst | Predicted |

@@ -58,6 +58,8 @@ These are single runs of two workers under two agents, on three cores of a busy 
 The last row is `python -m benchmarks.storages . --gigabytes 0 --workers 2 --steps 1300 --store-cores 1 --storages bucket`. It meets the target of 1%, and a real store does not run on the workers' cores.
 The third row misses it. Its two commits fell into 88 s, and over their interval they would cost 1.1%.
 
+The cost with 16 workers that each have a core is still unmeasured. The one attempt met an overloaded host, and ran out of time.
+
 The interval does not allow for workers that share a core. In the first benchmark's crowded run a commit took about 1 s in 40, as read from its events, with MinIO on those cores too.
 
 So the bucket takes the least time, because it commits least often. A failure then loses 30 s of work on average, against 4 s in a shared directory. We still recommend it for several machines, for what it survives.

@@ -180,3 +180,33 @@ For `unet`, our kernels and XLA's loops took 29,600 and 36,000 samples before, a
 
 **Float32 has not moved.** In a profile of four workers with the same batch each, the kernels for matmuls and attention had 75% of the samples, XLA's loops 6%, and copies and the transport 5%.
 From 60% of the peak, 70% would need more than half of everything but those kernels to go. By the planner's costs, recomputing nothing would save 6%, and that does not fit the cap.
+
+## On a quiet machine again
+
+`benchmarks/builds.py` alternated 66007733 and the new build on 32-core Zen 3 machines, with `MESHCUT_IDLE_MIB=200`, and the answers agreed. Each figure is the median of a run of 8 to 40 steps.
+A star again marks rows that ran side by side with up to three others, each on eight cores of its own. The rows marked (1) are of 81ae4ef4, and the rest of 52a2119f on another machine.
+
+| Example | 66007733, s | After, s | Ratio |
+|---|---|---|--:|
+| corpus_stats | 0.079, 0.081, 0.076 | 0.084, 0.089, 0.079 | **1.07** |
+| corpus_stats* (1) | 0.082, 0.089, 0.073 | 0.095, 0.088, 0.097 | **1.16** |
+| lstm* | 1.650 | 2.026 | **1.23** |
+| moe* | 1.276 | 1.554 | **1.22** |
+| state_space* | 0.751 | 0.797 | **1.06** |
+| gqa_lm* (1) | 1.239, 1.658, 1.107 | 1.311, 1.137, 1.455 | **1.06** |
+| decoder_unrolled* (1) | 2.434, 1.682, 1.677 | 1.985, 1.772, 1.743 | **1.05** |
+| decoder, "small" on 4x2 in float32 | 1.707, 1.591 | 1.686, 1.679 | 1.02 |
+| decoder* | 2.098 | 1.885 | 0.90 |
+| unet* | 0.297, 0.403, 0.347 | 0.256, 0.346, 0.379 | 1.00 |
+| vit* | 1.435 | 1.419 | 0.99 |
+| long_context* | 1.227 | 1.197 | 0.98 |
+| dropless_moe* (1) | 0.311, 0.288, 0.290 | 0.275, 0.280, 0.260 | 0.95 |
+| recommender* (1) | 0.919, 0.641, 1.011 | 0.682, 0.866, 0.886 | 0.94 |
+| neural_operator* (1) | 1.283, 1.370, 1.154 | 1.170, 1.449, 1.073 | 0.91 |
+| decoder, "tiny" on 4x2 with `--engine jax`* | 0.165, 0.107, 0.138 | 0.124, 0.158, 0.121 | 0.90 |
+
+So the target that no example is over 3% slower is still **missed**. `corpus_stats` was slower in five pairs of six, and in all three that ran alone. The other rows in bold are unresolved, as are most of the gains:
+starred runs of one build differ by up to 58%, and the earlier single pairs of `lstm` and `moe` gave 0.55 and 1.00.
+
+A series of 8a1fd980 met an overloaded host, where steps took several times as long and most rows ran out of time. The two that ended gave 1.28 for `unet` and 1.04 for `state_space`.
+The pair of "small" on the jax engine ran out of time on both machines that tried it.

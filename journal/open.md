@@ -61,6 +61,15 @@ No hop stands out, and the workers' part alone is JAX's whole round. No message 
 One guess was wrong. Workers give their free memory back whenever the function changes, and a round took 7 to 17 ms longer than its two halves alone. Keeping the
 memory gained nothing: 55.6 against 57.9 ms for 34 MB, and 28.5 against 27.5 for the example. The difference is not explained; the processor's caches are the next suspect.
 
+**On a quiet machine.** `benchmarks/open_rounds.py` later ran on four cores of a 32-core Zen 3, whose other cores ran two other benchmarks. These are the medians and ranges of five turns, and the rewards agreed.
+
+| | `open`, ms | `jax.jit` on 4 devices, ms | Ratio | Target of 1.3 |
+|---|---|---|--:|---|
+| 34 MB of weights, 52a2119f | 103 (98 to 106) | 93 (89 to 101) | 1.11 | met |
+| The same, 8a1fd980 on an overloaded host | 302 (278 to 375) | 238 (213 to 259) | 1.27 | met |
+| The GRPO example, 52a2119f | 25.8 (24.8 to 28.0) | 11.2 (10.2 to 12.3) | 2.31 | **missed** |
+| The same, 8a1fd980 on an overloaded host | 81 (74 to 93) | 36 (30 to 43) | 2.27 | **missed** |
+
 ## What the simulator found
 
 `python -m tests.simulation --driven` plays the usual faults under a caller that checks every answer. Of 7,500 schedules, 2,500 of them with drains, frozen leaves, wrong bits and more disk faults, five failed.

@@ -59,7 +59,8 @@ All are from four cores of a busy machine.
 | `python -m benchmarks.corruption flips`, on each engine | All 200 flips were caught with the right rank, on both: 66 in the state, 58 in the batch and 76 in the result. There was no other alarm, and all 171 and 51 commits had an undisturbed run's digests |
 | `python -m checker campaign --audit 1`, native engine | 10,092 repeated steps raised no false alarm. The 32 runs that had ended by then had 157 faults, their closing stops included, and broke no promise. Each was judged by itself, since we did not wait for an undisturbed run |
 | `python -m benchmarks.corruption one-in-ten` | The right rank was named in each of 6 runs, at steps 64, 597, 200, 64, 64 and 272. On a mesh where the wrong bits also made replicas differ, it was by step 49 in each of 8 |
-| `python -m benchmarks.corruption cost --mesh data=2,model=2 --steps 15` | A step of "small" took 1.82 s and a repeated one 3.66 s, so the default costs 1.01%, in one run. A repeated step of "tiny" took 18 ms against 6, so there it costs about 2%. The jax engine's extra calls have not been timed |
+| `python -m benchmarks.corruption cost --mesh data=2,model=2 --steps 15` | A step of "small" took 1.82 s and a repeated one 3.66 s, so the default costs 1.01%, in one run. A repeated step of "tiny" took 18 ms against 6, so there it costs about 2%. The jax engine's extra calls are [within the noise](cpu-step.md#on-a-quiet-machine-again) of "tiny", whose three pairs had ratios from 0.75 to 1.48 |
+| `python -m benchmarks.corruption cost`, at 52a2119f | On 16 cores of a quiet Zen 3, beside two other benchmarks, a step of "small" on 4x4 took 1.38 s and a repeated one 2.75 s. So the default costs 1.00%, against a target of 1.5%. That is derived from one run of 24 steps with every other one repeated, and not from a run with `--audit 0` |
 | `python -m tests.simulation --audited` | 1,800 further schedules broke no promise |
 | `peak_bytes` on the jax engine, six examples on 8 devices | It fell by 0.1% to 18%, presumably because the trail's call makes XLA take each checksum at once. `process_bytes` moved by −6% to +3.4%. The native engine's figures are unchanged, and so is the tiny decoder's digest on both |
 

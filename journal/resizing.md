@@ -59,6 +59,18 @@ Counting losses by machine name fails where each replacement has a new name, or 
 
 The checker found a third. A shrink left out machines on probation, so a run with four workers at hand went to two and then grew. Now probation only delays growth.
 
+## Seven machines of eight
+
+`benchmarks/resizing.py --machines 8 --batch 448` ran the tiny decoder with one core for each machine, on a 32-core Zen 3 whose other cores ran two other benchmarks. A replay of the meshes gave the same digest.
+Each row is one run, and the throughput is relative to the faster of the two times on eight machines. The targets of 80% and of 10 s for a resize are met.
+
+| | 8 machines, before and after, s | 7 machines, s | Throughput | Shrinking, beyond `--shrink-after` | Growing |
+|---|---|--:|--:|--:|--:|
+| 52a2119f, on a quiet host | 0.086, 0.080 | 0.090 | 88.9% | 0.9 s | 0.8 s |
+| 8a1fd980, on an overloaded host | 0.247, 0.203 | 0.242 | 83.9% | 2.0 s | 2.2 s |
+
+The prediction was 88.0%, and seven eighths is 87.5%. The step drifted by 7% within the first run, so its excess over those means nothing.
+
 ## Checks
 
 In the simulator each step mixes its plan into the state, so a commit is right only if the log names the mesh of every step. Of 1,500 schedules with 6,590 faults, three failed, all in the oracle, which had not expected a commit of step 0.
