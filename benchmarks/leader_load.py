@@ -73,7 +73,8 @@ class Fleet:
 
     def longest_waits(self, since: float) -> dict[str, float]:
         """Returns the longest time from a status to its answer's sending, and to its arrival at a busy fleet."""
-        return {f"{kind}_s": max(wait for _, wait in self.measured(kind, since)) for kind in ("answered", "received")}
+        waits = {kind: [wait for _, wait in self.measured(kind, since)] for kind in ("answered", "received")}
+        return {f"{kind}_s": max(seconds, default=0.0) for kind, seconds in waits.items()}
 
 
 class History:

@@ -28,6 +28,7 @@ from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
+from meshcut.runtime.protocol.repeats import Checked, Checks, has_self_test
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.agent import BACKUP_DELAY_S
 from meshcut.runtime.services.downloads import fetch_commits
@@ -69,7 +70,7 @@ class Workers:
         self._agent, self._id = agent, secrets.token_hex(18)
         self._ranks: dict[int, int] = {}
         self._lease: m.Lease | None = None
-        self._finished = self._saved = self._beats = 0
+        self._start = self._finished = self._saved = self._beats = 0
         self._step: asyncio.TimerHandle | None = None
 
     def beat(self) -> None:
@@ -85,7 +86,8 @@ class Workers:
                 hashes = {step: _batch_hashes(step, ranks, message.checked_ranks) for step in range(first, last + 1)}
                 self._say(child, m.BatchesReady(generation, last, hashes=hashes))
             case m.Join(rank, start, lease):
-                self._ranks[child], self._finished, self._saved = rank, start.step, start.step
+                self._ranks[child] = rank
+                self._start = self._finished = self._saved = start.step
                 self._say(child, m.HasState(lease.generation))
                 self._follow(lease)
             case m.Lease() if self._ranks:
@@ -105,6 +107,8 @@ class Workers:
         if lease.run_until > self._finished and not (self._lease and self._lease.run_until > self._finished):
             self._agent.report("stepping", lease.generation)
         self._lease = lease
+        if self._finished in lease.repeats.steps:
+            return  # The leader has yet to judge it.
         if self._finished in lease.saves and self._finished > self._saved:
             self._saved = step = self._finished
             for child, rank in self._ranks.items():
@@ -118,6 +122,9 @@ class Workers:
     def _end_step(self) -> None:
         self._step, self._finished, lease = None, self._finished + 1, self._lease
         for child, rank in list(self._ranks.items()):
+            answers = {rank: 2**63} if has_self_test(self._finished, self._start) else {}
+            if (is_repeated := self._finished in lease.repeats.steps) or answers:
+                self._say(child, Checked(lease.generation, self._finished, Checks(1 + is_repeated, answers=answers)))
             metrics = None if rank else m.StepMetrics(self._finished, {"step": self._finished})
             self._say(child, m.StepDone(lease.generation, self._finished, metrics, own_s=self._agent.shape.step_s))
         if self._lease:

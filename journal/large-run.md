@@ -104,4 +104,5 @@ in 14 minutes. What was not foreseen is that the leader replaced 13 and 17 slow 
 by turns, the next slowest takes over. The rule compares machines within one period, and should ask for a gain that lasts.
 
 **The leader, once agents also report their usage** (52a2119f, one run of `leader_load.py`, with other work on the host): 0.32 cores, and a longest wait of 0.57 s for a status.
-Both are just over their targets of 0.3 and 0.5. From a kill's abort to the next step took 0.8 s with eight cores for the agents, so the 2.8 s above were the harness's.
+Both are just over their targets of 0.3 and 0.5. From a kill's abort to the next step took 0.8 s with eight cores for the agents, so the 2.8 s above were probably the harness's.
+That run then stopped at its first repeated step, for which the played workers sent no checks. They do now, which was tried on 32 agents.
