@@ -58,7 +58,7 @@ These are single runs of two workers under two agents, on three cores of a busy 
 The last row is `python -m benchmarks.storages . --gigabytes 0 --workers 2 --steps 1300 --store-cores 1 --storages bucket`. It meets the target of 1%, and a real store does not run on the workers' cores.
 The third row misses it. Its two commits fell into 88 s, and over their interval they would cost 1.1%.
 
-The cost with 16 workers that each have a core is still unmeasured. The one attempt met an overloaded host, and ran out of time.
+With 16 workers that each have a core, and MinIO on eight more of an idle Zen 5, 25 commits in 600 steps cost **0.44 ± 0.04%**. That is one run. Two earlier attempts were cut short by their time limits, and gave no figure.
 
 The interval does not allow for workers that share a core. In the first benchmark's crowded run a commit took about 1 s in 40, as read from its events, with MinIO on those cores too.
 

@@ -107,5 +107,5 @@ A run at 8483303f failed on another machine, after passing here. A test counted 
 So the test failed when the machine was *quick*.
 
 With the audit, resizing, `open`, `replay`, the launchers and the new pipelines, at 594dddb1, it passed in **25 minutes 34 s** and used 636 core-minutes, with the promise check beside it for seven.
-The target is missed. An earlier run, on a very busy machine, lost one of the checker's commands to a SIGKILL that no fault explained. Its record was deleted before anyone read it.
+At 6b2a8229, nearly alone, it passed in 23 minutes 6 s. The target is missed. An earlier run, on a very busy machine, lost one of the checker's commands to a SIGKILL that no fault explained. Its record was deleted before anyone read it.
 The checker did signal process ids from old events, which that machine reused within seconds, so it now makes sure of each first. That this was the cause is a guess.
