@@ -87,6 +87,20 @@ CASES = [
         ("q+k+v+residual+gate", "k+v+gate+up", "q+k+v+residual+gate+up"),
         "transformers",
     ),
+    Case(
+        "MaxText's Qwen3 8B on 512",
+        "published/maxtext_decoder.py --set size=qwen3 --mesh data=512",
+        f"peer/expert_llama.py {FSDP} --set model=qwen3 --set keep=",
+        ("q+k+v+residual+gate", "k+v+gate+up", "v+residual+gate+up", "q+k+v+residual+gate+up"),
+        "maxtext",
+    ),
+    Case(
+        "Transformers' OPT 6.7B on 512",
+        "published/transformers_opt.py --set size=7b --mesh data=512",
+        f"peer/expert_llama.py {FSDP} --set model=opt --set keep=",
+        ("q+k+v+up", "q+k+v+residual+up", "q+k+v+mixed+residual+up"),
+        "transformers",
+    ),
 ]
 
 

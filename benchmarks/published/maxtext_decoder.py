@@ -1,4 +1,4 @@
-"""MaxText's decoder, set up as it is for one device. size: tiny, tiny-mixtral, 8b, 70b or mixtral.
+"""MaxText's decoder, set up as it is for one device. size: tiny, tiny-mixtral, 8b, 70b, mixtral or qwen3.
 
 Other settings go to MaxText's configuration. `attention=flash` uses a Pallas kernel, and so does `sparse_matmul=True`
 with `megablox=True`, inside a `shard_map`. `capacity_factor=1.25` gives the dense mixture of experts a capacity.
@@ -30,6 +30,7 @@ SIZES = {
     "8b": {"model_name": "llama3-8b"},
     "70b": {"model_name": "llama3-70b"},
     "mixtral": {"model_name": "mixtral-8x7b"},
+    "qwen3": {"model_name": "qwen3-8b"},
 }
 OFFLINE = {"run_name": "meshcut", "enable_checkpointing": False, "skip_jax_distributed_system": True}
 PLAIN = {"hardware": "cpu", "log_config": False, "attention": "dot_product", "sparse_matmul": False, "megablox": False}
