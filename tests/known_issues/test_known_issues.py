@@ -1,4 +1,4 @@
-"""Shows the README's known issues that have no neighbours. A fixed one gets an ordinary test instead."""
+"""Shows the open bugs of docs/limits.md that have no neighbours. A fixed one gets an ordinary test instead."""
 
 import os
 import sys
