@@ -1,4 +1,7 @@
-"""The bytes that one device sends in a step when an expert places every collective. docs/hand-plans.md derives them."""
+"""The bytes that one device sends in a step when an expert places every collective.
+
+docs/internals/hand-plans.md derives them.
+"""
 
 import runpy
 import sys

@@ -21,7 +21,7 @@ times, because that machine was at load 90.
 | `long_context` | 5.72 | 7.15 | 22.6 | 1,237 | | 5.72 |
 | `recommender` | 0.034 | 0.100 | 0.73 | 0.92 | | 0.080 |
 
-Every plan fits its cap and its limit. The [hand plans](../docs/hand-plans.md) were written before the planner existed. We
+Every plan fits its cap and its limit. The [hand plans](../docs/internals/hand-plans.md) were written before the planner existed. We
 expected to be held to 1.25 times them, and the planner matched one and beat the rest. They were too thrifty with memory:
 JAX's best expert style needs 25.1 GB on CPUs and 13.7 on a TPU, and the planner spends what is left of the 32.
 

@@ -27,7 +27,7 @@ differently, such as folding constants on one of them, and twins are rare enough
 
 **Divisions are left to XLA.** It turns `a / broadcast(s)` into `a * broadcast(1 / s)`, and we saw it do so on only one side of `a / s - b / s`, which then missed zero in 239 of
 1,920 places. `jax.jit` misses it too, so this is outside the promise to match one device. Making the divisor depend on the dividend would force true divisions, but then
-`round(x / scale)` would differ from `jax.jit`, which is the reference, in every quantised model. We did not build that. docs/numerics.md states the limit.
+`round(x / scale)` would differ from `jax.jit`, which is the reference, in every quantised model. We did not build that. docs/internals/numerics.md states the limit.
 
 ## What it costs
 

@@ -24,6 +24,6 @@ and `opposed_dtype` in the model fuzzer.
 Under 32 GB the executable's bound is 28.3 GB, as before. Arithmetic is dear on that target, so the time hardly shows the bytes. Where the links limit a step, it will.
 Without its checkpoint the decoder fits in 27.5 GB, and sends 564 GB for 432. On H100 it sends 147 GB for 109, and on TPU v4 141 GB for 97.
 Every model in the README's table still fits, and sends 1.2 to 1.6 times as much. MaxText's gpt-oss-20b fits in 29.4 GB.
-[The hand plans](../../docs/hand-plans.md), and the tests' limits that come from them, were priced again in the same way. A run from before resumes only with `--allow-change numerics`.
+[The hand plans](../../docs/internals/hand-plans.md), and the tests' limits that come from them, were priced again in the same way. A run from before resumes only with `--allow-change numerics`.
 
 **What failed.** The trial gave every 16-bit matmul a float32 result in the graph, split or not. It sent as much, needed 31.0 GB, took 4.3% longer, and got a public model refused.

@@ -1,6 +1,6 @@
 # A user's primitive with a 16-bit result was refused
 
-**How it showed.** An independent review gave a quantized matmul, whose result is always bfloat16, the one-line rule of docs/adding-a-rule.md.
+**How it showed.** An independent review gave a quantized matmul, whose result is always bfloat16, the one-line rule of docs/internals/adding-a-rule.md.
 Once partial sums were float32, any plan that split its sum ended with "made blocks bf16 in place of f32", and no change to the rule's `lower` applied, since it had none.
 
 **Cause.** Terms are made by giving the primitive float32 operands. That assumes that its result's type follows theirs.

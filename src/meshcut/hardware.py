@@ -136,7 +136,7 @@ def read_target(path: Path, base: Target = Target()) -> Target:
     except OSError as error:
         raise BadInput(f"{path} cannot be read: {error.strerror}. Check the path.") from None
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
-        pages = "docs/planner.md and docs/accelerators.md have examples"
+        pages = "docs/internals/planner.md and docs/accelerators.md have examples"
         raise BadInput(f"{path} does not describe links or devices: {error}. {pages}.") from None
 
 

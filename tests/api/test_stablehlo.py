@@ -14,4 +14,4 @@ def test_the_full_decoder_exports_with_its_collectives_and_nothing_of_ours(platf
     assert "mhlo.num_partitions = 512" in text and "manual_computation" in text
     assert "stablehlo.all_gather" in text and "stablehlo.reduce_scatter" in text
     assert not re.search(r"custom_call @meshcut", text)
-    assert plan.peak_bytes <= 32e9 and plan.sent_bytes < 137.1e9  # The plan of docs/hand-plans.md.
+    assert plan.peak_bytes <= 32e9 and plan.sent_bytes < 137.1e9  # The plan of docs/internals/hand-plans.md.

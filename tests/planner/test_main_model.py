@@ -9,7 +9,7 @@ from meshcut.job import JobSpec, load_job
 
 BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
 """What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending
-those in float32 adds 38.4 GB to the same plan (docs/hand-plans.md)."""
+those in float32 adds 38.4 GB to the same plan (docs/internals/hand-plans.md)."""
 
 
 def plan(size, data, model, job="examples/decoder.py"):

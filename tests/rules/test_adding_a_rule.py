@@ -1,4 +1,4 @@
-"""Runs the examples in docs/adding-a-rule.md."""
+"""Runs the examples in docs/internals/adding-a-rule.md."""
 
 import re
 from pathlib import Path
@@ -17,7 +17,7 @@ from meshcut.rules import registry
 from tests.support.at_scale import assert_holds_a_share
 from tests.support.partitioned import assert_matches_one_device, problem_of
 
-PAGE = Path(__file__).parents[2] / "docs" / "adding-a-rule.md"
+PAGE = Path(__file__).parents[2] / "docs" / "internals" / "adding-a-rule.md"
 POINTS, CENTRES = (np.random.default_rng(0).normal(size=shape).astype(np.float32) for shape in [(3, 7, 5), (4, 5)])
 MANY_POINTS = jax.ShapeDtypeStruct((1 << 24, 64), np.float32)
 

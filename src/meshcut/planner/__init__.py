@@ -6,7 +6,7 @@
     memory_budget.py  puts a price on memory (prices.py), and solves again until the solution fits
     reshard.py        finds the collectives that take an array from one sharding to another
 
-docs/planner.md describes the whole with examples.
+docs/internals/planner.md describes the whole with examples.
 """
 
 from meshcut.planner.problem import Boundary, Constraint, Problem

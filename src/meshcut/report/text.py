@@ -64,7 +64,10 @@ def _shapes(plan: PlanFacts) -> list[str]:
 
 
 def optimality(plan: PlanFacts) -> str:
-    """Returns one sentence on how far the plan can be from the best. docs/planner.md says what the bound covers."""
+    """Returns one sentence on how far the plan can be from the best.
+
+    docs/internals/planner.md says what the bound covers.
+    """
     step = "the rewritten step" if plan.compiled.bundle.rewrites else "this step"
     room = "" if plan.compiled.cap_bytes is None else " in the same memory"
     percent = math.ceil(1000 * plan.optimality_gap) / 10

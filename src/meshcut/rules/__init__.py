@@ -1,6 +1,7 @@
 """Sharding rules, which say how each JAX primitive can be split over devices and what each device then computes.
 
-The planner and the partitioner read only rules, and know no primitive by name. docs/adding-a-rule.md is the tutorial.
+The planner and the partitioner read only rules, and know no primitive by name.
+docs/internals/adding-a-rule.md is the tutorial.
 
     factors.py     the format of a rule
     context.py     what a rule's `lower` function can ask about its device, and how it communicates

@@ -145,7 +145,7 @@ def remedy_for(op: Op) -> str:
     """Says what the user can do about an operation that `rule_for` finds no rule for."""
     if (found := _own_rule(op)) and found.why_whole:
         return found.why_whole
-    return "Write it with other operations, or register a rule with @meshcut.rule (docs/adding-a-rule.md)."
+    return "Write it with other operations, or register a rule with @meshcut.rule (docs/internals/adding-a-rule.md)."
 
 
 def replicated(op: Op) -> Rule:

@@ -2,5 +2,5 @@
 
 At compile time, `ops` and `streams` trace each collective as an XLA custom call. In a worker, `message_plan` works out
 that rank's messages, `connect` makes its connections, and `transport` hands both to the C++ library in
-native/transport/, which runs the calls. docs/transport.md describes the design.
+native/transport/, which runs the calls. docs/internals/transport.md describes the design.
 """

@@ -36,7 +36,7 @@ _tokens = itertools.count(1)
 
 
 class TransportFault(NamedTuple):
-    """The reason why a generation ended. docs/transport.md explains each kind."""
+    """The reason why a generation ended. docs/internals/transport.md explains each kind."""
 
     kind: Literal["aborted", "lease", "closed", "cut", "corrupt", "diverged", "connect", "hung"]
     reason: str
