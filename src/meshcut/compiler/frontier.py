@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from meshcut.compiler.exploration import Exploration, first_solve, timeline_scale
 from meshcut.compiler.planned_function import Candidate
-from meshcut.compiler.proposals.stages import proposed_pipeline
+from meshcut.compiler.proposals.stages import proposed_pipeline, without_padded_state
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
@@ -114,10 +114,12 @@ class Frontier:
         if self._stages_wait and self._is_link_bound(min(self._solved, key=rank), budget_bytes):
             self._stages_wait = False
             if staged := proposed_pipeline(self.root, least_gain=0):
-                self._starts.append(staged)
-                # It is searched apart, because the others' sums are too low here, and would rule out its every move.
-                Exploration([staged], solved := list[Variant](), budget_bytes, variants // 2).run()
-                self._solved += solved
+                # The others' sums are too low here, and would rule out its every move.
+                self._start_apart(staged, budget_bytes, variants // 2)
+        if unpadded := without_padded_state(last := self._starts[-1]):
+            wanted_bytes = last.solutions.fastest.peak_bytes if last.is_solved else last.least_bytes
+            if wanted_bytes > limit_bytes:
+                self._start_apart(unpadded, budget_bytes, variants)
 
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):
@@ -125,6 +127,12 @@ class Frontier:
             if earlier.peak_bytes <= earlier_bytes and (1 - 2 * TIE) * earlier.seconds <= solutions.fastest.seconds:
                 return  # Even unlimited memory would not save enough to be worth another build.
         solutions.within(budget_bytes)
+
+    def _start_apart(self, start: Variant, budget_bytes: float | None, variants: int) -> None:
+        """Adds a start, and searches from it without regard to what the others have found."""
+        self._starts.append(start)
+        Exploration([start], solved := list[Variant](), budget_bytes, variants).run()
+        self._solved += solved
 
     def _is_link_bound(self, variant: Variant, budget_bytes: float | None) -> bool:
         """Returns whether a variant's best solution waits for its links for long enough that stages might beat it."""

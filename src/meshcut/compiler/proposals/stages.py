@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import chain
 
+from msgspec.structs import replace
+
 from meshcut.compiler.proposals.microbatches import batch_of
 from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.variant import Variant
@@ -105,6 +107,17 @@ def with_stages(variant: Variant, stages: int, microbatches: int | None) -> Vari
             reason = str(error)
     flags = "--stages or --microbatches" if microbatches else "--stages"
     raise BadInput(f"The step cannot run in {stages} stages: {reason}.\nChange {flags}, or leave it out.")
+
+
+def without_padded_state(variant: Variant) -> Variant | None:
+    """Returns the same pipeline with the state as it is annotated, if staying on the stages would pad the state.
+
+    That sends more, but may need less memory: 15 layers on 8 stages take the room of 16.
+    """
+    if not (pipeline := variant.pipeline):
+        return None
+    is_padded = any(variant.graph.params[leaf].shape[0] % pipeline.stages for leaf in pipeline.residents)
+    return variant.pipelined(replace(pipeline, residents=())) if is_padded else None
 
 
 def _best_layers(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
