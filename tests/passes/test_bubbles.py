@@ -211,6 +211,31 @@ def test_the_state_stays_on_its_stages_only_if_they_hold_about_equal_shares(laye
     assert bool(descending(models.plain, layers, 4)[1].pipeline.residents) == stays
 
 
+def deep_and_wide(layers, tokens):
+    """Returns a step whose memory is nearly all state, on eight devices with the default links."""
+
+    def step(state, x):
+        loss, gradient = models.training(models.plain)(state[0], x)
+        return [each - gradient for each in state], loss
+
+    x = jax.ShapeDtypeStruct((tokens, 8192), jnp.float32)
+    job = meshcut.Job({"data": 8}, lambda _: [jnp.zeros((layers, 8192, 8192))] * 3, print, step, batch_shapes=x)
+    return with_stages(Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), Target(), QUICK), 8, None)
+
+
+def test_the_state_leaves_its_stages_if_the_budget_has_no_room_for_their_padding():
+    variant = deep_and_wide(layers=15, tokens=16)
+    assert best_candidate(variant.frozen(), None).rewrites[-1].residents
+    budget_bytes = 0.99 * variant.candidate(0).estimated_bytes
+    found = best_candidate(variant.frozen(), budget_bytes)
+    assert found.estimated_bytes <= budget_bytes
+    assert not found.rewrites[-1].residents
+
+
+def test_on_fast_links_a_faster_schedule_is_not_given_up_to_save_hops():
+    assert deep_and_wide(layers=16, tokens=4096).pipeline.laps == 2
+
+
 @pytest.mark.processes
 @pytest.mark.parametrize("layers", [4, 5])
 def test_weights_that_one_pipeline_computes_for_another_do_not_come_from_a_skipped_slot(layers, workers):

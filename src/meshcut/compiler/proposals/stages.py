@@ -17,14 +17,14 @@ from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
 from meshcut.passes.stages.residents import find_residents
 from meshcut.planner.exposure import straggling
-from meshcut.planner.memory_budget import TIE
+from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
 from meshcut.spmd.timeline import KERNEL_S
 from meshcut.target import Target
 
 CLOSE_ENOUGH = 1.1
-"""Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
+"""On slow links, the schedule that sends least is taken from those within this factor of the fastest."""
 MOST_TRIED = 3
 """How many numbers of microbatches to try. One may fail where the step reshapes its batch into groups."""
 CLEAR_GAIN = 1.25
@@ -193,7 +193,7 @@ class _Formula:
         examples = min((variant.graph.params[index].shape[dim] for index, dim in batch), default=1)
         count = microbatches or next(iter(divisors(examples)), 1)
         split, found = PipelineStages(stages, 1, count, batch).find(variant.graph)
-        scans = []
+        scans, splits_slots = [], variant.target.needs_overlap(variant.mesh) and not variant.target.accelerator
         for scan, _ in found:
             stacked_bytes, shared_bytes = (
                 sum(outer.type.bytes for outer, param in group if param not in split.made)
@@ -201,7 +201,7 @@ class _Formula:
             )
             sizes = sum(value.type.bytes for value in flowing(scan, split)), stacked_bytes, shared_bytes
             work_s, kernels = scan.length * _work_s(scan.body, variant.target), len(list(scan.body.walk())) // 3
-            urgent = URGENT_IN_BACKWARD if scan.source.is_backward and not variant.target.accelerator else 1
+            urgent = URGENT_IN_BACKWARD if scan.source.is_backward and splits_slots else 1
             scans.append(_Scan(scan.length, work_s, *sizes, kernels, bool(stacked_weights(scan, split)), urgent))
         leaves = variant.boundary.carried if variant.function.owns_state else 0
         return _Formula(variant, scans, batch, examples, find_residents(variant.graph, leaves, split, found))
@@ -209,7 +209,8 @@ class _Formula:
     def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:
         """Returns a few schedules, the best first. Hops cost more than their time: they are what stages are to save."""
         seconds = {each: self.seconds(each) for each in self._schedules(stages, microbatches)}
-        enough_s = CLOSE_ENOUGH * min(seconds.values())
+        hops_matter = self.variant.target.needs_overlap(self.variant.mesh)
+        enough_s = (CLOSE_ENOUGH if hops_matter else 1 + CLOSE_TO_BOUND) * min(seconds.values())
         ordered = sorted(seconds, key=lambda each: (max(seconds[each], enough_s), each.laps, seconds[each]))
         counts = list(dict.fromkeys(each.microbatches for each in ordered))[:MOST_TRIED]
         return [next(each for each in ordered if each.microbatches == count) for count in counts]
