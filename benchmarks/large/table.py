@@ -3,6 +3,7 @@
     python benchmarks/large/table.py                         # all twenty; needs meshcut[cuda], and no GPU
     python benchmarks/large/table.py dense-72b --rivals      # also with the flags and caps that might beat it
 
+The ratio is over the model's arithmetic at 750 TFLOP/s. "Kernels" is the independent roofline of gpu_floors.py.
 It exits with 1 if a job gets no plan, or if a rival is more than 5% faster.
 """
 
@@ -19,17 +20,23 @@ from typing import Any
 
 from jobs import JOBS, model_flops
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+import gpu_floors
+
 FLOPS_PER_S = 750e12
 MOST_REGRET = 1.05
-COLUMNS = "job | devices x GB | step, s | floor, s | ratio | over rivals | peak, GB | first figures, s | certified, s"
+COLUMNS = (
+    "job | devices x GB | step, s | arithmetic, s | kernels, s | ratio | over rivals | peak, GB | "
+    "first figures, s | certified, s"
+)
 
 Figures = dict[str, Any]
 
 
-def plan(program: str, name: str, flags: tuple[str, ...], limit_s: int) -> Figures:
+def plan(program: str, name: str, flags: tuple[str, ...], limit_s: int, with_floor: bool = False) -> Figures:
     """Returns what `meshcut plan --json` prints, with the time until its first estimate and until its end."""
     mesh = ",".join(f"{axis}={size}" for axis, size in JOBS[name].mesh.items())
-    command = ["timeout", str(limit_s), program, "plan", str(Path(__file__).with_name("jobs.py")), "--json"]
+    command = ["timeout", str(limit_s), program, "plan", str(Path(__file__).resolve().with_name("jobs.py")), "--json"]
     command += ["--set", f"name={name}", "--mesh", mesh, "--target", "h100", *flags]
     with tempfile.TemporaryDirectory() as cache, tempfile.TemporaryFile("w+") as output:
         started_s, environment = time.monotonic(), os.environ | {"XDG_CACHE_HOME": cache}
@@ -38,6 +45,8 @@ def plan(program: str, name: str, flags: tuple[str, ...], limit_s: int) -> Figur
         ended_s = time.monotonic()
         output.seek(0)
         figures = json.loads(output.readlines()[-1]) if process.returncode == 0 else {"fits": False}
+        if with_floor and figures["fits"]:  # This plans again, from the cache.
+            figures["kernels_s"] = gpu_floors.estimate(["env", f"XDG_CACHE_HOME={cache}", *command], "")["floor_s"]
     times = {"first_s": min(estimates, default=ended_s) - started_s, "certified_s": ended_s - started_s}
     return figures | times | {"flags": flags, "exit_code": process.returncode}
 
@@ -56,16 +65,24 @@ def regret(default: Figures, *rivals: Figures) -> float:
     )
 
 
+def arithmetic_s(name: str) -> float:
+    return model_flops(JOBS[name].config) / JOBS[name].devices / FLOPS_PER_S
+
+
+def step_text(plan: Figures) -> str:
+    failure = {3: "refused", 124: "too slow"}.get(plan["exit_code"], "failed")
+    return f"{plan['predicted_step_s']:.2f}" if plan["fits"] else failure
+
+
 def row(name: str, default: Figures, *rivals: Figures) -> str:
     case = JOBS[name]
-    floor_s = model_flops(case.config) / case.devices / FLOPS_PER_S
-    cells = [name + " (held out)" * case.is_held_out, f"{case.devices:,} x {case.memory_gb}"]
+    cells = [name + " (held out)" * case.is_held_out, f"{case.devices:,} x {case.memory_gb}", step_text(default)]
+    cells += [f"{arithmetic_s(name):.2f}", f"{default['kernels_s']:.2f}" if "kernels_s" in default else ""]
     if default["fits"]:
-        step_s = default["predicted_step_s"]
-        cells += [f"{step_s:.2f}", f"{floor_s:.2f}", f"{step_s / floor_s:.2f}"]
+        cells += [f"{default['predicted_step_s'] / arithmetic_s(name):.2f}"]
         cells += [f"{regret(default, *rivals):.3f}" if rivals else "", f"{default['peak_bytes'] / 1e9:.1f}"]
     else:
-        cells += [{3: "refused", 124: "too slow"}.get(default["exit_code"], "failed"), f"{floor_s:.2f}", "", "", ""]
+        cells += ["", "", ""]
     return f"| {' | '.join(cells)} | {default['first_s']:.0f} | {default['certified_s']:.0f} |"
 
 
@@ -75,6 +92,7 @@ def main() -> int:
     parser.add_argument(
         "--rivals", action="store_true", help="also plan with nine flags, which takes ten times as long"
     )
+    parser.add_argument("--kernels", action="store_true", help="compile each plan again, for the floor of its kernels")
     parser.add_argument("--jobs", type=int, default=1, help="how many plans to make at once")
     parser.add_argument("--limit", type=int, default=600, help="the seconds that one plan may take")
     parser.add_argument("--program", default=str(Path(sys.executable).with_name("meshcut")))
@@ -88,7 +106,11 @@ def main() -> int:
     with ThreadPoolExecutor(flags.jobs) as pool:
         ways = {name: [(), *rival_flags(name) * flags.rivals] for name in flags.names}
         plans = {
-            name: [pool.submit(plan, flags.program, name, way, flags.limit) for way in ways[name]] for name in ways
+            name: [
+                pool.submit(plan, flags.program, name, way, flags.limit, flags.kernels and not way)
+                for way in ways[name]
+            ]
+            for name in ways
         }
         for name, futures in plans.items():
             results[name] = [each.result() for each in futures]
