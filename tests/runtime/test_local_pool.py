@@ -30,6 +30,15 @@ def test_one_set_of_workers_runs_many_bundles_on_many_meshes():
             assert workers.sent_bytes > 0
 
 
+def test_a_chore_that_fails_while_the_workers_are_busy_spoils_only_that_call():
+    bundle, done = bundle_for(jnp.sum, {"a": 2}), []
+    with runtime.LocalPool() as workers:
+        with pytest.raises(ZeroDivisionError):
+            workers.run(bundle, [X], meanwhile=lambda: 1 / 0)
+        assert workers.run(bundle, [X], meanwhile=lambda: done.append(True)) == [X.sum()]
+    assert done == [True]
+
+
 def test_a_dead_worker_fails_one_call_and_no_process_is_left():
     before = set(psutil.Process().children(recursive=True))
     with runtime.LocalPool() as workers:

@@ -5,7 +5,7 @@ the search would combine are combined here too, which also saves builds.
 """
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -22,6 +22,7 @@ from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
+from meshcut.garbage import without_garbage_collection
 from meshcut.ir import Region, Scan
 from meshcut.ir.settings import own_settings
 from meshcut.passes import (
@@ -70,6 +71,7 @@ class Forced(NamedTuple):
     skipped: dict[str, str]
 
 
+@without_garbage_collection()
 def plan_forced_rewrites(main: PlannedFunction, options: Options) -> Forced:
     """Returns plans for the same function as `main`, which together have every rewrite that it and the flags allow."""
     if options.as_written or options.replay is not None:
@@ -84,17 +86,23 @@ def plan_forced_rewrites(main: PlannedFunction, options: Options) -> Forced:
     return forced
 
 
-def build_side_by_side(plans: Sequence[PlannedFunction], like: Bundle) -> list[Compiled]:
-    """Builds each plan as a plain function named "call", with the engine and the numerics of another bundle."""
-    if not plans:
-        return []
+@without_garbage_collection()
+def start_build(planned: PlannedFunction, like: Bundle) -> Callable[[], Compiled]:
+    """Has XLA start on a plan, and returns a function that waits for the result.
+
+    That is a plain function named "call", with the engine and the numerics of another bundle.
+    """
     backend = backend_for(like.engine, like.target)
-    builder = Builder({"call": plans[0].function}, like.engine, backend, dict(like.numerics), cap_bytes=None)
-    with own_settings(plans[0].function.settings):
-        for planned in plans:
-            builder.start("call", planned)
-        built = [builder.build_planned({"call": planned}) for planned in plans]
-    return [Compiled(bundle, b"", None, partial(dict, functions)) for functions, bundle in built]
+    builder = Builder({"call": planned.function}, like.engine, backend, dict(like.numerics), cap_bytes=None)
+
+    def finish() -> Compiled:
+        with own_settings(planned.function.settings):
+            functions, bundle = builder.build_planned({"call": planned})
+        return Compiled(bundle, b"", None, partial(dict, functions))
+
+    with own_settings(planned.function.settings):
+        builder.start("call", planned)
+    return finish
 
 
 def _variants(as_written: Variant, options: Options, skipped: dict[str, str]) -> list[tuple[Kinds, Variant]]:

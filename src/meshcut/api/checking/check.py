@@ -5,7 +5,7 @@ import math
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Any, Unpack
 
 import numpy as np
@@ -19,7 +19,7 @@ from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
 from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options
-from meshcut.compiler.forced import KINDS, Forced, build_side_by_side, plan_forced_rewrites
+from meshcut.compiler.forced import KINDS, Forced, plan_forced_rewrites, start_build
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
 from meshcut.job import Job, as_target
@@ -27,11 +27,14 @@ from meshcut.job.target_devices import on_host
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 from meshcut.runtime.launch.initial_weights import Start, choose_start, compile_from
+from meshcut.runtime.launch.local_pool import Chore
 from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 STATE_COPIES = 4
 """A check holds the state at least this many times: once before a step, and then on one device, on the workers,
 and assembled from the workers' shards."""
+BUILDS_AHEAD = 2
+"""How many more of the forced plans are lowered and handed to XLA while the workers run one."""
 
 
 def check(
@@ -171,16 +174,30 @@ def _warnings(compiled: Compiled) -> list[str]:
 def _on_workers(compiled: Compiled, others: Sequence[PlannedFunction]) -> Iterator[list[Callable[[], MeshCall]]]:
     """Yields a function that loads the job onto a pool of workers, and then one for each other plan of its step."""
 
-    def load(each: Compiled) -> MeshCall:
+    @cache
+    def started(number: int) -> Callable[[], Compiled]:
+        return start_build(others[number], compiled.bundle)
+
+    def start_up_to(count: int) -> None:
+        for number in range(min(count, len(others))):
+            started(number)
+
+    def call(bundle: Bundle, builds_ahead: int, inputs: Sequence[Any], function: str, chore: Chore) -> list[np.ndarray]:
+        return workers.run(bundle, inputs, function, meanwhile=lambda: (chore(), start_up_to(builds_ahead)))
+
+    def load(each: Compiled, builds_ahead: int) -> MeshCall:
         bundle = each.bundle
         if bundle.target.accelerator:
             bundle = with_stand_ins(bundle, {name: planned.device_function for name, planned in each.functions.items()})
-        workers.load(bundle)
-        return workers.call
+        return partial(call, bundle, builds_ahead)
 
-    built = build_side_by_side(others, compiled.bundle)
+    def load_other(number: int) -> MeshCall:
+        return load(started(number)(), number + 1 + BUILDS_AHEAD)
+
+    if compiled.bundle.target.accelerator:  # Its compiler is slow, and no lowering may happen under `as_target`.
+        start_up_to(len(others))
     with LocalPool(compiled.bundle.engine) as workers:
-        yield [partial(load, each) for each in (compiled, *built)]
+        yield [partial(load, compiled, 1), *(partial(load_other, number) for number in range(len(others)))]
 
 
 @contextlib.contextmanager
@@ -194,7 +211,7 @@ def _on_virtual_devices(
             name: VirtualMesh(each.program, poison_padding, target=each.target, settings=each.function.settings)
             for name, each in functions.items()
         }
-        return lambda inputs, function: meshes[function](*inputs)
+        return lambda inputs, function, _: meshes[function](*inputs)
 
     yield [partial(load, functions) for functions in (compiled.functions, *({"call": each} for each in others))]
 

@@ -80,13 +80,20 @@ class Expectation:
         want = self.want
         if (got.shape, got.dtype) != (want.shape, want.dtype):
             return Comparison(self.stage, self.leaf, f"{_describe(got)}, not {_describe(want)}", math.inf, None)
-        is_float = jnp.issubdtype(want.dtype, jnp.inexact)
-        judge = self._compare_floats if is_float else self._compare_integers
-        comparison = judge(got, noise)
-        if not comparison.passed or not want.size or not (noise or (is_float and self.before is not None)):
+        if jnp.issubdtype(want.dtype, jnp.inexact):
+            comparison = self._compare_floats(norms := _measure(got, want, self.before), noise)
+            is_doubtful = noise if self.before is None else self._compare_floats(_unmoved(norms, want), noise).passed
+        else:
+            comparison, is_doubtful = self._compare_integers(got, noise), noise
+        if not (comparison.passed and want.size and is_doubtful):
             return comparison
-        not_computed = np.zeros_like(want) if self.before is None else self.before
-        return replace(comparison, inconclusive=judge(not_computed, noise).passed)
+        return replace(comparison, inconclusive=self._passes_if_not_computed(noise))
+
+    def _passes_if_not_computed(self, noise: float) -> bool:
+        got = np.zeros_like(self.want) if self.before is None else self.before
+        if jnp.issubdtype(self.want.dtype, jnp.inexact):
+            return self._compare_floats(_measure(got, self.want, self.before), noise).passed
+        return self._compare_integers(got, noise).passed
 
     def _compare_integers(self, got: np.ndarray, noise: float) -> Comparison:
         """Requires equality, unless the integers depend on floats and rounding changes them on one device too."""
@@ -97,11 +104,10 @@ class Expectation:
         size = max(_norm(widened(self.want)), noise)
         return replace(exact, error=distance(got, self.want) / size, noise=noise / size)
 
-    def _compare_floats(self, got: np.ndarray, noise: float) -> Comparison:
+    def _compare_floats(self, norms: "_Norms", noise: float) -> Comparison:
         """Judges the value and the update, and returns the worse. NaNs and infinities must match exactly."""
         rtol = self.default_rtol if self.job_rtol is None else self.job_rtol
-        norms = _measure(got, self.want, self.before)
-        base = Comparison(self.stage, self.leaf, _describe(got), math.inf, rtol, not_finite=norms.not_finite)
+        base = Comparison(self.stage, self.leaf, _describe(self.want), math.inf, rtol, not_finite=norms.not_finite)
         if not norms.agree_if_not_finite:
             return base
         value = self._relative(base, norms.error, norms.value, noise)
@@ -129,6 +135,12 @@ class _Norms(NamedTuple):
     update: float = 0.0
     excess: float = 0.0
     """The error beyond the last bit. Storing the new value rounds it, however small the update is."""
+
+
+def _unmoved(norms: _Norms, want: np.ndarray) -> _Norms:
+    """Returns lower bounds on the errors of a mesh that left a leaf as it was, by the triangle inequality."""
+    excess = max(norms.update - float(jnp.finfo(want.dtype).eps) * norms.value, 0)
+    return norms._replace(agree_if_not_finite=True, error=norms.update, excess=excess)
 
 
 def _measure(got: np.ndarray, want: np.ndarray, before: np.ndarray | None) -> _Norms:

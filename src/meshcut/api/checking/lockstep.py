@@ -13,7 +13,7 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import jax
@@ -38,11 +38,15 @@ from meshcut.job.definition import Original
 from meshcut.job.user_code import user_code
 from meshcut.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
+from meshcut.runtime.launch.local_pool import Chore
 
 logger = logging.getLogger(__name__)
 
-MeshCall = Callable[[Sequence[np.ndarray], str], list[np.ndarray]]
-"""Calls the compiled function of that name on the mesh. It takes and returns whole arrays, with keys as key data."""
+MeshCall = Callable[[Sequence[np.ndarray], str, Chore], list[np.ndarray]]
+"""Calls the compiled function of that name on the mesh, and does a chore if it has to wait for workers.
+
+It takes and returns whole arrays, with keys as key data.
+"""
 
 MOST_NOISE_SAMPLES = 16
 """The most runs on perturbed inputs for one call.
@@ -115,7 +119,8 @@ class Lockstep:
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
-        return self._judge(lambda inputs, _: on_mesh(inputs, "call"), stage, "step", self._last_step)
+        got = on_mesh(_arrays(self._last_step.arguments), "call", lambda: None)
+        return self._judge(got, stage, "step", self._last_step)
 
     def _compare(
         self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, original: Original | None = None
@@ -124,17 +129,17 @@ class Lockstep:
 
         With an `original`, each leaf that it knows is compared with that as well.
         """
-        result = self._references[function](*arguments)
-        return result, self._judge(on_mesh, stage, function, _Run(arguments, result), original)
+        result = cache(partial(self._references[function], *arguments))
+        got = on_mesh(_arrays(arguments), function, result)
+        return result(), self._judge(got, stage, function, _Run(arguments, result()), original)
 
     def _judge(
-        self, on_mesh: MeshCall, stage: str, function: str, reference: _Run, original: Original | None = None
+        self, got: list[np.ndarray], stage: str, function: str, reference: _Run, original: Original | None = None
     ) -> list[Comparison]:
-        """Makes the call of `reference` on the mesh, and returns a comparison for each leaf."""
+        """Returns a comparison for each leaf of what the mesh has made of the arguments of `reference`."""
         logger.debug("Comparing %s", stage)
         arguments, result = reference
         dtypes = self._references[function].float_dtypes(*arguments)
-        got = on_mesh(_arrays(arguments), function)[: len(self._bundle.results_of(function))]
         wanted, before = _arrays(result), self._state_before(function, arguments)
         expected = [
             Expectation(stage, name, want, default_rtol({want.dtype, *dtypes}), self._job.rtol, old)

@@ -21,6 +21,7 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.services.in_process import InProcessMesh
 
 T = TypeVar("T")
+Chore = Callable[[], object]
 
 
 class PoolClosed(MeshcutError):
@@ -80,13 +81,17 @@ class LocalPool:
             raise BadInput("No bundle is loaded. Call LocalPool.load first.")
         return self.run(self._bundle, inputs, function)
 
-    def run(self, bundle: Bundle, inputs: Sequence[Any], function: str = "call") -> list[np.ndarray]:
+    def run(
+        self, bundle: Bundle, inputs: Sequence[Any], function: str = "call", meanwhile: Chore = lambda: None
+    ) -> list[np.ndarray]:
         """Calls a bundle's function on whole arrays, in the order of its leaves, and returns its outputs.
 
         It loads the bundle first if need be. It raises if two replicas of an output differ.
+        This thread calls `meanwhile` while the workers are busy. If that raises, their call is cancelled.
         """
         arrays = [_checked(leaf, value) for leaf, value in zip(bundle.functions[function].inputs, inputs, strict=True)]
-        outputs, self.sent_bytes, self.process_bytes = self._wait_for(lambda: self._pool.call(bundle, function, arrays))
+        answer = self._wait_for(lambda: self._pool.call(bundle, function, arrays), meanwhile)
+        outputs, self.sent_bytes, self.process_bytes = answer
         return outputs
 
     def close(self) -> None:
@@ -110,7 +115,7 @@ class LocalPool:
         finally:
             self._loop.stop()
 
-    def _wait_for(self, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
+    def _wait_for(self, work: Callable[[], Coroutine[Any, Any, T]], meanwhile: Chore = lambda: None) -> T:
         """Runs work on the pool's thread, and cancels it if this thread is interrupted, at whatever statement.
 
         A `concurrent.futures.Future` would not do, because an interrupt can leave its lock held.
@@ -127,6 +132,7 @@ class LocalPool:
                 if self._is_closed:
                     raise PoolClosed("The workers have been closed. Start a new LocalPool.")
                 self._loop.call_soon_threadsafe(begin)
+            meanwhile()
             return ended.get().result()
         except BaseException:
             with contextlib.suppress(RuntimeError):  # The loop may be closed.
