@@ -53,3 +53,8 @@ def test_a_notebook_can_complete_the_public_names():
 def test_importing_meshcut_or_its_runtime_does_not_import_jax():
     code = "import sys, meshcut.runtime, meshcut.cli.plan_flags; sys.exit('jax' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+def test_train_can_start_its_other_processes_before_it_imports_jax():
+    code = "import sys, meshcut.cli.train as train\nwith train.planning_progress(): sys.exit('jax' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0

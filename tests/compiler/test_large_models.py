@@ -12,7 +12,6 @@ import pytest
 
 import meshcut
 from meshcut.compiler import Options, allowance, compile_job
-from meshcut.compiler.building import watching_builds
 from meshcut.compiler.frontier import Frontier
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.proposals.keep_activations import propose_keeping_activations
@@ -27,6 +26,7 @@ from meshcut.report.plan_time import time_spent, why_slow
 from meshcut.sharding import Mesh
 from meshcut.target import Link
 from meshcut.units import parse_bytes
+from meshcut.watchers import watching_builds
 from tests.compiler.test_search import residual_job, variant_of
 from tests.passes.support import as_written, draw
 

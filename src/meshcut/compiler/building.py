@@ -2,10 +2,8 @@
 
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
-from contextlib import contextmanager
-from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -26,6 +24,7 @@ from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.target import Target
 from meshcut.units import describe_bytes
+from meshcut.watchers import announce_build
 
 logger = logging.getLogger(__name__)
 
@@ -43,19 +42,6 @@ SAVE_BUFFER_BYTES = 3 << 19
 """The scratch space and the write buffer that saving a checkpoint needs."""
 TOTAL_BYTES = 64
 """What it takes to add up one element of a metric over a data set: totals, weights and temporaries of 64 bits."""
-
-Watcher = Callable[[PlannedFunction, int | None], None]
-_watchers = ContextVar[tuple[Watcher, ...]]("watchers", default=())
-
-
-@contextmanager
-def watching_builds(watcher: Watcher) -> Iterator[None]:
-    """Calls a function with each plan and its cap just before XLA compiles it. The plan may yet be turned down."""
-    token = _watchers.set((*_watchers.get(), watcher))
-    try:
-        yield
-    finally:
-        _watchers.reset(token)
 
 
 class Built(NamedTuple):
@@ -130,8 +116,7 @@ class Builder:
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         main = planned[main_name(planned)]
-        for watcher in _watchers.get():
-            watcher(main, self.cap_bytes)
+        announce_build(main, self.cap_bytes)
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
             functions[name] = (

@@ -89,6 +89,8 @@ class Job:
     """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
     for_shapes: Callable[[int], "Job"] | None = None
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
+    prepare_batches: Callable[[], None] | None = None
+    """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

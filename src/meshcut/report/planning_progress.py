@@ -6,8 +6,13 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from typing import TYPE_CHECKING
 
 from meshcut.units import describe_bytes
+from meshcut.watchers import watching_builds
+
+if TYPE_CHECKING:
+    from meshcut.compiler.planned_function import PlannedFunction
 
 QUIET_FOR_S = 10
 """Without a terminal, stages are printed only once planning has taken this long."""
@@ -32,10 +37,6 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
     A command that has a display of its own passes `say`, which is then given those lines. An accelerator's compiler
     takes a minute to certify a plan, so the plan's estimates are shown first.
     """
-    # These import JAX, which a command may not need.
-    from meshcut.compiler.building import watching_builds
-    from meshcut.compiler.planned_function import PlannedFunction
-    from meshcut.report.plan_time import time_spent
 
     def say_now(line: str) -> None:
         (say or partial(print, file=sys.stderr))(line)
@@ -44,7 +45,9 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
         if elapsed_s > QUIET_FOR_S:
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
-    def say_estimate(planned: PlannedFunction, cap_bytes: int | None) -> None:
+    def say_estimate(planned: "PlannedFunction", cap_bytes: int | None) -> None:
+        from meshcut.report.plan_time import time_spent  # This imports JAX, which `train` puts off.
+
         if planned.target.accelerator and planned.estimated_bytes:  # A stored plan has no estimate.
             size = describe_bytes(planned.estimated_bytes)
             speed = time_spent(planned).describe(planned.target)

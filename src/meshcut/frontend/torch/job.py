@@ -98,6 +98,7 @@ def job(
             model_folder=it.model_folder,
             dialect=TorchDialect(it.code, batches, it.scheduled),
             for_shapes=for_shapes,
+            prepare_batches=it.prepare_batches,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
@@ -140,8 +141,12 @@ class _Translation:
     def _schedule(self) -> Schedule | None:
         if "program" in vars(self):
             return self.program.schedule
-        with recording(self.code, Changing()) as recorder:
+        with without_garbage_collection(), recording(self.code, Changing()) as recorder:
             return recorder.schedule
+
+    def prepare_batches(self) -> None:
+        if self.code.schedule:
+            _ = self._schedule
 
     def batch(self, step: int) -> dict[str, Any]:
         return self.scheduled(step) | self._batches(step)
