@@ -17,6 +17,7 @@ MIN_FUSED = 16
 _KEEPS_VALUES = {f"stablehlo.{name}" for name in ("broadcast_in_dim", "reshape", "convert", "concatenate", "transpose")}
 _ARITHMETIC = {f"stablehlo.{name}" for name in ("add", "subtract", "multiply", "negate")}
 _FUSED_ALONG = {f"stablehlo.{name}" for name in ("reshape", "slice", "convert", "select")}
+_BEFORE_A_BROADCAST = _KEEPS_VALUES | _ARITHMETIC | _FUSED_ALONG | {"stablehlo.dynamic_slice"}
 
 
 def replace_transposes(module: ir.Module) -> None:
@@ -144,16 +145,16 @@ def _is_long_computation(array: ir.Value) -> bool:
     return len(computed) >= MIN_FUSED
 
 
-def _is_broadcast(value: ir.Value) -> bool:
-    """Returns whether a value's elements are repeated into an array of more than twice its size."""
-    waiting, seen = [value], {value}
+def _is_broadcast(table: ir.Value) -> bool:
+    """Returns whether an array's elements, perhaps scaled or cut first, are repeated into one of over twice its size."""
+    waiting, seen = [table], {table}
     while waiting:
-        value = waiting.pop()
-        uses = {user.result for user in mlir.users(value) if user.name in _KEEPS_VALUES}
-        if any(mlir.size(use) > 2 * mlir.size(value) for use in uses):
-            return True
-        waiting += uses - seen
-        seen |= uses
+        for user in mlir.users(waiting.pop()):
+            if user.name in _KEEPS_VALUES and mlir.size(user.result) > 2 * mlir.size(table):
+                return True
+            if user.name in _BEFORE_A_BROADCAST and user.result not in seen:
+                seen.add(user.result)
+                waiting.append(user.result)
     return False
 
 
