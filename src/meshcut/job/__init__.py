@@ -10,6 +10,7 @@ assignments.py        refuses such a call if the caller has assigned to one of t
 hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
 data_sample.py        shows whether two processes have built the same job
 audit.py              divides the earlier batches among machines at a resume, and judges what they find
+saved_leaves.py       tells a front end the leaves of the state that it goes on from
 target_devices.py     shows the job's code the target's devices in place of this machine's
 user_code.py          finds the user's line behind an exception
 

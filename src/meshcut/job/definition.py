@@ -118,7 +118,7 @@ class Job:
             return self
         with user_code(f"calling batch({number})"):
             batch = self.batch(number)
-        return replace(self.for_shapes(number) if self.for_shapes else self, batch_shapes=batch)
+        return replace(self.for_shapes(number) if self.for_shapes else self, mesh=self.mesh, batch_shapes=batch)
 
     def function(self, name: str) -> Callable[..., Any]:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""

@@ -66,9 +66,10 @@ class TorchDialect:
 
         run.__name__ = getattr(function, "__name__", "the function")
         with jax.core.eval_context(), without_garbage_collection():
-            program = Program(self._code, self._batches, {"call": (run, arguments)})
+            recorded = Program(self._code, self._batches, {"call": (run, arguments)})
 
         def in_jax(state: dict[str, Any], arrays: dict[str, Any], stream: Any, place: Any) -> Any:
+            program = recorded.sharing_counters(state)
             if missing := sorted(name for name in program.dtypes if name not in state):
                 raise BadInput(f"{run.__name__} reads {missing[0]}, which no step keeps. Make it a buffer.")
             key = jax.random.fold_in(evaluation_key(state), stream)

@@ -23,6 +23,7 @@ from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation
+from meshcut.job.saved_leaves import saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 
@@ -129,8 +130,13 @@ class _Translation:
 
         return Evaluation(evaluate, first, count=length)
 
-    @cached_property
+    @property
     def program(self) -> Program:
+        """The program for the state that the run goes on from."""
+        return self._recorded.sharing_counters(saved_leaves())
+
+    @cached_property
+    def _recorded(self) -> Program:
         for batches in (self._batches, *(each for _, each in self.evaluations.values())):
             batches.prepare()
         with jax.core.eval_context(), without_garbage_collection():
@@ -138,8 +144,8 @@ class _Translation:
 
     @cached_property
     def _schedule(self) -> Schedule | None:
-        if "program" in vars(self):
-            return self.program.schedule
+        if "_recorded" in vars(self):
+            return self._recorded.schedule
         with recording(self.code, Changing()) as recorder:
             return recorder.schedule
 
@@ -152,7 +158,7 @@ class _Translation:
 
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""
-        session = self.program.session
+        session = self._recorded.session
         remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
         try:
             with user_code("finding out how the model is saved", remedy=""):

@@ -4,7 +4,8 @@ The state is a flat dict. Beside the leaves that session.py names, it has the nu
 random draws come from, and a leaf under `checks/` for each error that eager PyTorch could raise, which turns NaN.
 """
 
-from collections.abc import Callable, Mapping
+import copy
+from collections.abc import Callable, Collection, Mapping
 from functools import cache, partial, reduce
 from typing import Any
 
@@ -86,12 +87,18 @@ class Program:
         dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
-        for call, shared in shared_leaves(self._leaves, self._initial, results).items():
-            self._results[shared] = self._results.pop(self._leaves[call])
-            self._leaves[call] = shared
         metrics = [x for name, x in results.items() if name.startswith(_METRIC) and PRINTED not in name]
         self._checks = [name for name in results if name.startswith("checks/")]
         self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
+
+    def sharing_counters(self, saved: Collection[str]) -> "Program":
+        """Returns the program with one leaf for the optimizer's equal scalars, as far as the `saved` leaves allow."""
+        other = copy.copy(self)
+        other._leaves, other._results = dict(self._leaves), dict(self._results)
+        for call, shared in shared_leaves(self._leaves, self._initial, self._merged.results, saved).items():
+            other._results[shared] = other._results.pop(self._leaves[call])
+            other._leaves[call] = shared
+        return other
 
     @property
     def dtypes(self) -> dict[str, Any]:

@@ -2,21 +2,24 @@
 
 Adam's bias correction is then computed once, and not for each of a thousand parameters. That removes a third of the
 step's operations, and leaves the updates of all layers alike, so that they can be rolled into a loop.
+
+A parameter whose optimizer state is newer than the saved count, as when a fork unfreezes it, has a count of its own.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping
 
 from meshcut.frontend.torch.recordings import Numbering
 from meshcut.frontend.torch.values import Call, Value
 
 
 def shared_leaves(
-    leaves: Mapping[Call, str], initial: Mapping[Call, Value], results: Mapping[str, Value]
+    leaves: Mapping[Call, str], initial: Mapping[Call, Value], results: Mapping[str, Value], saved: Collection[str]
 ) -> dict[Call, str]:
     """Returns a common name, such as "optimizer/step", for scalars that are equal in every step.
 
-    They are if they start equal, and if a step that finds them equal leaves them so.
+    They are if they start equal, and if a step that finds them equal leaves them so. `saved` names the leaves of the
+    state that the run goes on from.
     """
     start, groups = Numbering(), defaultdict[tuple[str, Hashable, Hashable], list[Call]](list)
     for call, name in leaves.items():
@@ -24,10 +27,21 @@ def shared_leaves(
             key = name.rpartition("/")[2]
             groups[key, call.arrays[0].dtype, start(initial[call]) if call in initial else None].append(call)
     largest = {key[0]: group for key, group in sorted(groups.items(), key=lambda item: len(item[1]))}
-    equal = {key: group for key, group in largest.items() if len(group) > 1}
+    apart = _kept_apart(leaves.values(), saved)
+    largest = {key: [call for call in group if leaves[call] not in apart] for key, group in largest.items()}
+    equal = {key: group for key, group in largest.items() if len(group) + (f"optimizer/{key}" in saved) > 1}
     while True:
         number = Numbering({call: key for key, group in equal.items() for call in group})
         proven = {key: group for key, group in equal.items() if len({number(results[leaves[x]]) for x in group}) == 1}
         if len(proven) == len(equal):
             return {call: f"optimizer/{key}" for key, group in equal.items() for call in group}
         equal = proven
+
+
+def _kept_apart(names: Collection[str], saved: Collection[str]) -> set[str]:
+    """Returns the leaves that are saved by themselves, and those that are new although their common leaf is saved."""
+    owners = {name: name.rpartition("/")[0] for name in names}
+    common = {name for name in names if f"optimizer/{name.rpartition('/')[2]}" in saved}
+    newcomers = {owners[name] for name in names if name not in common}
+    newcomers -= {owners[name] for name in names if name in saved}
+    return {name for name in names if name in saved or (name in common and owners[name] in newcomers)}

@@ -30,6 +30,12 @@ class Beginning(NamedTuple):
     def step(self) -> int:
         return self.checkpoint.commit.step if self.checkpoint else 0
 
+    @property
+    def leaves(self) -> list[str]:
+        """The names of the commit's leaves, or of the run's if it begins with `init`."""
+        saved = self.checkpoint or self.run
+        return list(saved.schema.by_name) if saved else []
+
 
 def find_beginning(
     training: Training, cluster: Cluster, log: checkpoint.CommitLog, pins: contextlib.ExitStack

@@ -20,6 +20,7 @@ from meshcut.checkpoint.course import Course, Resize, StoredPlan
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
+from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
 from meshcut.runtime.config import ParentCommit, Program
 from meshcut.runtime.input.loader import build_from_file
@@ -175,7 +176,7 @@ def certify_smaller(program: Program, encoded_recipe: bytes, orders: Iterable[Pl
 
     for order in orders:
         try:
-            with on_host():
+            with on_host(), going_on_from(leaf.name for leaf in program.bundle.state):
                 bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
         except MeshcutError as refusal:
             yield Certified(order, refusal=str(refusal))

@@ -146,7 +146,7 @@ def _is_long_computation(array: ir.Value) -> bool:
 
 
 def _is_broadcast(table: ir.Value) -> bool:
-    """Returns whether an array's elements, perhaps scaled or cut first, are repeated into one of over twice its size."""
+    """Returns whether an array's elements, perhaps scaled or cut first, are repeated to over twice its size."""
     waiting, seen = [table], {table}
     while waiting:
         for user in mlir.users(waiting.pop()):

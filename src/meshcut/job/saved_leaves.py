@@ -1,0 +1,25 @@
+"""Tells a front end which leaves the saved state has, while it is traced in order to go on from that state.
+
+A front end may keep one leaf for several values that are equal in a new run. They need not be in a run whose job has
+changed, and the saved state's leaves say which still are.
+"""
+
+from collections.abc import Iterable
+from contextlib import AbstractContextManager
+from typing import Any
+
+import jax
+
+_names = jax.make_user_context(frozenset())
+"""This thread's saved leaves. JAX keys its caches of traces on them."""
+
+
+def going_on_from(names: Iterable[str]) -> AbstractContextManager[Any]:
+    """Returns a context in which a job is traced to go on from a state with these leaves."""
+    context: AbstractContextManager[Any] = _names(frozenset(names))
+    return context
+
+
+def saved_leaves() -> frozenset[str]:
+    """Returns the names of the saved state's leaves. A new run has none."""
+    return frozenset(_names.value)
