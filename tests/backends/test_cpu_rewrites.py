@@ -199,6 +199,17 @@ def test_a_computed_array_that_is_cut_into_rows_is_stored_so_that_it_is_compiled
     np.testing.assert_array_equal(run(lambda x: rows(x, 16), x), np.stack(rows(x, 16)))
 
 
+@pytest.mark.parametrize("prepare", [lambda table: table, lambda table: 1.5 * table[:, :3].repeat(2, 1)[None]])
+def test_only_sines_that_are_broadcast_are_stored(prepare):
+    def rotated(x, angles):
+        return [x * prepare(jnp.sin(angles))]
+
+    x, angles = np.ones((8, 5, 6), np.float32), np.linspace(0, 3, 30, dtype=np.float32).reshape(5, 6)
+    assert "meshcut_store" in lowered(rotated, x, angles)
+    assert "meshcut_store" not in lowered(rotated, x[:1], angles)
+    np.testing.assert_allclose(run(rotated, x, angles)[0], rotated(x, angles)[0], 1e-6)
+
+
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16", "complex64", "int8", "bool", "int4"])
 @pytest.mark.parametrize("shape", [(9,), (8, 3, 5)])
 def test_the_rows_of_a_stack_overwrite_donated_arguments_through_one_call(dtype, shape):
