@@ -1,4 +1,4 @@
-"""What each failure of a run on real machines cost, from its record (docs/promises.md says how to make one).
+"""What each failure of a run on real machines cost, from its record (see docs/internals/checker.md).
 
 python benchmarks/recoveries.py RECORD
 """

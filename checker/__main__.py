@@ -1,4 +1,4 @@
-"""python -m checker: see docs/promises.md."""
+"""python -m checker: see docs/internals/checker.md."""
 
 import argparse
 import os

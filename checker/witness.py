@@ -64,7 +64,7 @@ def _naming(key: str) -> Line:
 
 
 def _tls_context(secret: str) -> ssl.SSLContext:
-    """It shows a certificate from the authority that docs/security.md derives from the secret."""
+    """It shows a certificate from the authority that docs/internals/security.md derives from the secret."""
 
     def name(text: str) -> x509.Name:
         return x509.Name([x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, text)])

@@ -137,7 +137,7 @@ the same digests at steps 10 and 100.
 Six machines of 2 cores: ten workers and a spare, two coordinators and three etcd members among them. A decoder of 3
 million parameters took 0.12 to 0.15 s a step and committed every fourth, and an export ran every 20 s. One schedule of 27
 faults in six minutes was recorded and judged by the checker
-([how](../docs/promises.md#on-real-machines)). The second run had other victims, and two machines were also destroyed and
+([how](../docs/internals/checker.md#on-real-machines)). The second run had other victims, and two machines were also destroyed and
 replaced by new ones.
 
 | commit | faults | violations | metrics and digests, and exports, equal to an undisturbed run's |

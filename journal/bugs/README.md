@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-Those that are still open are in the README's [known issues](../../README.md#known-issues).
+Those that are still open are on [the page of open bugs](../../docs/limits.md#open-bugs).
 
 ## Saved
 

@@ -12,7 +12,7 @@ A spare that uses a working agent's directory is no other place, and is the last
 **Test.** `test_a_run_goes_back_to_its_one_host_if_the_spare_that_came_late_is_of_no_use`, and the three after it.
 
 **Cost.** Each try of a faulty spare costs a commit, two restores, and the time until it fails, which for a full disk is the stall limit; not measured. A failure that had another cause leaves the copies on one device for 30 s more.
-A run whose second host is lost after its first placement, and before a commit there, now goes on with one device, where b72e954f waited. That is part of the first [known issue](../../README.md#known-issues).
+A run whose second host is lost after its first placement, and before a commit there, now goes on with one device, where b72e954f waited. That is part of the first [known issue](../../docs/limits.md#open-bugs).
 A placement has a new field, `next_spread`, which older entries do without.
 
 **What failed.** The first form kept the move only in the leader's memory, so a standby that took over blamed the wrong machine for ever. Random schedules then showed three faulty spares taking turns

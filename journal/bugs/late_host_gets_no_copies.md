@@ -13,7 +13,7 @@ and it fetches copies of the kept commits. If the save fails, the steps go on, a
 **Cost.** One more commit and one restore, with a `moved` and a `resume` event; not measured. Once it has committed there, the run has had several hosts, so it waits rather than commit on one device.
 At first that held even if the late host could not run the job, which was [a new bug](faulty_late_host_stops_the_run.md). No format or protocol changes.
 
-**What remains.** Until the second host has joined, all copies are on one device, which is a [known issue](../../README.md#known-issues).
+**What remains.** Until the second host has joined, all copies are on one device, which is a [known issue](../../docs/limits.md#open-bugs).
 
 **What failed.** The first form moved eight times in two seconds under a new leader, which gives no rank to a spare while it awaits the last one's agents
 (`test_no_generation_is_ended_for_a_spare_…`). And the simulator placed copies with no regard to shared disks, so its own recount refused them. It now passes over a disk that has a copy, as real agents do.

@@ -14,7 +14,7 @@ The case that lost every commit with real processes [now holds](../promise-check
 
 **Cost.** A spare that died in one move, and is passed over in the next, then counts as blamed, as one that failed and stayed does. A sound agent that died in its turn now waits for the turn of a faulty one, which took one more rest in 2 of 300 random schedules. No format or protocol changes.
 
-**What remains.** The device still rests after each faulty agent's turn, and until a move succeeds all copies are on one device, which is a [known issue](../../README.md#known-issues).
+**What remains.** The device still rests after each faulty agent's turn, and until a move succeeds all copies are on one device, which is a [known issue](../../docs/limits.md#open-bugs).
 `test_a_sound_agent_gets_copies_soon_after_a_move_to_another_on_its_device_has_failed` shows that, and is expected to fail. No fix was tried: without the rest, a fault of the whole device could cost a stall limit for each of its agents in a row.
 The record is in the leader's memory, so a new leader starts the turns again. An agent that comes back under another name is another machine.
 

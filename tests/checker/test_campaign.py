@@ -1,4 +1,4 @@
-"""The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/promises.md."""
+"""The fixed-seed share of the campaign: every kind of fault once, and some pairs. See docs/internals/checker.md."""
 
 import fcntl
 import json

@@ -44,11 +44,12 @@ def test_the_checker_imports_nothing_from_meshcut():
                 assert "meshcut" not in ast.unparse(node), path
 
 
-def test_the_list_of_promises_names_every_fault_and_only_checks_that_exist():
-    text = (REPOSITORY / "docs" / "promises.md").read_text()
+def test_the_checkers_page_names_every_fault_and_only_checks_that_exist():
+    page = REPOSITORY / "docs" / "internals" / "checker.md"
+    text = page.read_text()
     assert [kind for kind in KINDS if f"`{kind}`" not in text] == []
     links = re.findall(r"\]\((\.\./[^)#]+)", text)
-    assert [link for link in links if not (REPOSITORY / "docs" / link).exists()] == []
+    assert [link for link in links if not (page.parent / link).exists()] == []
 
 
 def test_a_history_with_a_line_that_is_not_json_is_a_violation(tmp_path):

@@ -94,7 +94,7 @@ LASTING_MENU = [
 ]
 """The faults that `play_lasting_seed` adds."""
 GET_ROUND_WITHIN_S = 60.0
-"""A run with lasting faults has this much longer, however many they are. That makes the 90 s of docs/promises.md."""
+"""A run with lasting faults has this much longer, however many they are. That makes the 90 s of the checker."""
 ALL_END_WITHIN_S = 35.0
 EXPLAIN_WITHIN_S = 30.0
 EXPLANATIONS = ("waiting", "slow")

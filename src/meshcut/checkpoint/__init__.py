@@ -2,7 +2,7 @@
 
 To save a step, each worker writes one shard file, and the coordinator then appends a commit to the log. Only then is
 the step saved. To restore, a worker reads the parts of the shards that it needs, on whatever mesh, and verifies them
-against the commit's checksums. docs/storage.md describes the files and the failures.
+against the commit's checksums. docs/internals/storage.md describes the files and the log.
 
     storages/     a shared directory, a bucket or local disks, behind the one interface that the runtime uses
     log/          the commit log, which also fences a coordinator that has been replaced

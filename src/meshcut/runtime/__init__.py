@@ -1,4 +1,4 @@
-"""Runs compiled programs on worker processes, on one machine or many. See docs/recovery.md and docs/cluster.md.
+"""Runs compiled programs on worker processes, on one machine or many. See docs/internals/protocol.md.
 
 The names in __init__.pyi are imported on first use, because every process of a run starts by importing this package.
 """
