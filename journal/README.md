@@ -12,6 +12,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A first user, and a first reader](first-user.md)
 - [CI in twenty minutes](ci-time.md)
 - [Supporting more than one release of JAX](jax-versions.md)
+- [Figures that the manual used to give](earlier-figures.md)
 
 ## Shardings and rules
 
