@@ -4,10 +4,11 @@ import jax
 import numpy as np
 import pytest
 
-from meshcut.job.saved_leaves import going_on_from
+pytest.importorskip("torch")
+import torch
 
-torch = pytest.importorskip("torch")
 import meshcut.torch
+from meshcut.job.saved_leaves import going_on_from
 from tests.torch.eager_loop import initial_state, translated
 
 X = np.random.default_rng(0).standard_normal((6, 4), np.float32)
