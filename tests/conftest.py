@@ -1,10 +1,15 @@
 """Settings for every test."""
 
+import gc
 import os
+
+# Dozens of tests run at once, so no library may keep a thread spinning on every core. They read these as they load.
+os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_WAIT_POLICY="PASSIVE")
 
 import hypothesis
 import jax
 import pytest
+from hypothesis.internal.conjecture import providers
 
 VIRTUAL_DEVICES = 24
 IN_REAL_TIME = (
@@ -26,6 +31,10 @@ hypothesis.settings.register_profile(
     "untimed", hypothesis.settings(), deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("untimed")
+if hypothesis.settings().derandomize:
+    # It also draws numbers that it finds in the modules imported so far, so the examples would depend on earlier tests.
+    providers._get_local_constants = providers.Constants
+gc.set_threshold(*gc.get_threshold()[:2], 200)  # A full collection scans all of JAX and PyTorch.
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = ["tests.support.buckets", "tests.support.longest_first", "tests.support.needs"]
 

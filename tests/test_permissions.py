@@ -198,6 +198,7 @@ def test_nothing_is_loaded_from_or_kept_in_a_strangers_cache(scratch, monkeypatc
 
 
 @needs_etcd
+@pytest.mark.processes
 def test_etcd_refuses_a_strangers_directory(scratch):
     as_stranger('mkdir -m 777 "$1/etcd"', scratch)
     command = [sys.executable, "-m", "meshcut.cli", "etcd", scratch / "etcd"]

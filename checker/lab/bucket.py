@@ -29,10 +29,13 @@ def variables(endpoint: str) -> dict[str, str]:
 
 
 @contextlib.contextmanager
-def minio(folder: Path) -> Iterator[int]:
-    """Runs a server that has the one bucket, and yields its port. It calls out to nobody."""
+def minio(folder: Path, port: int = 0) -> Iterator[int]:
+    """Runs a server that has the one bucket, and yields its port. It calls out to nobody.
+
+    Name a port if the network is shared, because one that the kernel picks can be taken while the server starts.
+    """
     (folder / "data" / BUCKET).mkdir(parents=True, exist_ok=True)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
+    with socket.create_server(("127.0.0.1", port)) as probe:
         port = probe.getsockname()[1]
     settings = {"ROOT_USER": KEY_ID, "ROOT_PASSWORD": SECRET_KEY, "UPDATE": "off", "BROWSER": "off"}
     command = ["minio", "server", "--quiet", "--certs-dir", folder / "certs", "--address", f"127.0.0.1:{port}"]

@@ -11,8 +11,8 @@ import numpy as np
 import orbax.checkpoint as ocp
 import pytest
 
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.support.jax_versions import why_no_nnx
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

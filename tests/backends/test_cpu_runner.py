@@ -50,6 +50,7 @@ def step_from_zero(device: Runner) -> float:
     return float(device.view(state)[0, 0])
 
 
+@pytest.mark.processes
 def test_one_executable_serves_every_rank_and_survives_aborts(bundle):
     with Ranks(MESH, per_machine=2) as ranks:
         ranks.load(bundle.functions["step"].collectives)

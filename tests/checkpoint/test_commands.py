@@ -14,10 +14,10 @@ from safetensors.numpy import load_file
 from meshcut import checkpoint, rpc
 from meshcut.checkpoint.etcd.client import EtcdCluster, refuse_if_open
 from meshcut.checkpoint.replication.copies import remember_address
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import flip_byte, meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
 from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -26,13 +26,14 @@ from meshcut.deploy.etcd.moving import Origin, first_to_move
 from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
 from meshcut.rpc.trust import TRUST_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
+from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import small_schema, start_run
 from tests.checkpoint.test_commands import background
 from tests.checkpoint.test_etcd import CHECKSUMS, commit_what_only_member_1_keeps, steps
 from tests.runtime import commands
 from tests.runtime.commands import JOB, eventually
 from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = needs_etcd
 

@@ -22,11 +22,12 @@ from meshcut.errors import BadInput
 from meshcut.permissions import TRUSTED_VARIABLE, exposure
 from meshcut.rpc import server
 from meshcut.rpc.trust import TRUST_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
+from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut
 from tests.checkpoint.test_commands import background
 from tests.runtime.commands import JOB
 from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = [needs_etcd, pytest.mark.processes]
 

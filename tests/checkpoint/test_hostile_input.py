@@ -21,8 +21,8 @@ from meshcut.cli.status import status
 from meshcut.deploy.etcd.log_comparison import serving_log_end
 from meshcut.deploy.etcd.wal import NO_LOG
 from meshcut.errors import BadInput, MeshcutError
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import small_schema, write_step
+from tests.support.ports import free_ports
 
 SECRET = rpc.Secret.generate()
 SAVE = checkpoint.Save(1, 1)

@@ -98,7 +98,8 @@ def test_a_mistake_gets_its_place_and_its_remedy(command, tmp_path):
     place, remedy = CASES[command]
     assert result.returncode == 2, result.stderr
     assert place in result.stderr and remedy in result.stderr, result.stderr
-    assert "Traceback" not in result.stderr and len(result.stderr.splitlines()) <= 12, result.stderr
+    refusal = [line for line in result.stderr.splitlines() if " s so far: " not in line]  # A busy machine adds those.
+    assert "Traceback" not in result.stderr and len(refusal) <= 12, result.stderr
     assert "tracing.py" not in result.stderr, result.stderr
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted(FILES)
 

@@ -9,11 +9,11 @@ from safetensors.numpy import load_file
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
 from meshcut.cloud.bucket import Bucket
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import meshcut
 from tests.runtime import frozen_job
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
 from tests.runtime.conftest import hurry, slowly, undisturbed  # noqa: F401
+from tests.support.ports import free_ports
 
 LARGE_JOB = """
 import jax.numpy as jnp

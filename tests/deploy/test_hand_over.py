@@ -2,8 +2,8 @@
 
 import signal
 
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
+from tests.support.ports import free_ports
 
 
 def test_a_leader_commits_and_leaves_the_run_to_its_standby_but_ctrl_c_still_ends_it(tmp_path, hurry):

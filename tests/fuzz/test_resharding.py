@@ -31,6 +31,7 @@ def routes(shape, pairs):
         yield Transfer(shape, source, destination), steps, DTYPE
 
 
+@pytest.mark.processes
 @every_shape
 @pytest.mark.parametrize("quarter", range(4))
 def test_every_pair_on_the_native_transport(shape, quarter):

@@ -14,10 +14,10 @@ from safetensors.numpy import load_file
 import meshcut
 from meshcut import checkpoint, rpc
 from meshcut.compiler.probe import with_probe
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.inspecting import jax_job
 from tests.inspecting.support import JAX_JOB, line_of
 from tests.runtime.commands import Command, files_of, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -19,9 +19,9 @@ from meshcut.backends.accelerator import cuda
 from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
 from tests.support.needs import needs_checker
+from tests.support.ports import free_ports
 from tests.support.without_compiler import PREFIX
 
 

@@ -97,6 +97,7 @@ def in_browser(page, folder, script):
 needs_browser = pytest.mark.needs("chromium")
 
 
+@pytest.mark.processes
 @needs_browser
 def test_choosing_a_line_in_the_page_draws_its_tiling(plan, tmp_path):
     assert not re.search(r"""(src|href)=["']?http""", plan.html())
@@ -112,6 +113,7 @@ def test_choosing_a_line_in_the_page_draws_its_tiling(plan, tmp_path):
     assert plan._repr_html_().startswith("<iframe srcdoc=")
 
 
+@pytest.mark.processes
 @needs_browser
 def test_the_page_draws_each_lane_for_as_long_as_it_is_busy(plan, tmp_path):
     script = """
@@ -122,6 +124,7 @@ def test_the_page_draws_each_lane_for_as_long_as_it_is_busy(plan, tmp_path):
     assert float(in_browser(plan.html(), tmp_path, script)) == pytest.approx(busy_s / plan.predicted_step_s, 0.02)
 
 
+@pytest.mark.processes
 @needs_browser
 def test_the_page_stays_small_for_48_unrolled_layers(tmp_path):
     job = ["examples/decoder_unrolled.py", "--set", "size=full", "--mesh", "data=64,model=8"]

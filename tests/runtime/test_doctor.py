@@ -10,8 +10,8 @@ import pytest
 import meshcut
 from meshcut.doctor import job
 from meshcut.sharding import Kind
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually
+from tests.support.ports import free_ports
 from tests.support.without_compiler import PREFIX
 
 pytestmark = pytest.mark.processes

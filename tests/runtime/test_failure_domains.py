@@ -6,9 +6,10 @@ import subprocess
 import pytest
 
 from meshcut.storage import REHEARSAL_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
+from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, Command, eventually, train
+from tests.support.ports import free_ports
 
 pytestmark = [
     pytest.mark.processes,

@@ -12,8 +12,9 @@ from meshcut.runtime import Cluster, Training
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.launch.run_record import record_run
-from tests.checkpoint.etcd_cluster import TrialCluster, free_ports
+from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.runtime.commands import eventually, files_of, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

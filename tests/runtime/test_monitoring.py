@@ -20,8 +20,8 @@ from tensorboardX.proto.event_pb2 import Event
 
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.launch.result import StepTimes
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, STEPS, eventually, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

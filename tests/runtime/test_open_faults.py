@@ -17,10 +17,10 @@ import meshcut
 from meshcut import rpc
 from meshcut.runtime import read_events
 from meshcut.runtime.protocol import caller
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime import disturbed_caller
 from tests.runtime.commands import PATIENCE_S, Command, eventually
 from tests.runtime.disturbed_caller import COMMITTED, EXAMPLE, FAULTS, open_run
+from tests.support.ports import free_ports
 
 ROUNDS = 60
 

@@ -17,10 +17,10 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
 from meshcut.runtime import read_events
 from meshcut.runtime.os import streams
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, PATIENCE_S, eventually
 from tests.runtime.test_monitoring import tensorboard_scalars
 from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -11,10 +11,10 @@ import pytest
 
 from meshcut import checkpoint, rpc
 from meshcut.job import named_leaves
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import meshcut
 from tests.runtime import job as job_file
 from tests.runtime.commands import JOB, Command, eventually, train
+from tests.support.ports import free_ports
 
 STEPS = 3000
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import JOB, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from meshcut import rpc
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import train
+from tests.support.ports import free_ports
 from tests.support.stranger import pestering
 
 pytestmark = pytest.mark.processes

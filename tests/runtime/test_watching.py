@@ -18,11 +18,11 @@ from meshcut import media
 from meshcut.backends.executable import Leaf
 from meshcut.cloud.bucket import Bucket
 from meshcut.runtime.telemetry.usage import count_tokens
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime import watched_job
 from tests.runtime.commands import Command, eventually, train
 from tests.runtime.test_monitoring import scrape, tensorboard_values
+from tests.support.ports import free_ports
 
 JOB = Path(watched_job.__file__)
 
@@ -68,6 +68,7 @@ def test_a_run_that_is_going_shows_its_usage_and_gives_a_profile(bucket, hurry, 
         with Command("agent", "--coordinators", address, *common, "--machine", "b", run_dir=bucket):
             before = run.await_event("step")["step"]
             with Command("agent", "--coordinators", address, *common, "--machine", "c", run_dir=bucket):
+                eventually(lambda: scrape(port).get(("meshcut_step_seconds",)))  # The spare may beat the second step.
                 seen = eventually(lambda: (found := scrape(port)).get(("meshcut_spare_machines",)) and found)
                 assert "ui.perfetto.dev" in meshcut("profile", bucket, tmp_path / "trace.gz", "--steps", 3)
                 eventually(lambda: run.events("usage")[-1]["spares"])

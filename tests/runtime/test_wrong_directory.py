@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from meshcut import checkpoint, rpc
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import STEPS, Command, eventually, files_of, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 

@@ -11,6 +11,7 @@ import secrets
 import pytest
 
 from checker.lab.bucket import BUCKET, FaultyProxy, minio, variables
+from tests.support.ports import free_ports
 
 NOWHERE = "http://127.0.0.1:9"
 
@@ -37,7 +38,7 @@ def pytest_itemcollected(item):
 
 @pytest.fixture(scope="session")
 def minio_port(tmp_path_factory):
-    with minio(tmp_path_factory.mktemp("minio")) as port:
+    with minio(tmp_path_factory.mktemp("minio"), free_ports(1)) as port:
         yield port
 
 

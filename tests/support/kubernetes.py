@@ -24,8 +24,8 @@ from pathlib import Path
 
 import psutil
 
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import eventually
+from tests.support.ports import free_ports
 from tests.support.sshd import loopback_network
 
 CORE, BATCH = "/api/v1/namespaces/default", "/apis/batch/v1/namespaces/default"

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import psutil
 
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import eventually, is_gone
+from tests.support.ports import free_ports
 
 CONFIG = """\
 ClusterName=trial

@@ -11,8 +11,8 @@ from pathlib import Path
 import psutil
 
 from meshcut.deploy.roles import is_listening
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import eventually
+from tests.support.ports import free_ports
 
 
 def loopback_network() -> str:

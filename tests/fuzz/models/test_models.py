@@ -184,6 +184,7 @@ def test_ill_conditioning_excuses_only_a_case_with_disturbed_bits():
     assert totals(records).items() >= {"ill_conditioned_seeds": [0, 1], "failed_seeds": [0]}.items()
 
 
+@pytest.mark.processes
 def test_a_hang_or_a_crash_costs_only_its_own_item():
     programs = ["[1]", "exec('while True: pass')", "__import__('os')._exit(1)", "[2]"]
     results = [each[1:] for each in run_in_processes(eval, programs, jobs=1, limit_s=4, reuses=9)]
