@@ -124,7 +124,7 @@ class AgentProcess(Process):
                 program, last_step = self.world.program_of(index)
                 fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
                 if self.desk:
-                    program = self.core._assignment.program
+                    program = self.core._uplink.assignment.program
                     fetched = replace(fetched, program=program, last_step=NO_LAST_STEP, has_caller=True)
                 self.later(FETCH_S, self.feed, fetched)
             case Attend(attending):

@@ -9,7 +9,7 @@ from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.calls import ToCaller, Wishes
-from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.coordinator.leadership import Phase
 from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S
 from meshcut.runtime.services.log_requests import answer, check_copies
 from tests.simulation.caller import Line

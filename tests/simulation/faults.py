@@ -293,7 +293,7 @@ def lose_holder(strike: Strike) -> None:
     world, until = strike.world, strike.world.kernel.now + strike.lasts_s
 
     def strike_once_saved() -> None:
-        if (agent := strike.machine.agent) and agent.alive and agent.core._status.saves:
+        if (agent := strike.machine.agent) and agent.alive and agent.core._uplink.status.saves:
             empty_disk(strike)
         elif world.kernel.now < until:
             world.operator.later(0.01, strike_once_saved)

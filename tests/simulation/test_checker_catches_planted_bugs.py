@@ -63,7 +63,7 @@ BUGS = {
         trusts_replicas=True,
     ),
     "an abort that comes late": Bug(
-        "runtime/protocol/messages.py",
+        "runtime/protocol/messages/timing.py",
         {"silence_s: float = 5.0": "silence_s: float = 10.5", "abort_by_s: float = 9.0": "abort_by_s: float = 15.0"},
         "shared",
         ["pause-worker", "partition"],

@@ -221,7 +221,7 @@ def test_a_run_that_is_stopped_on_every_machine_waits_for_no_other():
 
 def test_the_last_commit_of_a_run_is_handed_over_before_the_run_ends():
     with Drained("a b c d", off=(2, 3), ranks=2, last_step=110, num_coordinators=2) as world:
-        while world.coordinator_hosts[0].coordinator.core._state.window.run_until < 110:
+        while world.coordinator_hosts[0].coordinator.core._lead.state.window.run_until < 110:
             world.run(0.01)
         world.drain(0, 1)
         for heir in world.hosts[2:]:

@@ -11,7 +11,7 @@ from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.machine import VERIFY_PATIENCE_S
+from meshcut.runtime.protocol.coordinator.gathering import VERIFY_PATIENCE_S
 from meshcut.runtime.protocol.messages import Outcome
 from tests.checkpoint.support import Node
 from tests.simulation.kernel import sleep
@@ -240,7 +240,7 @@ def test_a_commit_is_not_reported_while_a_holder_that_was_lost_after_its_sync_is
             commit = CommitLog.commit
             monkeypatch.setattr(CommitLog, "commit", lambda *args: sleep(7) or commit(*args))
         world.again(15)
-        while not (lost.agent.alive and lost.agent.core._status.saves):
+        while not (lost.agent.alive and lost.agent.core._uplink.status.saves):
             world.run(0.001)
             world.etcd.down = int(meanwhile == "an outage of etcd" and world.events("step")[-1]["step"] > 12)
             assert world.kernel.now < 60

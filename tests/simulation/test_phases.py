@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.coordinator.leadership import Phase
 from meshcut.runtime.protocol.events import Stop
 from tests.simulation import faults
 from tests.simulation.children import LoaderProcess

@@ -9,10 +9,12 @@ from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.checkpoint.store import FileStore
-from meshcut.runtime.protocol import Coordinator, WorkerLease
+from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.agent.saves import MachineSaves
+from meshcut.runtime.protocol.coordinator.assignments import Assignments
 from meshcut.runtime.protocol.coordinator.commits import Commits
+from meshcut.runtime.protocol.coordinator.gathering import Gathering
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.training import Training
 from tests.simulation import coordinator, faults
@@ -60,7 +62,7 @@ BUGS = {
         "abort",
     ),
     "timeouts add up": (
-        (Coordinator, "_send_assignments", "self._config, self._running,", "self._config, None,"),
+        (Assignments, "send", "lead.config, lead.running,", "lead.config, None,"),
         "abort",
     ),
     "a worker that has finished the step hides a deadlock": (
@@ -76,7 +78,7 @@ BUGS = {
         "progress",
     ),
     "a machine that has rebooted is its own twin": (
-        (Coordinator, "_gather", "self._config.copies and self._membership.may", "False and self._membership.may"),
+        (Gathering, "review", "lead.config.copies and self._membership.may", "False and self._membership.may"),
         "progress",
     ),
 }  # fmt: skip

@@ -71,7 +71,7 @@ def test_a_bar_during_planning_ends_the_run_only_if_no_smaller_mesh_gets_a_plan(
         if has_plan:
             assert is_committing(world, 30) and world.sizes == [3]
         else:
-            effects = core.handle(core._now, s.SmallerPlans())
+            effects = core.handle(core._lead.now, s.SmallerPlans())
             (ending,) = (each for each in effects if isinstance(each, s.Conclude))
             assert "No spare can take its place" in ending.outcome.error
 

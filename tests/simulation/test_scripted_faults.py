@@ -7,7 +7,7 @@ import pytest
 
 from meshcut.checkpoint import Damaged, SaveFailed, Shards
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.machine import Phase
+from meshcut.runtime.protocol.coordinator.leadership import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, OverBound
 from tests.checkpoint.support import Node
 from tests.simulation import faults

@@ -9,19 +9,15 @@ after which the worker waits for the next one, perhaps with another rank. If its
 asks to be replaced instead. The process ends when its agent hangs up.
 """
 
-import contextlib
 import os
 import socket
 import time
-from collections.abc import Iterator
 from functools import partial
 from typing import Literal
 
 import msgspec
-import numpy as np
 
 from meshcut import checkpoint
-from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.errors import MeshcutError, NoPort
@@ -42,6 +38,7 @@ from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
+from meshcut.runtime.worker.state_loader import StateLoader
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -65,9 +62,11 @@ class Worker(Participant):
         storage = checkpoint.storage_of(setup.run_dir, program.etcd)
         agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=not storage.is_shared))
         agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
-        self._disk = timer.disk
-        self._shards = storage.shards(self._disk)
+        self._shards = storage.shards(timer.disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
+        self._loader = StateLoader(
+            agent_link, device, program, schema, self._snapshot, self._shards, timer.disk, setup.secret
+        )
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
@@ -78,14 +77,7 @@ class Worker(Participant):
         with span("connect", start.step + 1):
             self._connect(generation, join)
         with span("restore", start.step + 1):
-            if start.checkpoint:
-                self._restore(generation, rank, start.checkpoint)
-            elif parent := self._program.parent:
-                self._adopt(
-                    generation, rank, parent.checkpoint, checkpoint.storage_of(parent.run_dir).shards(self._disk)
-                )
-            else:
-                self._initialise(generation, rank)
+            self._state = self._loader.load(generation, rank, start.checkpoint)
         nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
@@ -247,62 +239,6 @@ class Worker(Participant):
         ]
         self._recorder.add([call, *collectives])
         return results
-
-    def _initialise(self, generation: int, rank: int) -> None:
-        """Runs the job's `init`, replaces the leaves that have weights, and computes again what follows from those."""
-        device, bundle = self._device, self._bundle
-        (key,) = bundle.functions["init"].inputs
-        key_data = np.frombuffer(self._program.seed_key, key.dtype).reshape(key.shape)
-        self._state = device.call("init", [device.put(key_data)])
-        if self._program.weights is None:
-            return
-        derive = bundle.functions.get("derive")
-        with self._reading(generation), checkpoint.reopen_weights(self._program.weights, self._disk) as arrays:
-
-            def read(leaf: Leaf, out: np.ndarray) -> None:
-                out.fill(0)  # This is for the padding.
-                checkpoint.read_block(arrays[leaf.name], leaf, rank, out)
-
-            self._snapshot.forget()
-            for index, (leaf, block) in enumerate(zip(bundle.state, self._snapshot.blocks, strict=True)):
-                if leaf.name in arrays:
-                    read(leaf, block)
-                    self._state[index] = None  # The old block is freed first, so that the memory bound holds.
-                    self._state[index] = device.put(block)
-            others = derive.inputs[len(bundle.state) + 1 :] if derive else ()
-            reads = [device.fill(each.block_shape, np.dtype(each.dtype), partial(read, each)) for each in others]
-        if derive:
-            self._state = device.call("derive", [*self._state, device.put(key_data), *reads])
-
-    def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
-        if not self._schema.by_name.keys() <= latest.schema.by_name.keys():
-            return self._adopt(generation, rank, latest, self._shards)
-        if not self._snapshot.holds(rank, latest.commit.save):
-            with self._reading(generation):
-                self._snapshot.read(rank, latest, self._setup.secret)
-        self._state = [self._device.put(block) for block in self._snapshot.blocks]
-
-    def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
-        """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""
-        schema, blocks = self._schema, self._snapshot.blocks
-        kept = {index: leaf for index, leaf in enumerate(schema.leaves) if leaf.name in saved.schema.by_name}
-        self._state = [None] * len(blocks)
-        if len(kept) < len(blocks):
-            self._initialise(generation, rank)
-        with self._reading(generation):
-            self._snapshot.forget()
-            wanted = checkpoint.Schema.of(schema.mesh, kept.values())
-            shards.restore(saved, wanted, rank, [blocks[index] for index in kept], self._setup.secret)
-        for index in kept:
-            self._state[index] = None  # The old block is freed first, so that the memory bound holds.
-            self._state[index] = self._device.put(blocks[index])
-
-    @contextlib.contextmanager
-    def _reading(self, generation: int) -> Iterator[None]:
-        """Waits until the snapshot is free to be read into, and keeps the slow read from counting as a hang."""
-        self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
-        with self._agent_link.blocking_io():
-            yield
 
     def _may_be_base(self, save: checkpoint.Save) -> bool:
         """Waits, on the thread that saves, to hear what has become of an earlier save."""

@@ -1,8 +1,9 @@
-"""What the leader's policies can decide, each with its reason. Only machine.py changes the phase or sends messages."""
+"""What the leader's policies can decide, each with its reason. machine.py carries the decisions out."""
 
 import enum
 from typing import NamedTuple
 
+from meshcut.runtime.protocol.events import RecordPlacement
 from meshcut.runtime.protocol.messages import Fault
 
 
@@ -13,8 +14,22 @@ class Tell(enum.Enum):
     ALL = enum.auto()
 
 
+class Assign(NamedTuple):
+    """The ranks that nobody has go to machines with room, and only those hear of it."""
+
+
 class Reassign(NamedTuple):
     """A machine has lost its ranks, and others are to have them."""
+
+
+class Place(NamedTuple):
+    """The generation starts once the log has accepted this request."""
+
+    request: RecordPlacement
+
+
+class ReviewAgain(NamedTuple):
+    """What this review has read is out of date, so another is to follow at once."""
 
 
 class Abort(NamedTuple):
@@ -39,6 +54,8 @@ class End(NamedTuple):
     """The run ends, on every machine."""
 
     error: str | None
+    unverified: str | None = None
+    """The `Outcome.unverified`."""
 
 
-Decision = Tell | Reassign | Abort | StepDown | EndAfter | End
+Decision = Tell | Assign | Reassign | Place | ReviewAgain | Abort | StepDown | EndAfter | End

@@ -15,6 +15,7 @@ that decides between them: while it could have such a rival, a leader keeps writ
 lead only once the log has stood still. A leader on the smaller side first gives the larger a while to claim it.
 """
 
+from meshcut.checkpoint import Placement
 from meshcut.checkpoint.course import Course, Resize
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
@@ -213,7 +214,7 @@ class Resizing:
         """Whether the next generation would have a smaller mesh."""
         return bool(self._membership.min_workers and self._lesser(self.plan.after))
 
-    def request(self, placement: s.Placement | None, step: int) -> s.RecordPlacement:
+    def request(self, placement: Placement | None, step: int) -> s.RecordPlacement:
         """Returns what the log must record before a generation goes on from this step."""
         is_smaller = all(self.plan is not each for each in self._scheduled)
         return s.RecordPlacement(placement, self.plan if self._config.plans else None, step, is_smaller)

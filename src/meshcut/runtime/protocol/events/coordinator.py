@@ -1,11 +1,4 @@
-"""The inputs and outputs of the protocol's state machines: events go in, and effects come out.
-
-A service in `runtime.services` makes the events from what it observes, and carries out the effects. These events are
-not the lines of events.jsonl, which a state machine asks for with the effect `Record`.
-"""
-
-import enum
-from typing import Any
+"""The coordinator's events and effects. It has at most one request to the log in flight, and each gets one answer."""
 
 import msgspec
 
@@ -13,62 +6,15 @@ from meshcut.checkpoint import Checkpoint, Commit, LogExtent, Nan, Placement, Re
 from meshcut.checkpoint.course import Course, Resize
 from meshcut.checkpoint.records import Audit, Bar, NanCounts
 from meshcut.job.hashes import DataRecord
-from meshcut.rpc import Address
 from meshcut.runtime.protocol.audit import AuditRequest, AuditTask
+from meshcut.runtime.protocol.events.common import Effect, Event
 from meshcut.runtime.protocol.messages import (
-    STEP_DEADLINE_S,
-    Fault,
-    Finish,
-    FromChild,
     FromCoordinator,
     Heirs,
-    Message,
     Outcome,
 )
 from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.protocol.policy import Policy
-
-
-class Event(msgspec.Struct, frozen=True):
-    """The base class of things that have happened to a state machine."""
-
-
-class Effect(msgspec.Struct, frozen=True):
-    """The base class of actions that a state machine asks its service to carry out."""
-
-
-class Role(enum.Enum):
-    """The kind of a child process of an agent: a worker runs the steps, and the loader makes the batches."""
-
-    WORKER = "worker"
-    LOADER = "loader"
-
-
-# For all three state machines.
-
-
-class Tick(Event, frozen=True):
-    """Time has passed.
-
-    It is due several times per heartbeat, after all messages that have arrived have been handled.
-    """
-
-
-class Stop(Event, frozen=True):
-    """The user or the scheduler wants this process to exit, once the work so far is committed."""
-
-    hands_over: bool = False
-    """Whether a coordinator is to leave the run to its standbys. Otherwise a leader ends it on every machine."""
-
-
-class Record(Effect, frozen=True):
-    """Append a line to events.jsonl."""
-
-    event: str
-    fields: dict[str, Any]
-
-
-# The coordinator. It has at most one request to the log in flight, and each gets one answer.
 
 
 class AgentLost(Event, frozen=True):
@@ -321,242 +267,18 @@ LogRequest = (
     | BeginAudit
     | RecordAudit
 )
-
-# The agent. Coordinators are numbered as in its list of addresses, and children by the agent itself.
-
-
-class CoordinatorSaid(Event, frozen=True):
-    """A message has arrived from a coordinator."""
-
-    coordinator: int
-    message: FromCoordinator
-
-
-class CoordinatorReached(Event, frozen=True):
-    """A connection to a coordinator has opened."""
-
-    coordinator: int
-    has_local_disks: bool = False
-    """Whether its run keeps shards on the machines' own disks."""
-
-
-class CoordinatorLost(Event, frozen=True):
-    """The connection to a coordinator has closed or timed out."""
-
-    coordinator: int
-
-
-class ProgramFetched(Event, frozen=True):
-    """The program is on this machine, ready for children to load. The fields are what the agent needs from it."""
-
-    program: str
-    batches_ahead: int
-    last_step: int
-    copy_address: Address | None = None
-    step_deadline_s: float = STEP_DEADLINE_S
-    directory: str = ""
-    has_caller: bool = False
-
-
-class ChildStarted(Event, frozen=True):
-    """The process that Spawn asked for is running."""
-
-    child: int
-    pid: int
-
-
-class ChildSaid(Event, frozen=True):
-    """A message has arrived from a child."""
-
-    child: int
-    message: FromChild
-
-
-class ChildExited(Event, frozen=True):
-    """A child's process has ended. `how` is a phrase such as "was killed by SIGKILL"."""
-
-    child: int
-    how: str
-
-
-class Probed(Event, frozen=True):
-    """The answer to Probe: whether any of the child's compute threads is runnable, and the processor time that they
-    have used.
-    """
-
-    child: int
-    runnable: bool
-    cpu_s: float
-    paused: bool = False
-    """Whether the process has been stopped by a signal or a debugger."""
-
-
-class MachineProbed(Event, frozen=True):
-    """The agent has taken its periodic measurements of the machine."""
-
-    disk_call_s: float
-    """The age of the agent's own oldest unfinished disk call. It writes other machines' copies."""
-    stolen_s: float = 0.0
-    """The time for which a hypervisor has withheld the average core since the last measurement."""
-
-
-class Replicated(Event, frozen=True):
-    """The answer to Replicate. Unless `error` is set, all the copies are durable."""
-
-    save: Save
-    error: str | None
-    cost_s: float = 0.0
-    """The time that copying took from training, with which it shares the cores and the link."""
-    is_own_fault: bool = False
-    """Whether the error is that of this machine's disk."""
-    room: int | None = None
-    """How many more saves that disk can take, if it says."""
-
-
-class Refilling(Event, frozen=True):
-    """Copies have vanished from the machine's disk. They are being restored, and until then Replicate has no answer."""
-
-    generation: int
-
-
-class Healed(Event, frozen=True):
-    """The answer to Heal."""
-
-    generation: int
-    error: str | None = None
-    """Why a copy could not be made although a good one may be at hand. No save may be committed until it has been."""
-    lost: Fault | None = None
-    """Why a shard of the latest commit is beyond repair for now, if one is."""
-    is_own_fault: bool = False
-    """Whether the error is that of this machine's disk."""
-    room: int | None = None
-    """After an error, how many more saves that disk can take, if it says."""
-
-
-class HandedOver(Event, frozen=True):
-    """The answer to HandOver."""
-
-    attempt: int
-    problem: str = ""
-    """Why some copy on this machine is still needed, if one is."""
-
-
-class ToCoordinator(Effect, frozen=True):
-    """Send a message to a coordinator, if it is connected."""
-
-    coordinator: int
-    message: Message
-
-
-class FetchProgram(Effect, frozen=True):
-    """Download the program. This is repeated until it succeeds, so a service ignores it while such a download is under
-    way.
-    """
-
-    coordinator: int
-
-
-class Spawn(Effect, frozen=True):
-    """Start a child process."""
-
-    child: int
-    role: Role
-
-
-class ToChild(Effect, frozen=True):
-    """Send a message to a child."""
-
-    child: int
-    message: Message
-
-
-class Probe(Effect, frozen=True):
-    """Ask the kernel what a child's threads are doing. The answer is Probed."""
-
-    child: int
-
-
-class HangUp(Effect, frozen=True):
-    """Close the connection to a child, which reports its abort and exits as soon as it notices."""
-
-    child: int
-
-
-class Kill(Effect, frozen=True):
-    """Kill a child's process at once."""
-
-    child: int
-
-
-class Replicate(Effect, frozen=True):
-    """Copy this machine's shards of a save to the other machines that should hold them. The answer is Replicated."""
-
-    placement: Placement
-    save: Save
-    checksums: dict[int, int]
-    coordinator: int = 0
-    """The coordinator to ask for the kept commits, should some have vanished from this machine's disk."""
-
-
-class Heal(Effect, frozen=True):
-    """Restore this machine's missing or damaged copies of all kept commits. The answer is Healed."""
-
-    checkpoint: Checkpoint
-    """The latest commit."""
-    generation: int
-    coordinator: int
-    """The coordinator to ask for the older commits."""
-
-
-class HandOver(Effect, frozen=True):
-    """Get each kept shard on this disk all its copies among the heirs. It replaces any earlier attempt."""
-
-    attempt: int
-    heirs: Placement | None
-    """It is None if there is no leader to name them. The attempt then succeeds only if the disk has no shard."""
-    coordinator: int
-    """The coordinator to ask for the kept commits."""
-
-
-class Collect(Effect, frozen=True):
-    """Delete from this machine's disk the saves that need not be kept."""
-
-    retained: Retained
-
-
-class Discard(Effect, frozen=True):
-    """Delete the files of a save that failed."""
-
-    save: Save
-
-
-class Quit(Effect, frozen=True):
-    """End the agent's process: because the run is over, because of an error, or with neither because it was told to
-    stop.
-    """
-
-    finish: Finish | None = None
-    error: str | None = None
-    exit_code: int = 0
-
-
-# The worker. Messages from its agent, and its own Failed, are events as they are.
-
-
-class AgentGone(Event, frozen=True):
-    """The worker's connection to its agent has closed."""
-
-
-class Tell(Effect, frozen=True):
-    """Send a message from the worker to its agent."""
-
-    message: FromChild
-
-
-class Halt(Effect, frozen=True):
-    """Make the worker's backend send nothing more in this generation, and wake any thread that waits in
-    a collective.
-    """
-
-    generation: int
-    reason: str
+LogAnswer = (
+    GenerationBegun
+    | Placed
+    | HeirsRecorded
+    | Committed
+    | NanRecorded
+    | BarsRecorded
+    | RoomMade
+    | RolledBack
+    | LogChecked
+    | AuditRecorded
+    | Fenced
+    | ShardMissing
+)
+"""The answers that settle a request. After LogFailed and CopiesUnconfirmed it may be made again."""

@@ -1,0 +1,133 @@
+"""Writes the coordinator's answers to the agents: each machine's lease, its ranks, and all that it should be doing."""
+
+import msgspec
+
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.coordinator.departures import Departures
+from meshcut.runtime.protocol.coordinator.failures import Failures
+from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
+from meshcut.runtime.protocol.coordinator.leases import lease_lengths
+from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.training import Training
+
+REVIEWS = 4
+"""Between ticks, the whole mesh is reviewed this often for each round of statuses. A review looks at every machine, so
+a status's share of that work is the same at any size. On a few machines each status is still acted on at once."""
+
+
+class Assignments:
+    """Composes each Assignment from what the leader's policies know, and appends it to `effects`."""
+
+    def __init__(
+        self,
+        lead: Leadership,
+        membership: Membership,
+        training: Training,
+        failures: Failures,
+        departures: Departures,
+        log_queue: LogWriteQueue,
+        effects: list[s.Effect],
+    ) -> None:
+        self.heard: list[Member] = []
+        """The sender of each status since the last `send_due`."""
+        self._lead, self._membership, self._stragglers = lead, membership, training.stragglers
+        self._failures, self._departures, self._log_queue, self._effects = failures, departures, log_queue, effects
+        self._serial = 0
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether statuses are answered only at ticks. Most that report a step are then answered by the next grant."""
+        return self._lead.phase is Phase.RUNNING and len(self._membership.members) >= 2 * REVIEWS
+
+    def answer_soon(self, member: Member) -> None:
+        """Has the next review send this agent an assignment, whether or not its lease is due."""
+        member.answered_up_to = float("-inf")
+        self.heard.append(member)
+
+    def send_due(self) -> None:
+        """Answers those of the agents in `heard` whose leases are due to be renewed."""
+        heard, self.heard, period_s = dict.fromkeys(self.heard), [], self._lead.config.timing.heartbeat_s / 2
+        due = [one for one in heard if one.status.sent_at - one.answered_up_to >= period_s]
+        if due and self._lead.phase is not Phase.DONE:
+            self.send([one for one in due if self._membership.members.get(one.status.agent) is one])
+
+    def broadcast(self) -> None:
+        """Sends every agent an assignment now."""
+        self.send(list(self._membership.members.values()))
+
+    def send(self, members: list[Member]) -> None:
+        """Answers these agents' latest statuses, which renews their leases."""
+        lead = self._lead
+        common = self._common_assignment() if lead.generation else None
+        leases_s = lease_lengths(lead.now, lead.config, lead.running, self._membership, members)
+        for member, lease_s in zip(members, leases_s, strict=True):
+            member.answered_up_to = member.status.sent_at
+            answer = self._assignment_for(member, lease_s, common) if common else m.StandingBy()
+            self._effects.append(s.ToAgent(member.status.agent, answer))
+
+    def may_audit(self, member: Member) -> bool:
+        """Returns whether a machine may make earlier batches again. That must not put off a generation's first step."""
+        lead = self._lead
+        state, request = lead.running, lead.config.audit
+        if not lead.auditing.is_running or member.status.program != lead.config.program or member.status.leaving:
+            return False
+        has_stepped = state is not None and state.window.finished > state.start.step
+        is_welcome = has_stepped and bool(member.ranks) and not (request and request.waits_for_training)
+        return is_welcome or lead.is_trained
+
+    def _common_assignment(self) -> m.Assignment:
+        """Returns what is the same for all working machines."""
+        lead = self._lead
+        running, log = lead.running, lead.commits.log
+        return m.Assignment(
+            generation=lead.generation,
+            serial=0,
+            lease_until=0.0,
+            sent_at=lead.now,
+            program=lead.config.program,
+            ranks=(),
+            grant=running.grant if running else None,
+            batches_compared=running.batches_until if running else 0,
+            fault=lead.fault,
+            retained=log.retained if log else None,
+            abandoned=lead.commits.abandoned,
+            is_stopping=lead.is_stopping,
+            stall_limit_s=self._stragglers.limit_s,
+            needs_help=self._stragglers.lacks_spare or self._failures.keep_coming,
+            stepped_in=self._membership.stepped_in,
+            is_crowded=self.is_crowded,
+        )
+
+    def _assignment_for(self, member: Member, lease_s: float, common: m.Assignment) -> m.Assignment:
+        lead = self._lead
+        running, status = lead.running if member.ranks else None, member.status
+        self._serial += 1
+        assignment = msgspec.structs.replace(
+            common,
+            serial=self._serial,
+            lease_until=status.sent_at + lease_s,
+            ranks=member.ranks,
+            checked_ranks=running.checked_ranks(member.ranks) if running else (),
+            grant=common.grant if running else None,
+            start=running.start if running and status.joined < lead.generation else None,
+            audit=lead.auditing.order_for(lead.now, status.agent, self.may_audit(member)),
+        )
+        return self._with_leave(assignment, member) if status.leaving else assignment
+
+    def _with_leave(self, assignment: m.Assignment, member: Member) -> m.Assignment:
+        """Adds what a machine that is leaving needs to know."""
+        lead = self._lead
+        running = lead.running if member.ranks else None
+        saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
+        is_held_up = self._stragglers.lacks_spare or self._log_queue.stuck_s(lead.now) >= lead.config.stall_limit_s
+        waits_in_vain = is_held_up and lead.now - member.leaving_since >= lead.config.stall_limit_s
+        is_ending = lead.is_stopping or (lead.has_last_commit and self._departures.is_awaited)
+        may_hand_over = lead.phase is not Phase.CLAIMING
+        return msgspec.structs.replace(
+            assignment,
+            may_leave=(not running or bool(saved) or waits_in_vain) and not is_ending,
+            heirs=self._departures.heirs_for(member, lead.generation, lead.has_last_commit) if may_hand_over else None,
+            twin=self._departures.twins.get(member.status.directory, ""),
+        )

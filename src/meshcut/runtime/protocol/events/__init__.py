@@ -1,0 +1,73 @@
+"""The inputs and outputs of the protocol's state machines: events go in, and effects come out.
+
+A service in `runtime.services` makes the events from what it observes, and carries out the effects. These events are
+not the lines of events.jsonl, which a state machine asks for with the effect `Record`.
+"""
+
+# ruff: noqa: F401
+from meshcut.runtime.protocol.events.agent import (
+    ChildExited,
+    ChildSaid,
+    ChildStarted,
+    Collect,
+    CoordinatorLost,
+    CoordinatorReached,
+    CoordinatorSaid,
+    Discard,
+    FetchProgram,
+    HandedOver,
+    HandOver,
+    HangUp,
+    Heal,
+    Healed,
+    Kill,
+    MachineProbed,
+    Probe,
+    Probed,
+    ProgramFetched,
+    Quit,
+    Refilling,
+    Replicate,
+    Replicated,
+    Role,
+    Spawn,
+    ToChild,
+    ToCoordinator,
+)
+from meshcut.runtime.protocol.events.common import Effect, Event, Record, Stop, Tick
+from meshcut.runtime.protocol.events.coordinator import (
+    AgentLost,
+    AuditRecorded,
+    BarsRecorded,
+    BeginAudit,
+    BeginGeneration,
+    CheckLog,
+    Committed,
+    Conclude,
+    CopiesUnconfirmed,
+    Fenced,
+    GenerationBegun,
+    HeirsRecorded,
+    LogAnswer,
+    LogChecked,
+    LogFailed,
+    LogRequest,
+    LogState,
+    MakeRoom,
+    NanRecorded,
+    Placed,
+    RecordAudit,
+    RecordBars,
+    RecordHeartbeat,
+    RecordHeirs,
+    RecordNan,
+    RecordPlacement,
+    RollBack,
+    RolledBack,
+    RoomMade,
+    ShardMissing,
+    SmallerPlans,
+    ToAgent,
+    WriteCommit,
+)
+from meshcut.runtime.protocol.events.worker import AgentGone, Halt, Tell

@@ -1,0 +1,237 @@
+"""The agent's events and effects. Coordinators are numbered as in its list of addresses, and children by the agent."""
+
+import enum
+
+from meshcut.checkpoint import Checkpoint, Placement, Retained, Save
+from meshcut.rpc import Address
+from meshcut.runtime.protocol.events.common import Effect, Event
+from meshcut.runtime.protocol.messages import (
+    STEP_DEADLINE_S,
+    Fault,
+    Finish,
+    FromChild,
+    FromCoordinator,
+    Message,
+)
+
+
+class Role(enum.Enum):
+    """The kind of a child process of an agent: a worker runs the steps, and the loader makes the batches."""
+
+    WORKER = "worker"
+    LOADER = "loader"
+
+
+class CoordinatorSaid(Event, frozen=True):
+    """A message has arrived from a coordinator."""
+
+    coordinator: int
+    message: FromCoordinator
+
+
+class CoordinatorReached(Event, frozen=True):
+    """A connection to a coordinator has opened."""
+
+    coordinator: int
+    has_local_disks: bool = False
+    """Whether its run keeps shards on the machines' own disks."""
+
+
+class CoordinatorLost(Event, frozen=True):
+    """The connection to a coordinator has closed or timed out."""
+
+    coordinator: int
+
+
+class ProgramFetched(Event, frozen=True):
+    """The program is on this machine, ready for children to load. The fields are what the agent needs from it."""
+
+    program: str
+    batches_ahead: int
+    last_step: int
+    copy_address: Address | None = None
+    step_deadline_s: float = STEP_DEADLINE_S
+    directory: str = ""
+    has_caller: bool = False
+
+
+class ChildStarted(Event, frozen=True):
+    """The process that Spawn asked for is running."""
+
+    child: int
+    pid: int
+
+
+class ChildSaid(Event, frozen=True):
+    """A message has arrived from a child."""
+
+    child: int
+    message: FromChild
+
+
+class ChildExited(Event, frozen=True):
+    """A child's process has ended. `how` is a phrase such as "was killed by SIGKILL"."""
+
+    child: int
+    how: str
+
+
+class Probed(Event, frozen=True):
+    """The answer to Probe: whether any of the child's compute threads is runnable, and the processor time that they
+    have used.
+    """
+
+    child: int
+    runnable: bool
+    cpu_s: float
+    paused: bool = False
+    """Whether the process has been stopped by a signal or a debugger."""
+
+
+class MachineProbed(Event, frozen=True):
+    """The agent has taken its periodic measurements of the machine."""
+
+    disk_call_s: float
+    """The age of the agent's own oldest unfinished disk call. It writes other machines' copies."""
+    stolen_s: float = 0.0
+    """The time for which a hypervisor has withheld the average core since the last measurement."""
+
+
+class Replicated(Event, frozen=True):
+    """The answer to Replicate. Unless `error` is set, all the copies are durable."""
+
+    save: Save
+    error: str | None
+    cost_s: float = 0.0
+    """The time that copying took from training, with which it shares the cores and the link."""
+    is_own_fault: bool = False
+    """Whether the error is that of this machine's disk."""
+    room: int | None = None
+    """How many more saves that disk can take, if it says."""
+
+
+class Refilling(Event, frozen=True):
+    """Copies have vanished from the machine's disk. They are being restored, and until then Replicate has no answer."""
+
+    generation: int
+
+
+class Healed(Event, frozen=True):
+    """The answer to Heal."""
+
+    generation: int
+    error: str | None = None
+    """Why a copy could not be made although a good one may be at hand. No save may be committed until it has been."""
+    lost: Fault | None = None
+    """Why a shard of the latest commit is beyond repair for now, if one is."""
+    is_own_fault: bool = False
+    """Whether the error is that of this machine's disk."""
+    room: int | None = None
+    """After an error, how many more saves that disk can take, if it says."""
+
+
+class HandedOver(Event, frozen=True):
+    """The answer to HandOver."""
+
+    attempt: int
+    problem: str = ""
+    """Why some copy on this machine is still needed, if one is."""
+
+
+class ToCoordinator(Effect, frozen=True):
+    """Send a message to a coordinator, if it is connected."""
+
+    coordinator: int
+    message: Message
+
+
+class FetchProgram(Effect, frozen=True):
+    """Download the program. This is repeated until it succeeds, so a service ignores it while such a download is under
+    way.
+    """
+
+    coordinator: int
+
+
+class Spawn(Effect, frozen=True):
+    """Start a child process."""
+
+    child: int
+    role: Role
+
+
+class ToChild(Effect, frozen=True):
+    """Send a message to a child."""
+
+    child: int
+    message: Message
+
+
+class Probe(Effect, frozen=True):
+    """Ask the kernel what a child's threads are doing. The answer is Probed."""
+
+    child: int
+
+
+class HangUp(Effect, frozen=True):
+    """Close the connection to a child, which reports its abort and exits as soon as it notices."""
+
+    child: int
+
+
+class Kill(Effect, frozen=True):
+    """Kill a child's process at once."""
+
+    child: int
+
+
+class Replicate(Effect, frozen=True):
+    """Copy this machine's shards of a save to the other machines that should hold them. The answer is Replicated."""
+
+    placement: Placement
+    save: Save
+    checksums: dict[int, int]
+    coordinator: int = 0
+    """The coordinator to ask for the kept commits, should some have vanished from this machine's disk."""
+
+
+class Heal(Effect, frozen=True):
+    """Restore this machine's missing or damaged copies of all kept commits. The answer is Healed."""
+
+    checkpoint: Checkpoint
+    """The latest commit."""
+    generation: int
+    coordinator: int
+    """The coordinator to ask for the older commits."""
+
+
+class HandOver(Effect, frozen=True):
+    """Get each kept shard on this disk all its copies among the heirs. It replaces any earlier attempt."""
+
+    attempt: int
+    heirs: Placement | None
+    """It is None if there is no leader to name them. The attempt then succeeds only if the disk has no shard."""
+    coordinator: int
+    """The coordinator to ask for the kept commits."""
+
+
+class Collect(Effect, frozen=True):
+    """Delete from this machine's disk the saves that need not be kept."""
+
+    retained: Retained
+
+
+class Discard(Effect, frozen=True):
+    """Delete the files of a save that failed."""
+
+    save: Save
+
+
+class Quit(Effect, frozen=True):
+    """End the agent's process: because the run is over, because of an error, or with neither because it was told to
+    stop.
+    """
+
+    finish: Finish | None = None
+    error: str | None = None
+    exit_code: int = 0

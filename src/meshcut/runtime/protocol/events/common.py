@@ -1,0 +1,34 @@
+"""The events and effects that all three state machines have."""
+
+from typing import Any
+
+import msgspec
+
+
+class Event(msgspec.Struct, frozen=True):
+    """The base class of things that have happened to a state machine."""
+
+
+class Effect(msgspec.Struct, frozen=True):
+    """The base class of actions that a state machine asks its service to carry out."""
+
+
+class Tick(Event, frozen=True):
+    """Time has passed.
+
+    It is due several times per heartbeat, after all messages that have arrived have been handled.
+    """
+
+
+class Stop(Event, frozen=True):
+    """The user or the scheduler wants this process to exit, once the work so far is committed."""
+
+    hands_over: bool = False
+    """Whether a coordinator is to leave the run to its standbys. Otherwise a leader ends it on every machine."""
+
+
+class Record(Effect, frozen=True):
+    """Append a line to events.jsonl."""
+
+    event: str
+    fields: dict[str, Any]

@@ -1,0 +1,42 @@
+"""The messages that the coordinators, agents, workers and batch loaders exchange, and the protocol's timeouts."""
+
+# ruff: noqa: F401
+from meshcut.runtime.protocol.messages.between_machines import (
+    Assignment,
+    Finish,
+    FromCoordinator,
+    Grant,
+    Heirs,
+    LargeMetrics,
+    MadeAgain,
+    MakeAgain,
+    Outcome,
+    StandingBy,
+    Status,
+)
+from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
+from meshcut.runtime.protocol.messages.delays import Cost, Costs, Slowdown, Stall
+from meshcut.runtime.protocol.messages.faults import Cause, Fault, root_cause
+from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
+from meshcut.runtime.protocol.messages.within_machine import (
+    Abort,
+    BatchesReady,
+    CannotLoad,
+    Failed,
+    FromChild,
+    HasState,
+    Heartbeat,
+    Join,
+    Lease,
+    Load,
+    MakeBatches,
+    NeedsPort,
+    NeedsRestart,
+    OverBound,
+    Ready,
+    Returned,
+    Saved,
+    StepDone,
+    ToLoader,
+    ToWorker,
+)

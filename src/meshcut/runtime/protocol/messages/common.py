@@ -1,0 +1,84 @@
+"""The base class of messages, and what travels all the way between the workers and the leader."""
+
+import msgspec
+
+from meshcut.checkpoint import Checkpoint, Identity, Placement
+from meshcut.checkpoint.records import Reused
+from meshcut.checkpoint.shards.replicas import ReplicaHashes
+from meshcut.runtime.protocol.findings import FirstNan
+from meshcut.runtime.protocol.metrics import ArrayMetric, Metrics
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    """The base class of all messages. Each is tagged with its class name when it is encoded."""
+
+
+NanChanges = dict[str, int]
+"""For each leaf, how many more NaNs the state has after a step than before it. Unchanged leaves are left out."""
+Endpoint = bytes
+"""A worker's address, encoded by its backend. The protocol passes it on without reading it."""
+
+
+class StepMetrics(msgspec.Struct, frozen=True):
+    """The metrics that the job's `step` returned, and those of `evaluate` if it ran after that step."""
+
+    step: int
+    metrics: Metrics
+    evaluation: Metrics | None = None
+    prints: tuple[str, ...] = ()
+    failed_check: str | None = None
+    first_nans: tuple[FirstNan, ...] = ()
+    is_inspection: bool = False
+    """Whether the step was not taken, and the scratch run ends with this report."""
+
+    @property
+    def size_bytes(self) -> int:
+        """About how large they are in a message."""
+        items = (*self.metrics.items(), *(self.evaluation or {}).items())
+        sizes = (len(name) + (value.data.nbytes if isinstance(value, ArrayMetric) else 8) for name, value in items)
+        return sum(sizes) + sum(map(len, (*self.prints, self.failed_check or "")))
+
+
+class SaveReport(msgspec.Struct, frozen=True):
+    """The result of saving one step on a worker, a machine or the whole mesh.
+
+    Unless `error` is set, the shards are durable. Measurements for the run's statistics travel with it, and each is the
+    worst among the workers that the report covers.
+    """
+
+    step: int
+    checksums: dict[int, int]
+    """The checksum of each rank's shard."""
+    error: str | None = None
+    cost_s: float = 0.0
+    """The time that the save took from training: the pause for the snapshot, and the processor time of writing it."""
+    sent_bytes: int = 0
+    process_bytes: int = 0
+    busiest: tuple[float, int] = (0.0, 0)
+    """The longest time that a worker spent in a step without waiting for others, and that worker's rank."""
+    least_busy_s: float = 0.0
+    partial_digest: int = 0
+    """These workers' contribution to the digest of the whole state."""
+    is_disk_full: bool = False
+    room: int | None = None
+    """With local disks, how many more saves like this one the fullest can take, if that is known."""
+    replicas: dict[int, ReplicaHashes] = {}
+    """Each rank's hashes of the blocks that other ranks hold too."""
+    reused: tuple[Reused, ...] = ()
+    """The files of earlier saves that hold what these shards leave out."""
+    decayed: tuple[int, ...] = ()
+    """The ranks that have written other bits than a repeated step made."""
+
+
+class Start(msgspec.Struct, frozen=True):
+    """What workers need to begin a generation: the commit to restore, and each other's addresses."""
+
+    step: int
+    checkpoint: Checkpoint | None
+    """The commit of `step`, or None if the state is to be initialised."""
+    placement: Placement | None
+    """Which machines keep copies of which shards, or None on a shared file system."""
+    endpoints: tuple[Endpoint, ...]
+    """The workers' addresses, indexed by rank."""
+    identity: Identity | None = None
+    """The log as of this generation's beginning. Workers save only in the directory that has it."""
