@@ -23,6 +23,14 @@ def test_a_signal_that_lands_in_a_destructor_still_interrupts(capsys):
     assert not capsys.readouterr().err
 
 
+def test_a_signal_that_is_held_interrupts_only_after_the_block():
+    signals, reached = Signals(), []
+    with pytest.raises(Interrupted), signals.caught(), signals.held():
+        signal.raise_signal(signal.SIGTERM)
+        reached.append(signals.received)
+    assert reached == [signal.SIGTERM]
+
+
 INTERRUPTED_IN_AN_IMPORT = """
 import runpy, signal, sys
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -11,6 +11,7 @@ long lends its workers meanwhile to a leader that was given the same job and fla
 import asyncio
 import contextlib
 import dataclasses
+import importlib
 import os
 import signal
 import time
@@ -174,6 +175,8 @@ def launch(
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
     try:
+        with signals.held():
+            importlib.import_module("meshcut.compiler")  # This imports JAX, which takes seconds.
         # A standby that the run's end overtakes is like any other: the copies were counted while this command ran.
         may_be_repeat = (
             storage.is_shared or not cluster.has_standbys or _is_done(training, open_run_log(training, cluster))
@@ -336,7 +339,7 @@ def _check(
     """Compiles the job, and checks it against the run, this machine and the other coordinators. It writes nothing."""
     others = [address for address in cluster.coordinators if address != cluster.listen]
     welcomes = in_background(lambda: asyncio.run(admission.ask_identities(others, secret, ASK_OTHERS_S)), "mc-ask")
-    from meshcut.runtime.launch.prepare import prepare_run  # This imports JAX and the compiler, which takes seconds.
+    from meshcut.runtime.launch.prepare import prepare_run
 
     prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
