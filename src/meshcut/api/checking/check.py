@@ -183,7 +183,11 @@ def _on_workers(compiled: Compiled, others: Sequence[PlannedFunction]) -> Iterat
             started(number)
 
     def call(bundle: Bundle, builds_ahead: int, inputs: Sequence[Any], function: str, chore: Chore) -> list[np.ndarray]:
-        return workers.run(bundle, inputs, function, meanwhile=lambda: (chore(), start_up_to(builds_ahead)))
+        def meanwhile() -> None:
+            chore()
+            start_up_to(builds_ahead)
+
+        return workers.run(bundle, inputs, function, meanwhile)
 
     def load(each: Compiled, builds_ahead: int) -> MeshCall:
         bundle = each.bundle
