@@ -57,3 +57,22 @@ def test_every_link_leads_somewhere():
     ]
     assert len(links) > 20
     assert [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
+
+
+def anchors_of(page):
+    """Names a page's headings as GitHub does, which numbers those that repeat."""
+    headings = re.findall(r"^#+ (.*)$", BLOCK.sub("", page.read_text()), re.MULTILINE)
+    names = [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+    return {f"{name}-{count}" if count else name for name in names for count in range(names.count(name))}
+
+
+def test_every_section_that_the_manual_links_to_exists():
+    pages = [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]
+    links = [(page, *link) for page in pages for link in re.findall(r"\]\(([\w./-]*)#([\w-]+)\)", page.read_text())]
+    assert len(links) > 20
+    broken = [
+        f"{page.name}: {path}#{anchor}"
+        for page, path, anchor in links
+        if anchor not in anchors_of(page.parent / (path or page.name))
+    ]
+    assert broken == []
