@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from meshcut.cli import COMMANDS
+from meshcut.cli.app import COMMANDS
 from tests.runtime.commands import JOB
 
 

@@ -26,12 +26,18 @@ def test_a_signal_that_lands_in_a_destructor_still_interrupts(capsys):
 INTERRUPTED_IN_AN_IMPORT = """
 import runpy, signal, sys
 signal.signal(signal.SIGINT, signal.default_int_handler)
-sys.addaudithook(lambda event, details: event == "import" and details[0] == "typer" and signal.raise_signal(2))
+sys.addaudithook(lambda event, details: event == "import" and details[0] == "typer" and signal.raise_signal({:d}))
 runpy.run_module("meshcut.cli", run_name="__main__")
 """
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_ctrl_c_while_the_command_is_imported_prints_no_traceback():
-    command = sys.executable, "-c", INTERRUPTED_IN_AN_IMPORT, "--version"
-    assert "KeyboardInterrupt" not in subprocess.run(command, capture_output=True, text=True).stderr
+    command = sys.executable, "-c", INTERRUPTED_IN_AN_IMPORT.format(signal.SIGINT), "--version"
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert "KeyboardInterrupt" not in done.stderr and done.returncode == 130
+
+
+@pytest.mark.parametrize("name", ["train", "agent"])
+def test_sigterm_while_the_command_is_imported_gives_its_exit_code(name):
+    command = sys.executable, "-c", INTERRUPTED_IN_AN_IMPORT.format(signal.SIGTERM), name
+    assert subprocess.run(command).returncode == 143
