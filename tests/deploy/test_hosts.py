@@ -1,19 +1,21 @@
 """`meshcut submit --hosts`, against real SSH servers."""
 
+import json
 import math
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from unittest.mock import MagicMock
 
 import pytest
 from safetensors.numpy import load_file
 
-from meshcut.deploy.roles import Report
+from meshcut.deploy.roles import Report, Submission
 from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.hosts import parse_hosts
-from meshcut.deploy.ssh.launch import verdict
+from meshcut.deploy.ssh.launch import Launch, verdict
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
 from tests.checkpoint.support import meshcut, meshcut_json
@@ -173,6 +175,18 @@ def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile
             assert "in use" in second.refusal() and first.process.poll() is None
 
 
+@pytest.mark.xfail(reason="a known issue", raises=pytest.fail.Exception, strict=True)
+def test_a_second_submission_is_refused_although_neither_can_write_to_the_hosts_directory(tmp_path, monkeypatch):
+    (host,) = parse_hosts("a", "/bin/false", sys.executable)
+    found = MagicMock(hosts=[host], facts={host: MagicMock(address="127.0.0.1", port=9)}, silent={})
+    found.configure_mock(has_local_disks=False, is_seen_here=True, is_own_here=False)
+    monkeypatch.setattr(survey.Survey, "take", lambda *_: found)
+    run = Submission(str(tmp_path / "run"), [], "native", 1, 1, 1 << 30)
+    first, second = (Launch([host], run.run_dir, [], {}, None, False, 1.0) for _ in range(2))
+    with first._prepared(lambda *_: run), pytest.raises(BadInput, match="in use"), second._prepared(lambda *_: run):
+        pass
+
+
 @needs_hosts
 def test_a_command_for_logins_in_the_users_configuration_is_set_aside(hosts):
     with open(hosts.folder / "config", "a") as config:
@@ -192,7 +206,9 @@ def test_a_host_is_asked_again_if_a_busy_server_has_hung_up(tmp_path):
 
 def test_a_dry_run_calls_no_host_and_prints_no_credentials(bucket):
     flags = "--mesh", "data=2,model=2", "--steps", 1, "--workers-per-machine", 2, "--run-dir", bucket, "--dry-run"
-    said = meshcut("submit", JOB, *flags, "--hosts", "a,b,me@c", "--ssh", "/bin/false", "--ports", "9000-9009")
+    flags += "--hosts", "a,b,me@c", "--ssh", "/bin/false", "--ports", "9000-9009", "--json"
+    said = meshcut("submit", JOB, *flags)
+    assert json.loads(said.splitlines()[-1])["mesh"] == {"data": 2, "model": 2}
     assert said.count("meshcut train") == said.count("--on-sigterm hand-over") == 2 and "meshcut agent --ports" in said
     assert "AWS_SECRET_ACCESS_KEY" in said and "AZURE" not in said
     assert_no_credentials(said)

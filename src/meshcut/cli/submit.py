@@ -135,7 +135,7 @@ def _with_slurm(flags: SubmitFlags) -> None:
     run, figures = _plan(flags)
     request = queueing.request_for(run, flags.secret_file, flags.sbatch or (), flags.dry_run)
     if flags.dry_run:
-        print(batch_script(request), end="")
+        _show(batch_script(request), figures, flags)
         return
     job = queueing.queue(request)
     text = f"Submitted Slurm job {job}. Follow it with: meshcut status {flags.run_dir}"
@@ -148,7 +148,8 @@ def _on_hosts(flags: SubmitFlags) -> None:
     if flags.has("--etcd") and flags.secret_file is None:
         raise BadInput("With --etcd, name the run's --secret-file. Or leave it out, and the hosts run their own etcd.")
     if flags.dry_run:
-        print(launch.describe(_plan(flags)[0], hosts, variables))
+        run, figures = _plan(flags)
+        _show(launch.describe(run, hosts, variables), figures, flags)
         return
     has_domains = flags.failure_domain is not None
     hosted = launch.Launch(
@@ -178,7 +179,7 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     if workload.uses_nodes_directory:
         say(f"no --volume holds {run.run_dir}, so this machine and every node must have it on a shared file system.")
     if flags.dry_run:
-        print(kubectl.describe(workload, job), end="")
+        _show(kubectl.describe(workload, job), figures, flags)
         return
     options.exit_by_exception_on_signals()
     secret = Secret.read_or_create(flags.secret_file) if flags.secret_file else Secret.generate()
@@ -191,6 +192,13 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
         f"To commit and stop: kubectl delete job {workload.name}{f' -n {flags.namespace}' * bool(flags.namespace)}"
     )
     print(json.dumps(figures | {"job": workload.name}) if flags.as_json else text)
+
+
+def _show(text: str, figures: dict[str, Any], flags: SubmitFlags) -> None:
+    """Prints what a dry run would have submitted."""
+    print(text.rstrip("\n"))
+    if flags.as_json:
+        print(json.dumps(figures | {"job": None}))
 
 
 def _plan(
