@@ -64,6 +64,18 @@ def test_a_job_outlasts_a_drained_leader_and_a_killed_pod(cluster, bucket, slowl
 
 
 @needs_cluster
+def test_a_pod_does_not_see_an_edit_on_its_volume(mount_point, cluster):
+    (source := mount_point / "job.py").write_text(JOB.read_text())
+    (claim := cluster.folder / "runs").mkdir()
+    (claim / "job.py").write_text("raise KeyError('edited')")
+    flags = "--spares", 0, "--workers-per-machine", 4, "--kubernetes", "--image", "x", "--volume", f"runs:{mount_point}"
+    with submit(mount_point / "run", *flags, job=source, steps=1) as run:
+        job = run.result()["job"]
+    ended = eventually(lambda: {"Complete", "Failed"} & {*cluster.conditions(job)})
+    assert ended == {"Complete"}, [one.log.read_text() for one in cluster.containers.values()]
+
+
+@needs_cluster
 def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(mount_point, cluster, slowly, hurry):
     def submitted(exit_code=0):
         flags = *slowly, "--set", "fails_at=200", "--commit-every", 1000, "--spares", 0

@@ -1,6 +1,6 @@
 """Gives a command the text that the job's files had when the run was submitted.
 
-`meshcut submit --hosts` starts a coordinator again after each lost connection. By then the user may have edited the
+A submitted run's coordinator starts again after each lost connection or pod. By then the user may have edited the
 files, and the running coordinator would refuse one that read them from the disk.
 """
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -24,6 +25,7 @@ def job_of(workload: Workload, patch: Path | None) -> Manifest:
 def describe(workload: Workload, job: Manifest) -> str:
     """Returns the manifests as YAML. In place of the Secret it has a comment that says how to make one."""
     keys = "".join(f' --from-file={name}=<(printf %s "${name}")' for name in workload.private_names)
+    keys += "".join(f" --from-file={key}=<(gzip < {shlex.quote(file)})" for key, file in workload.sources.items())
     namespace = f" --namespace {workload.namespace}" if workload.namespace else ""
     return (
         "# Written by `meshcut submit --kubernetes`. The Secret is left out. To make it yourself, in bash:\n"
@@ -35,10 +37,11 @@ def describe(workload: Workload, job: Manifest) -> str:
 
 def submit(workload: Workload, job: Manifest, secret: Secret) -> None:
     """Creates the three objects. The Job owns the others, so deleting it leaves nothing behind."""
+    owned = workload.service(), workload.secret(secret)
     created = json.loads(_kubectl(workload, "create", "--filename=-", "--output=json", given=job))
     owner = {"apiVersion": "batch/v1", "kind": "Job", "name": workload.name, "uid": created["metadata"]["uid"]}
     try:
-        for manifest in (workload.service(), workload.secret(secret)):  # No pod starts before the Secret is there.
+        for manifest in owned:  # No pod starts before the Secret is there.
             manifest["metadata"]["ownerReferences"] = [owner]
             _kubectl(workload, "create", "--filename=-", given=manifest)
     except BaseException:

@@ -5,6 +5,7 @@ pods, one at a time. Detecting faults and recovering stay with Meshcut, so the o
 """
 
 import base64
+import gzip
 import os
 import re
 from collections.abc import Mapping, Sequence
@@ -24,6 +25,8 @@ Manifest = dict[str, Any]
 CONTAINER = "meshcut"
 FIRST_PORT = 7000
 SECRET_FILE = Path("/etc/meshcut/secret")
+MOST_SOURCE_BYTES = 1_000_000
+"""A Secret holds 1 MiB, and the variables need some of that."""
 SHARED_MEMORY_BYTES = 1 << 30
 """The size of /dev/shm for each GPU, or for a pod that has none. NCCL needs far more than the usual 64 MiB."""
 ENDLESS = 1_000_000
@@ -85,6 +88,12 @@ class Workload:
         run_dir = self.run.run_dir
         return not bucket_url(run_dir) and not any(Path(run_dir).is_relative_to(one.path) for one in self.volumes)
 
+    @property
+    def sources(self) -> dict[str, str]:
+        """The job's files that lie on a volume, where they can be edited, by the keys of their texts in the Secret."""
+        editable = [file for file in self.run.sources if any(Path(file).is_relative_to(v.path) for v in self._shared())]
+        return {pod.source_key(number): file for number, file in enumerate(editable)}
+
     def service(self) -> Manifest:
         """Returns the Service. Pods must find each other before any is ready."""
         spec = {"clusterIP": "None", "publishNotReadyAddresses": True, "selector": self._labels()}
@@ -93,7 +102,7 @@ class Workload:
     def secret(self, secret: Secret) -> Manifest:
         """Returns the Secret, which must never be printed."""
         values = {name: os.fsencode(self.variables[name]) for name in self.private_names}
-        values[SECRET_FILE.name] = secret.key
+        values |= {SECRET_FILE.name: secret.key} | self._source_texts()
         data = {name: base64.b64encode(value).decode() for name, value in values.items()}
         return {"apiVersion": "v1", "kind": "Secret", "metadata": self._metadata(), "data": data}
 
@@ -112,6 +121,18 @@ class Workload:
         }
         return {"apiVersion": "batch/v1", "kind": "Job", "metadata": self._metadata(), "spec": spec}
 
+    def _shared(self) -> list[Volume]:
+        return [*self.volumes, *[Volume(str(self.run.run_dir), None)] * self.uses_nodes_directory]
+
+    def _source_texts(self) -> dict[str, bytes]:
+        texts = {key: gzip.compress(Path(file).read_bytes()) for key, file in self.sources.items()}
+        if (size := sum(map(len, texts.values()))) > MOST_SOURCE_BYTES:
+            raise BadInput(
+                f"The job's code on its volumes takes {size:,} bytes when compressed, and a Secret has room for "
+                f"{MOST_SOURCE_BYTES:,}. Put the larger modules in the image."
+            )
+        return texts
+
     def _labels(self) -> dict[str, str]:
         return {"app.kubernetes.io/name": "meshcut", "app.kubernetes.io/instance": self.name}
 
@@ -127,9 +148,9 @@ class Workload:
         run = self.run
         gpus = run.workers_per_machine * run.uses_gpus
         shared_bytes = SHARED_MEMORY_BYTES * max(gpus, 1)
-        shared = [*self.volumes, *[Volume(str(run.run_dir), None)] * self.uses_nodes_directory]
-        item = {"key": SECRET_FILE.name, "path": SECRET_FILE.name}
-        secret = {"secretName": self.name, "defaultMode": 0o440, "items": [item]}
+        shared = self._shared()
+        items = [{"key": key, "path": key} for key in (SECRET_FILE.name, *self.sources)]
+        secret = {"secretName": self.name, "defaultMode": 0o440, "items": items}
         mounts: list[tuple[str, str, Manifest]] = [
             ("secret", str(SECRET_FILE.parent), {"secret": secret}),
             ("shm", "/dev/shm", {"emptyDir": {"medium": "Memory", "sizeLimit": f"{shared_bytes >> 20}Mi"}}),
@@ -175,6 +196,7 @@ class Workload:
         return [
             *("--workers", str(run.workers_per_machine), "--engine", run.engine, "--run-dir", str(run.run_dir)),
             *("--secret-file", str(SECRET_FILE), "--coordinators", ",".join(self._coordinators())),
+            *(f"--source={file}" for file in self.sources.values()),
             *("--", *run.train_arguments),
         ]
 

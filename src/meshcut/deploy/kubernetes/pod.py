@@ -6,6 +6,7 @@ a coordinator that reports an error while no other is running exits with `RUN_FA
 
 import argparse
 import contextlib
+import gzip
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from pathlib import Path
 
 from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
 from meshcut.errors import MeshcutError
+from meshcut.job.submitted import offer
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 
@@ -21,6 +23,11 @@ RUN_FAILED = 70
 INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
 ADDRESS_VARIABLE = "POD_IP"
 NODE_VARIABLE = "NODE_NAME"
+
+
+def source_key(number: int) -> str:
+    """Returns the name under which the Secret has the compressed text of one of the `--source` files."""
+    return f"source-{number}"
 
 
 def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
@@ -32,8 +39,10 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
     command += ["--secret-file", secret_in_memory(args.secret_file.read_bytes())]
     if own is None:
         return subprocess.Popen([*MESHCUT, *command])
+    packed = {file: args.secret_file.with_name(source_key(number)) for number, file in enumerate(args.source)}
+    submitted = offer({file: gzip.decompress(path.read_bytes()) for file, path in packed.items()})
     with open_listener(Address(host, Address.parse(own).port)) as listener:
-        environment = os.environ | {LISTENER_VARIABLE: str(listener.fileno())}
+        environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}
         return subprocess.Popen([*MESHCUT, *command], pass_fds=[listener.fileno()], env=environment)
 
 
@@ -67,6 +76,7 @@ def main() -> int:
     for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
         parser.add_argument(flag, type=kind, required=True)
     parser.add_argument("--coordinators", type=lambda text: text.split(","), required=True)
+    parser.add_argument("--source", action="append", default=[], help="a file that is read as it was submitted")
     parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return run(parser.parse_args())
