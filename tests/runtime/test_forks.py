@@ -110,6 +110,31 @@ def test_a_parent_that_is_training_keeps_the_commit_until_its_fork_has_saved_it(
         assert first["digest"] in [each["digest"] for each in parent.events("commit") if each["step"] == first["step"]]
 
 
+def test_a_fork_that_is_killed_before_its_first_commit_begins_afresh_only_if_it_is_told_where(job):
+    def train_parent(steps, seed=0):
+        meshcut.train(job, mesh={"data": 2}, steps=steps, run_dir=job.parent / "parent", seed=seed, keep=1)
+
+    def assert_begins_afresh_at(step):
+        with pytest.raises(meshcut.BadInput, match="ended before its first commit"):
+            prepare(job, "fork")
+        training, prepared = prepare(job, "fork", origin="parent")
+        assert record_run(training, Cluster(), prepared).run.parent.save.step == step
+
+    train_parent(1)
+    training, prepared = prepare(job, "fork", origin="parent")
+    record_run(training, Cluster(), prepared)
+    train_parent(2)
+    assert_begins_afresh_at(2)
+    shutil.rmtree(job.parent / "parent")
+    with pytest.raises(meshcut.BadInput, match="ended before its first commit"):
+        prepare(job, "fork")
+    train_parent(2, seed=1)
+    assert_begins_afresh_at(2)
+    training, standby = prepare(job, "fork", origin="parent", rate="0.2")
+    assert run(job, "fork", 2)["state_digest"] == checkpoint.open_log(job.parent / "parent").latest.digest
+    assert record_run(training, Cluster(), standby) is None, "the first commit came while that command compiled"
+
+
 def test_new_leaves_come_from_init_and_dropped_ones_are_listed(job):
     run(job, "parent", 6, "--commit-every", 3)
     wanted = exported(job, "parent")

@@ -1,7 +1,8 @@
 """Finds the commit that a command goes on from: one of its own run's, or its parent's if it is a fork that has none.
 
 A fork's workers read the parent's commit as they would their own, and save it before their first step. From then on the
-parent is not needed. Until then the command keeps that commit from being collected, as an export does.
+parent is not needed. Until then the command keeps that commit from being collected, as an export does. If the
+command is killed sooner and the commit goes, the fork has nothing to lose, so `--fork-from` begins it afresh.
 """
 
 import contextlib
@@ -50,7 +51,13 @@ def find_beginning(
         return Beginning(log.checkpoint(training.from_step), log.run, recorded)
     if recorded and (not asked or _names(asked, recorded)):  # The parent may have gone on since.
         origin = (asked or Origin(recorded.run_dir))._replace(step=recorded.save.step)
-        return _borrow(origin, training, cluster, pins)._replace(run=log.run)
+        if origin.held or _is_kept(recorded):
+            return _borrow(origin, training, cluster, pins)._replace(run=log.run)
+        if not asked:
+            raise BadInput(
+                f"This fork ended before its first commit, and {recorded.run_dir} no longer has the commit of step "
+                f"{recorded.save.step} at which it began. Name another with --fork-from."
+            )
     if asked:
         return _borrow(asked, training, cluster, pins, is_new_fork=asked.is_fork)
     return Beginning(None, log.run or training.like)
@@ -58,6 +65,13 @@ def find_beginning(
 
 def _names(origin: Origin, parent: Parent | None) -> bool:
     return parent is not None and locate(origin.run_dir) == parent.run_dir and origin.step in (None, parent.save.step)
+
+
+def _is_kept(parent: Parent) -> bool:
+    """Returns whether that very commit can still be read. Another run may have saved the same step in that place."""
+    with checkpoint.storage_of(parent.run_dir).reading():
+        log = checkpoint.open_log(parent.run_dir, skip_damaged=True)
+        return log.run_id == parent.run and any(commit.save == parent.save for commit in log.commits)
 
 
 def _borrow(
