@@ -62,3 +62,10 @@ def test_a_commit_may_be_retired_once_it_has_been_chosen(subject, monkeypatch):
     assert [commit.step for commit in checkpoint.open_log(subject.run_dir).commits] == [3]
     replayed = replay.run()
     assert (replayed.passed, replayed.from_step, replayed.step) == (True, 0, 2)
+
+
+def test_a_metric_that_was_nan_only_in_an_earlier_step_is_traced_to_its_line(subject):
+    subject.job.write_text(JOB.replace("x, {})", 'x, {"root": jnp.sqrt(abs(w[0] - 1) - 0.5)})'))
+    train(subject, 4, commit_every=4)
+    replayed = Replay(subject, print).run()
+    assert (replayed.passed, replayed.step) == (False, 2) and "job.py:5" in replayed.message

@@ -93,8 +93,21 @@ class Replay:
             nan = scratch.first("nan")
             # Other machines' agents have left with the scratch run, and a given directory serves only once.
             if not nan or searches or self._subject.scratch_dir or (nan["step"] == step and self._search):
-                return self._judge(scratch, start, step)
+                result = self._judge(scratch, start, step)
+                self._record.metrics |= Record(scratch.events).metrics
+                return self._trace_metrics(result, searches) if result.passed else result
         return Replay(self._subject, self._observe).run(nan["step"], searches=True)
+
+    def _trace_metrics(self, result: ReplayResult, has_searched: bool) -> ReplayResult:
+        """Fails a replay in which only a metric turned NaN. That comes last, so that it never hides a later fault."""
+        for at in range(result.from_step + 1, result.step + 1):
+            for name in self._record.metrics_that_turned_nan(at):
+                if not (has_searched or self._saved or self._subject.scratch_dir):
+                    return self.run(at, searches=True)
+                advice = f" To find its line, give --step {at}." * (at < result.step)
+                message = f'{result.message}\nThe metric "{name}" is NaN at step {at}.{advice}'
+                return dataclasses.replace(result, passed=False, message=message)
+        return result
 
     def _launch(self, fields: dict[str, Any], stack: contextlib.ExitStack) -> ScratchRun:
         """Runs the steps. If the search is over the cap by the run's own plan, the step is planned to leave it room."""
@@ -159,7 +172,8 @@ class Replay:
             differences.append("The run was resumed with changes within these steps, at a commit that it has not kept.")
         if differences and any(each.data and each.data.chain.follows_given for each in self._commits.values()):
             differences.append("A caller of `meshcut.open` has given this run batches. The replay used the job's own.")
-        message = "\n".join(faults + differences) or self._all_is_well(start, step, replayed)
+        all_is_well = f"The state gains no NaN in {_steps(start, step)}. {self._agreement(step, replayed)}"
+        message = "\n".join(faults + differences) or all_is_well
         figures = result.state_digest, result.mesh, result.plan_hash, result.peak_bytes
         return ReplayResult(not (faults or differences), start, step, message, diagnosis, tuple(leaves), *figures)
 
@@ -196,13 +210,6 @@ class Replay:
                 f'The first metric to differ is "{other[1]}" at step {other[0]}: {now!s:.60}, not {was!s:.60}.'
             )
         return leaves, sentences
-
-    def _all_is_well(self, start: int, step: int, replayed: Record) -> str:
-        text = f"The state gains no NaN in {_steps(start, step)}. {self._agreement(step, replayed)}"
-        for at in range(start + 1, step):
-            for name in self._record.metrics_that_turned_nan(at):
-                return f'{text}\nThe metric "{name}" is NaN at step {at}. To find its line, give --step {at}.'
-        return text
 
     def _agreement(self, step: int, replayed: Record) -> str:
         if self._is_replanned:
