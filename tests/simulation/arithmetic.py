@@ -102,7 +102,8 @@ class DataPlane:
         self._cuts.append((machine, now))
 
     def mend(self, machine) -> None:
-        self._cuts.remove(next(cut for cut in self._cuts if cut[0] is machine))
+        """Ends one of a machine's cuts. If another is left, its links have still been silent since the first."""
+        self._cuts.remove(next(cut for cut in reversed(self._cuts) if cut[0] is machine))
         for collective in self._collectives.values():
             self._announce(collective)
 

@@ -4,7 +4,7 @@ import pytest
 
 from meshcut.runtime.protocol.agent.process_table import Child
 from tests.simulation.oracle import Violation
-from tests.simulation.schedules import play_cut_seed
+from tests.simulation.schedules import play_cut_seed, play_driven_seed
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
@@ -25,6 +25,10 @@ def test_those_schedules_catch_leases_that_ignore_the_links(monkeypatch):
     with pytest.raises(Violation, match="abort"):
         for seed in range(SEEDS):
             play_cut_seed(seed)
+
+
+def test_overlapping_cuts_and_a_lost_link_to_the_leader_do_not_add_up():
+    assert play_driven_seed(677).struck["cut_data_link"] > 1
 
 
 def test_a_deadlock_that_is_found_while_a_link_is_silent_names_that_link():
