@@ -156,10 +156,16 @@ def rolling_replacement(strike: Strike) -> None:
 
 def standby_with_other_flags(strike: Strike) -> None:
     """Starts a coordinator's command again with other flags, which the run then remembers. The others run on."""
-    world, command = strike.world, Process(strike.machine.clock)
-    command.machine = strike.machine
+    world = strike.world
     keep, commit_every = world.random.choice((None, 3)), world.random.choice((1, 2))
     world.setup = replace(world.setup, keep=keep, commit_every=commit_every)
+    restart_command(strike)
+
+
+def restart_command(strike: Strike) -> None:
+    """Kills a coordinator, and has its new command record the policy of its flags."""
+    world, command = strike.world, Process(strike.machine.clock)
+    command.machine = strike.machine
 
     def record_run() -> None:
         with suppress(checkpoint.LogUnavailable, checkpoint.Fenced):

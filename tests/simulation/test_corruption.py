@@ -9,6 +9,7 @@ import pytest
 
 from meshcut.runtime.protocol import repeats
 from meshcut.runtime.protocol.coordinator.corruption import WARY_STEPS
+from tests.simulation import faults
 from tests.simulation.oracle import Violation
 from tests.simulation.schedules import draw_audited, draw_driven, play, play_audited_seed
 from tests.simulation.test_scripted_faults import Scripted
@@ -127,24 +128,21 @@ def test_a_bar_binds_the_next_leader_and_a_new_agent_until_a_command_lifts_it():
     world.run(30)
     assert not hosts(world) and "--readmit host1" in world.events("waiting")[-1]["reason"]
     configure(world, lifted_bars=world.open_log().bars)
-    world.machines["coordinator0"].power_off()
-    world.machines["coordinator0"].power_on()
+    faults.restart_command(faults.Strike(world, world.machines["coordinator0"].coordinator, lasts_s=0.0))
     world.run(15)
     assert hosts(world) == {"host0", "host1"} and not world.open_log().bars
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_standbys_command_lifts_a_bar_while_another_leads():
     world = Scripted(audit=1, hosts=3, num_coordinators=2)
     spoil(world, "result", 25)
     world.run(6)
     (bar,) = world.open_log().bars
-    usual = world.coordinator_config
-    world.coordinator_config = lambda index: msgspec.structs.replace(usual(index), lifted_bars=(bar,) * index)
-    world.machines["coordinator1"].power_off()
-    world.machines["coordinator1"].power_on()
+    configure(world, lifted_bars=(bar,))  # The leader keeps the settings that it was started with.
+    faults.restart_command(faults.Strike(world, world.machines["coordinator1"].coordinator, lasts_s=0.0))
+    world.cut_off("coordinator1")  # So it never leads.
     world.run(15)
-    assert not world.open_log().bars
+    assert not world.open_log().bars and [event["host"] for event in world.events("readmitted")] == ["host1"]
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -278,8 +278,9 @@ class World:
             audit=self.setup.audit,
             min_workers=config.min_workers,
             shrink_after_s=config.shrink_after_s,
+            lifted_bars=config.lifted_bars,
         )
-        invocation = checkpoint.Invocation(msgspec.to_builtins(policy), {}, "")
+        invocation = checkpoint.Invocation(msgspec.structs.asdict(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
 
     def backend(self) -> entries.EntryStore:

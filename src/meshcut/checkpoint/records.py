@@ -349,7 +349,7 @@ class InitialWeights(msgspec.Struct, frozen=True):
 class Invocation(msgspec.Struct, frozen=True):
     """How `meshcut train` was last called on a run. The next call is compared with it, and inherits from it."""
 
-    policy: dict[str, int | float | str | None]
+    policy: dict[str, int | float | str | tuple[Bar, ...] | None]
     """The fields of `runtime.protocol.policy.Policy`."""
     settings: dict[str, str]
     code_hash: str

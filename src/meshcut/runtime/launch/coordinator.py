@@ -42,7 +42,6 @@ def coordinator_setup(
         num_coordinators=max(len(cluster.coordinators), 1),
         infers_stalls=bundle.target.accelerator is not None,
         is_on_accelerators=bundle.target.accelerator is not None,
-        lifted_bars=prepared.lifted_bars,
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
         has_caller=bool(training.caller_port),

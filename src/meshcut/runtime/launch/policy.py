@@ -11,14 +11,16 @@ from meshcut.runtime.protocol.policy import Policy
 
 def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Policy, list[str]]:
     """Returns the policy, and the flags that were left out and are taken from the run and not from the defaults."""
-    asked = {field: getattr(cluster if field == "copies" else training, field) for field in Policy.__struct_fields__}
+    flags = [field for field in Policy.__struct_fields__ if field != "lifted_bars"]
+    asked = {field: getattr(cluster if field == "copies" else training, field) for field in flags}
     given = {field: value for field, value in asked.items() if value is not UNSET}
     remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
+    given["lifted_bars"] = tuple(dict.fromkeys((*remembered.lifted_bars, *_lifted_bars(training, cluster, log))))
     return msgspec.structs.replace(remembered, **given), [remembered.describe(field) for field in inherited]
 
 
-def lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Bar, ...]:
+def _lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Bar, ...]:
     """Returns the bars that this command lifts. A command that no other machine can join lifts its own machine's."""
     names = training.readmit if cluster.secret_file else {*training.readmit, cluster.machine}
     return tuple(bar for bar in log.bars if bar.machine in names)

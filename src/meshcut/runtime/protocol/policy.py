@@ -6,6 +6,7 @@ import msgspec
 
 from meshcut.checkpoint import Run
 from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS
+from meshcut.checkpoint.records import Bar
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
@@ -26,6 +27,8 @@ class Policy(msgspec.Struct, frozen=True):
     audit: float = DEFAULT_SHARE
     min_workers: int | None = None
     shrink_after_s: float = SHRINK_AFTER_S
+    lifted_bars: tuple[Bar, ...] = ()
+    """The bars that `--readmit` has lifted. Each names its generation, so a later bar on that machine still holds."""
 
     @staticmethod
     def of(run: Run | None) -> "Policy":

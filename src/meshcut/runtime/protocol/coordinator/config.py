@@ -51,7 +51,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     is_on_accelerators: bool = False
     """Whether the plan is for accelerators, where wrong arithmetic is only reported."""
     lifted_bars: tuple[Bar, ...] = ()
-    """The bars in the log that this coordinator's command lifts."""
+    """The bars in the log that any coordinator's command has lifted."""
     machine: str = ""
     """The name of the machine that this coordinator runs on."""
     is_open: bool = True
@@ -105,4 +105,5 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
             repeated_share=policy.audit,
             min_workers=policy.min_workers,
             shrink_after_s=policy.shrink_after_s,
+            lifted_bars=policy.lifted_bars,
         )
