@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshcut.runtime.protocol.events import Stop
 from tests.simulation.schedules import play_stall_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
@@ -171,3 +172,46 @@ def test_ranks_go_back_in_the_end_from_a_spare_that_can_never_commit():
     world.run(6 * LIMIT_S)
     assert hosts_at_work(world) == {"host0", "host1"}
     assert_goes_on(world)
+
+
+@STORAGE
+@pytest.mark.parametrize("has_stuck_batch", [False, True])
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_stop_waits_for_stuck_storage_for_two_stall_limits(copies, has_stuck_batch, is_mended):
+    world = Scripted(copies=copies, stall_limit_s=LIMIT_S)
+    hosts = [world.machines[name] for name in ("host0", "host1")]
+    for host in hosts:
+        host.stuck_batch = 18 if has_stuck_batch else None
+    world.run(3)
+    for host in hosts:
+        host.disk_stalls = 1
+    world.run(3 * LIMIT_S)
+    world.coordinator_hosts[0].coordinator.feed(Stop())
+    world.run(2 * LIMIT_S - 2)
+    assert not world.outcome(0)
+    for host in hosts:
+        host.disk_stalls -= is_mended
+    world.run(5)
+    if is_mended:
+        assert world.outcome(0).committed_step == world.events("step")[-1]["step"] and not world.outcome(0).error
+    else:
+        assert "before stopping" in world.outcome(0).error and "its disk" in world.outcome(0).error
+
+
+def test_a_stop_waits_no_longer_for_a_log_that_does_not_answer():
+    world = running(stall_limit_s=LIMIT_S)
+    world.machines["coordinator0"].disk_stalls = 1
+    world.coordinator_hosts[0].coordinator.feed(Stop())
+    world.run(2 * LIMIT_S + 3)
+    assert "before stopping: the coordinator has waited for the commit log" in world.outcome(0).error
+
+
+def test_an_agent_leaves_at_the_stall_limit_although_every_machine_is_stuck():
+    world = running(stall_limit_s=LIMIT_S)
+    world.machines["host0"].disk_stalls = world.machines["host1"].disk_stalls = 1
+    world.run(2 * LIMIT_S)
+    world.machines["host0"].agent.feed(Stop())
+    world.run(LIMIT_S - 1)
+    assert not world.events("agent_quit")
+    world.run(3)
+    assert [event["host"] for event in world.events("agent_quit")] == ["host0"]

@@ -93,7 +93,7 @@ class DrivenRun:
         """Commits the steps so far, and ends the run.
 
         If `is_patient`, it waits for missing machines and for the check of the earlier batches, as `train` does.
-        Otherwise it leaves that check to the next resume, and waits for machines only up to the stall limit.
+        Otherwise it leaves that check to the next resume, and waits for machines and storage up to the stall limit.
         """
         with self._stack:
             if is_patient:
@@ -109,14 +109,16 @@ class DrivenRun:
         return dataclasses.replace(self._result, stopped_by=None)
 
     def _commit_if_possible(self) -> None:
-        replies, idle_s = self._service.ask(Commit()), 0.0
+        replies, idle_s, is_stuck = self._service.ask(Commit()), 0.0, False
         while idle_s < self.prepared.policy.stall_limit_s:
             with contextlib.suppress(queue.Empty):
                 self._unwrap(replies.get(timeout=LOOK_EVERY_S))
                 return
             standing = self._service.machine.standing
-            idle_s += 0.0 if standing and standing.generation else LOOK_EVERY_S
-        raise MeshcutError(f"Step {self.steps_done} was not committed: the mesh has not been whole for {idle_s:g} s.")
+            is_stuck = standing is not None and standing.is_storage_stuck
+            idle_s += 0.0 if standing and standing.generation and not is_stuck else LOOK_EVERY_S
+        why = "the storage has not answered" if is_stuck else "the mesh has not been whole"
+        raise MeshcutError(f"Step {self.steps_done} was not committed: {why} for {idle_s:g} s.")
 
     def _unwrap(self, reply: Reply | BaseException) -> Answer:
         if isinstance(reply, BaseException):

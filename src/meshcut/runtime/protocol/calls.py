@@ -84,6 +84,7 @@ class Standing(Message, frozen=True):
     """The step of the next commit, if one is due."""
     failed_save: tuple[int, str] | None = None
     """The `Wishes.saves_asked` of a commit that has been given up, and why."""
+    is_storage_stuck: bool = False
 
 
 class OrderArrived(Event, frozen=True):

@@ -64,6 +64,14 @@ def stall(now: float, progress: MachineProgress, processes: ProcessTable, offset
     return m.Stall(step, lasted_s, since + offset_s, link, may_overrun, is_idle, *traffic, now + offset_s, extra_run)
 
 
+def disk_waits(processes: ProcessTable, disk_call_s: float) -> Iterator[m.Slowdown]:
+    """Yields the disk calls of the agent and its children that have not returned."""
+    yield m.Slowdown("the agent has waited for its disk", disk_call_s, is_stuck=True)
+    for child in processes.children.values():
+        if child.disk_call_s:
+            yield m.Slowdown(f"{child} has waited for its disk", child.disk_call_s, is_stuck=True)
+
+
 def slowdowns(
     now: float,
     progress: MachineProgress | None,
@@ -72,10 +80,7 @@ def slowdowns(
     failed_saves: tuple[float, float] | None,
 ) -> Iterator[m.Slowdown]:
     """Yields everything on this machine that may be holding up the run."""
-    yield m.Slowdown("the agent has waited for its disk", disk_call_s, is_stuck=True)
-    for child in processes.children.values():
-        if child.disk_call_s:
-            yield m.Slowdown(f"{child} has waited for its disk", child.disk_call_s, is_stuck=True)
+    yield from disk_waits(processes, disk_call_s)
     if failed_saves:
         # It counts only up to the last failure, so that one failure before a long commit interval replaces nobody.
         first_at, last_at = failed_saves

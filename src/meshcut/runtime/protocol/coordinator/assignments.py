@@ -8,8 +8,8 @@ from meshcut.runtime.protocol.coordinator.departures import Departures
 from meshcut.runtime.protocol.coordinator.failures import Failures
 from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.leases import lease_lengths
-from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
 from meshcut.runtime.protocol.coordinator.training import Training
 
 REVIEWS = 4
@@ -27,13 +27,13 @@ class Assignments:
         training: Training,
         failures: Failures,
         departures: Departures,
-        log_queue: LogWriteQueue,
+        stalls: StorageStalls,
         effects: list[s.Effect],
     ) -> None:
         self.heard: list[Member] = []
         """The sender of each status since the last `send_due`."""
         self._lead, self._membership, self._stragglers = lead, membership, training.stragglers
-        self._failures, self._departures, self._log_queue, self._effects = failures, departures, log_queue, effects
+        self._failures, self._departures, self._stalls, self._effects = failures, departures, stalls, effects
         self._serial = 0
 
     @property
@@ -121,8 +121,9 @@ class Assignments:
         lead = self._lead
         running = lead.running if member.ranks else None
         saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
-        is_held_up = self._stragglers.lacks_spare or self._log_queue.stuck_s(lead.now) >= lead.config.stall_limit_s
-        waits_in_vain = is_held_up and lead.now - member.leaving_since >= lead.config.stall_limit_s
+        limit_s, since = lead.config.stall_limit_s, member.leaving_since
+        lacks_spare = self._stragglers.lacks_spare and lead.now - since >= limit_s
+        waits_in_vain = lacks_spare or self._stalls.has_lasted(limit_s, since)
         is_ending = lead.is_stopping or (lead.has_last_commit and self._departures.is_awaited)
         may_hand_over = lead.phase is not Phase.CLAIMING
         return msgspec.structs.replace(

@@ -48,7 +48,7 @@ class Driving:
             else:
                 self._failed_save = wishes.saves_asked, state.save_error
 
-    def report(self, config: CoordinatorConfig, state: GenerationState | None) -> None:
+    def report(self, config: CoordinatorConfig, state: GenerationState | None, is_storage_stuck: bool) -> None:
         """Tells the caller where the run stands, if that has changed."""
         if not self.wishes or not (log := self._commits.log):
             return
@@ -62,6 +62,7 @@ class Driving:
             digest=log.digest,
             awaited_step=next(iter(state.window.saves), None) if state else None,
             failed_save=self._failed_save,
+            is_storage_stuck=is_storage_stuck,
         )
         if standing != self._reported:
             self._reported = standing

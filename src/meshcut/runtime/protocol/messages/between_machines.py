@@ -75,6 +75,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     all_alive_at: float = float("-inf")
     """The latest time at which the agent and all its workers and links were certainly alive, on the leader's clock."""
     slowdown: Slowdown | None = None
+    disk_stall: Slowdown | None = None
+    """The worst of the slowdowns that are waits for storage. A batch that has been stuck for longer would hide it."""
     log_extent: LogExtent = LogExtent()
     """How far the commit log is known to have come. It reveals a log that has lost entries."""
     joined: int = 0
