@@ -67,8 +67,8 @@ IN_THE_COMMAND = {
     f"plan {GOOD} {MESH} --memory lots": ('"lots"', "32GB"),
     f"plan {GOOD} {MESH} --engine torch": ('"torch"', "native, jax"),
     f"plan {GOOD} {MESH} --plan empty.py": ("not a plan file", "--save"),
-    f"plan {GOOD} {MESH} --links stopped.json": ("bytes_per_s", "docs/planner.md"),
-    f"plan {GOOD} {MESH} --links misspelt.json": ("betwen", "docs/planner.md"),
+    f"plan {GOOD} {MESH} --links stopped.json": ("bytes_per_s", "docs/internals/planner.md"),
+    f"plan {GOOD} {MESH} --links misspelt.json": ("betwen", "docs/internals/planner.md"),
     f"plan {GOOD} {MESH} --html nowhere/plan.html": ("nowhere/plan.html", "folder that exists"),
     f"train {GOOD} {MESH} --steps 2 --run-dir run --commit-every 0": ("--commit-every", "at least 1"),
     f"train {GOOD} {MESH} --steps 2 --run-dir empty.py": ("empty.py", "directory"),
@@ -98,7 +98,8 @@ def test_a_mistake_gets_its_place_and_its_remedy(command, tmp_path):
     place, remedy = CASES[command]
     assert result.returncode == 2, result.stderr
     assert place in result.stderr and remedy in result.stderr, result.stderr
-    assert "Traceback" not in result.stderr and len(result.stderr.splitlines()) <= 12, result.stderr
+    refusal = [line for line in result.stderr.splitlines() if " s so far: " not in line]  # A busy machine adds those.
+    assert "Traceback" not in result.stderr and len(refusal) <= 12, result.stderr
     assert "tracing.py" not in result.stderr, result.stderr
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted(FILES)
 
