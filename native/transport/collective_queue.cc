@@ -17,7 +17,8 @@ constexpr int kWakeupMs = 250;
 // A shorter wait is for a peer that is already in the same collective, so the core is not worth offering.
 constexpr int64_t kOfferAfterNs = 50'000;
 // A worker with a core to itself polls this many times as long, since a virtual core that has halted is slow to wake.
-constexpr int64_t kOwnCoreSpins = 10;
+const int64_t kOwnCoreSpins = std::getenv("TRIAL_SPINS") ? std::atoi(std::getenv("TRIAL_SPINS")) : 10;
+const int kPauses = std::getenv("TRIAL_PAUSES") ? std::atoi(std::getenv("TRIAL_PAUSES")) : 0;
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -145,6 +146,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
     if (spin && so_far_ns < options_.spin_ns * (cores ? kOwnCoreSpins : 1)) {
+      for (int i = 0; offer && i < kPauses; ++i) __builtin_ia32_pause();
       sched_yield();
       moved = advance();
     } else {
