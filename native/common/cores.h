@@ -5,9 +5,12 @@
 #pragma once
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdint>
+#include <cstdio>
+#include <memory>
 
 #include "clock.h"
 
@@ -21,13 +24,22 @@ inline cpu_set_t only_core(int core) {
   return cores;
 }
 
+// Returns how long this thread has been ready to run while another had its core, or zero if Linux does not say.
+inline int64_t delay_ns() {
+  static thread_local const std::unique_ptr<FILE, int (*)(FILE*)> file(fopen("/proc/thread-self/schedstat", "re"), fclose);
+  char text[64] = {};
+  long long delay = 0;
+  if (file && pread(fileno(file.get()), text, sizeof text - 1, 0) > 0) sscanf(text, "%*s %lld", &delay);
+  return delay;
+}
+
 // One worker's view. Only the thread that runs its program may hold and offer.
 class Cores {
  public:
   struct alignas(64) Entry {
     std::atomic<int64_t> until_ns;  // Zero, or long ago, if the core is free.
   };
-  static constexpr size_t kTableBytes = CPU_SETSIZE * sizeof(Entry);
+  static constexpr size_t kTableBytes = (CPU_SETSIZE + 1) * sizeof(Entry);  // The last is for `are_crowded`.
 
   // A claim on one core. It is lost as soon as someone else writes to the entry.
   struct Claim {
@@ -54,11 +66,13 @@ class Cores {
     explicit Offer(Cores& cores) : cores_(cores) {
       move_to(only_core(this_core()));
       cores_.give_up(cores_.own_);
+      if (delay_ns() - cores_.delay_ns_ > kSharedNs) cores_.table_[CPU_SETSIZE].until_ns = now_ns() + kCrowdedNs;
     }
     Offer(const Offer&) = delete;
     ~Offer() {
       cores_.hold(now_ns());
       move_to(cores_.allowed_);
+      cores_.delay_ns_ = delay_ns();
     }
 
    private:
@@ -85,6 +99,9 @@ class Cores {
 
   bool has(Claim claim) const { return table_[claim.core].until_ns == claim.until_ns; }
 
+  // Returns whether some worker has lately had to share its core while it computed, as with a busy batch loader.
+  bool are_crowded(int64_t now) const { return table_[CPU_SETSIZE].until_ns > now; }
+
   cpu_set_t free(int64_t now) const {
     cpu_set_t cores{};
     for (int core = 0, left = CPU_COUNT(&allowed_); left > 0; ++core) {
@@ -97,10 +114,13 @@ class Cores {
 
  private:
   static constexpr int64_t kClaimNs = 20'000'000;  // Longer than most stretches without a matmul or a collective.
+  static constexpr int64_t kSharedNs = 5'000'000;  // Longer than an agent or a light loader runs at a time.
+  static constexpr int64_t kCrowdedNs = 1'000'000'000;
 
   Entry* const table_;
   cpu_set_t allowed_{};
   Claim own_;
+  int64_t delay_ns_ = 0;  // As of the end of the last offer.
 };
 
 }  // namespace meshcut

@@ -18,7 +18,7 @@ constexpr int kWakeupMs = 250;
 constexpr int64_t kOfferAfterNs = 50'000;
 // A worker with a core to itself polls this many times as long, since a virtual core that has halted is slow to wake.
 const int64_t kOwnCoreSpins = std::getenv("TRIAL_SPINS") ? std::atoi(std::getenv("TRIAL_SPINS")) : 10;
-const int kPauses = std::getenv("TRIAL_PAUSES") ? std::atoi(std::getenv("TRIAL_PAUSES")) : 0;
+const int kAdapts = std::getenv("TRIAL_ADAPTS") ? std::atoi(std::getenv("TRIAL_ADAPTS")) : 0;
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -145,8 +145,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
     waiting_for_ = peer = blockers_.front().channel->peer();
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
-    if (spin && so_far_ns < options_.spin_ns * (cores ? kOwnCoreSpins : 1)) {
-      for (int i = 0; offer && i < kPauses; ++i) __builtin_ia32_pause();
+    if (spin && so_far_ns < options_.spin_ns * (cores && !(kAdapts && cores->are_crowded(start_ns)) ? kOwnCoreSpins : 1)) {
       sched_yield();
       moved = advance();
     } else {
