@@ -17,8 +17,8 @@ constexpr int kWakeupMs = 250;
 // A shorter wait is for a peer that is already in the same collective, so the core is not worth offering.
 constexpr int64_t kOfferAfterNs = 50'000;
 // A worker with a core to itself polls this many times as long, since a virtual core that has halted is slow to wake.
-const int64_t kOwnCoreSpins = std::getenv("TRIAL_SPINS") ? std::atoi(std::getenv("TRIAL_SPINS")) : 10;
-const int kAdapts = std::getenv("TRIAL_ADAPTS") ? std::atoi(std::getenv("TRIAL_ADAPTS")) : 0;
+// Not where cores are crowded, though: Linux is slow to move a waiting thread unless another core goes idle.
+constexpr int64_t kOwnCoreSpins = 10;
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -138,6 +138,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
   int64_t start_ns = waiting_since_ns_ = now_ns();
   bool spin = std::ranges::all_of(blockers_, [](Blocker blocker) { return blocker.channel->is_shared_memory(); });
   Cores* cores = options_.background ? nullptr : status_.cores;
+  const int64_t spin_ns = options_.spin_ns * (cores && !cores->are_crowded(start_ns) ? kOwnCoreSpins : 1);
   std::optional<Cores::Offer> offer;
   int peer = kNobody;
   bool moved = false;
@@ -145,7 +146,7 @@ bool CollectiveQueue::wait(int interrupt_fd) {
     waiting_for_ = peer = blockers_.front().channel->peer();
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
-    if (spin && so_far_ns < options_.spin_ns * (cores && !(kAdapts && cores->are_crowded(start_ns)) ? kOwnCoreSpins : 1)) {
+    if (spin && so_far_ns < spin_ns) {
       sched_yield();
       moved = advance();
     } else {
