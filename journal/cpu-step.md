@@ -210,3 +210,69 @@ starred runs of one build differ by up to 58%, and the earlier single pairs of `
 
 A series of 8a1fd980 met an overloaded host, where steps took several times as long and most rows ran out of time. The two that ended gave 1.28 for `unet` and 1.04 for `state_space`.
 The pair of "small" on the jax engine ran out of time on both machines that tried it.
+
+## Turns of half a second
+
+None of the tables above can resolve 3%, because the machine's speed drifts between runs. `benchmarks/builds.py` now trains both builds at once on the same eight cores, and pauses each
+for half a second while the other runs. Given the same build twice, it printed 0.964, 1.012 and 0.989 for `lstm`, while the step itself drifted from 2.3 to 1.3 s.
+It takes the mean step, so it counts the audit's repeats when they fall in a turn. It compares the builds' first metrics, but no longer the digests of repeated runs, which now end at different steps.
+
+On a quiet Zen 3, with four examples side by side, 147b22a5 took this long as a ratio to 66007733. Each figure is from 15 s of turns.
+
+| | | | |
+|---|---|---|---|
+| corpus_stats | **1.089, 1.099, 1.107** | unet | 1.016, 1.030, 1.005 |
+| recommender | **1.040, 1.026, 1.041** | moe | 0.974, 1.037, 1.017 |
+| vit | **1.015, 1.034, 1.043** | neural_operator | 1.003, 0.990, 1.001 |
+| state_space | **1.033, 1.014, 1.031** | gqa_lm | 0.975, 0.977, 0.989 |
+| long_context | 1.020, 1.018, 1.010 | dropless_moe | 0.937, 0.933, 0.939 |
+
+The other three ran out of time. So the 22% of `moe` and the 6% of `gqa_lm` had been noise, and `corpus_stats` was real.
+
+## The polling was the cause after all
+
+A profile of `corpus_stats` on that machine, by process, showed it. Under the release the cores were idle for 8% of the time, each worker had about 10% of the samples, and the loader 8%.
+Under the new build no core was ever idle. Seven workers had 12.3% each, and the eighth had 5.6%, since it shared its core with the loader for the whole five seconds.
+Linux moves a waiting thread promptly only to a core that goes idle, and with 20 ms of polling none did. Our earlier trial had four workers on a busy machine, and misled us.
+
+We timed five variants in turns with the release (a5d963c5, db8b9e22). In the last, a worker that Linux has kept from its core for 5 ms between two waits tells the others, and for the next second all poll for only 2 ms.
+
+| Ratio to 66007733 | 20 ms | 2 ms, as in the release | 20 ms, with `pause` | 2 ms, with `pause` | **20 ms unless crowded** |
+|---|---|---|---|---|---|
+| **Quiet Zen 3** | | | | | |
+| corpus_stats | 1.14, 1.06, 1.11 | 0.92, 0.93, 0.92 | 1.17 | 0.90 | 0.92, 0.94 |
+| decoder | 1.04, 1.02 | 1.03, 1.02 | 1.03 | 1.03 | 1.04 |
+| recommender | 1.00, 1.03 | 0.98, 1.02 | 1.03 | 1.01 | 1.02 |
+| state_space | 1.07, 1.01 | 1.03, 1.00 | 1.05 | 1.04 | 1.01 |
+| unet | 1.04 | 1.02 | 1.03 | 1.03 | |
+| **Zen 3 on an overloaded host** | | | | | |
+| corpus_stats | 0.95, 0.88 | 0.98, 1.00 | 0.91, 0.87 | 1.00, 0.96 | |
+| recommender | 0.98 | 1.04 | 0.95 | 1.11 | |
+| state_space | 0.93 | 1.01 | 0.89 | 1.07 | |
+| vit | 0.99 | 1.16 | 0.94 | 1.20 | |
+| **Busy Zen 5, four workers** | | | | | |
+| corpus_stats | 0.99, 1.00 | 0.87, 0.91 | | | 0.93, 0.92 |
+| decoder | 0.97, 0.97 | 0.98, 0.98 | | | 0.99, 0.97 |
+| unet | 0.97, 0.99 | 0.99, 1.02 | | | 0.99, 1.02 |
+
+The first figures of `recommender` and `state_space` under "Quiet" are from the overloaded machine, once its steps were back to their usual length.
+
+So long polling costs about 20% beside a heavy loader, and 1 to 2% on a quiet Zen 3, perhaps because virtual cores share physical ones. It gains 1 to 3% on the Zen 5, and up to 15% where the host is slow to give a halted core back.
+We kept the last variant, since it ends the large loss and should keep the large gain, though it has not met an overloaded host. It costs two reads of `/proc` in each wait of over 50 microseconds.
+No test covers it, since any would depend on the machine's load. The `pause` instruction changed nothing that we could tell from noise.
+
+## What is left of the difference
+
+These are a worker's milliseconds in one step on the Zen 3, for 66007733 and then db8b9e22, while both shared the same cores.
+
+| | Our kernels | XLA's loops |
+|---|---|---|
+| recommender | 634, 653 | 167, 168 |
+| state_space | 598, 607 | 128, 138 |
+| vit | 1,116, 1,116 | 115, 124 |
+| decoder | 1,389, 1,553 | 134, 119 |
+
+The loops' 8% in two rows is 1% of a step. It is probably the price of [rounding every product](rounded-products.md), which wider vectors cannot win back on this processor.
+
+**The decoder has another plan.** The release takes two microbatches and recomputes almost nothing. With attention fused, one microbatch fits, at the price of 8% more arithmetic. The planner prefers that, since by the default
+target's costs it saves 70 ms of communication and more of memory traffic. But those costs put the step's transfers at 240 ms, and the profile has about 100 ms in the transport and its copies.

@@ -135,3 +135,8 @@ In three pairs on a busy core, the kernel's two passes together took 1.03, 1.25 
 
 **cuDNN is not cured.** It takes the result in 16 bits and derives the means itself. A correction needs each row's r, which only a second backward call or our own loop could give.
 That would add an estimated 70% to attention's time, or lose cuDNN altogether, to differ from what every model that was trained with FlashAttention has had. So the manual states it as a limit.
+
+## The gates, run again
+
+At 147b22a5 the 156 tests of `tests/passes/test_attention.py`, `tests/torch/test_attention.py` and the near misses pass. They fuse the unchanged attention of Flax's linen and NNX, Equinox, `jax.nn` and Transformers.
+That of [two models which the pass had never seen](gpu-module.md#two-models-that-were-not-used-in-tuning) reached cuDNN at the first try.

@@ -97,3 +97,24 @@ repeat a gather whose second result no checksum was certain to cover. Both are n
 - XLA's model prices a matmul from bfloat16 to float32 far too high, so its scheduler takes one of them to hide any collective.
 - Penzai's Llama was meant to be one of the two libraries' models. It computes in float32, so it cannot be set beside a peer in bfloat16, and MaxText took its place.
   Transformers' Gemma is no longer unseen: its module showed the transposes on `data=512`, and that its attention missed cuDNN. MaxText's showed that its attention was not fused.
+
+## Two models that were not used in tuning
+
+We chose MaxText's Qwen3 8B and Transformers' Flax OPT 6.7B before seeing a plan of either, wrote their peers, and changed nothing in Meshcut afterwards. Qwen3 normalises each head's queries and keys, and
+has a vocabulary of 152,000. OPT has unrolled layers, biases, layer norms and learned positions. Both come from libraries whose other models we did tune on. These are estimates at 147b22a5, and the last three rows repeat earlier ones.
+
+| job, on H100s of 32 GB | floor, s | matmuls; attention; the rest | tuned JAX, s | its parts | ratio | target |
+|---|--:|--:|--:|--:|--:|---|
+| OPT 6.7B, on 512 | 0.634 | 0.436; 0.062; 0.136 | 0.613 | 0.436; 0.079; 0.098 | 1.03 | met |
+| Qwen3 8B, on 512 | 0.775 | 0.526; 0.089; 0.159 | 0.719 | 0.512; 0.089; 0.118 | 1.08 | **missed** |
+| mixture of experts, on 512 | 0.124 | 0.055; 0.006; 0.063 | 0.090 | 0.055; 0.007; 0.028 | 1.38 | **missed** |
+| 18B decoder, on 512 | 1.741 | 1.369; 0.115; 0.257 | 1.668 | 1.330; 0.148; 0.189 | 1.04 | 1.55 s: **missed** |
+| 1B decoder on sequences of 8,192, on one | 0.552 | 0.305; 0.158; 0.089 | 0.540 | 0.287; 0.158; 0.094 | 1.02 | 0.55 s: met to two digits |
+
+OPT's peer recomputes attention's forward pass, since a policy of names cannot keep cuDNN's statistics. If it did not, the ratio would be 1.06.
+
+**What stops Qwen3.** Of its 56 ms over JAX, 14 are matmuls that it recomputes, and 41 are other kernels. The kernels that compute a checksum, with the float32 sums that are fused into them, take 39 ms,
+which alone is 5.4% of JAX's step. So the target would need the checks off, or checksums computed inside NCCL's own kernels.
+
+**What stops the mixture.** It now recomputes its elementwise results, which took it from 0.151 to 0.124 s. Of the 34 ms that remain, kernels with checksums take 14. Transposes take 15 in all, and stacking and slicing the loop's rows 8.
+Its matmuls take only 55 ms, so the checksums alone are three times the allowed 5%.
