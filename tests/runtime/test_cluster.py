@@ -235,8 +235,8 @@ def test_a_machine_that_is_told_to_stop_leaves_after_a_commit(tmp_path, hurry):
         run.await_event("step")
         agent.process.send_signal(signal.SIGTERM)
         assert agent.wait() == 143
-        assert len(run.events("commit")) == 1
-        assert "2 of 4 workers" in run.await_event("waiting", time.time())["reason"]
+        (commit,) = run.events("commit")
+        assert "2 of 4 workers" in run.await_event("waiting", commit["time"])["reason"]
 
 
 @needs_etcd

@@ -1,5 +1,6 @@
 """What a user can see of a run: its progress, TensorBoard, Prometheus and the trace."""
 
+import contextlib
 import gzip
 import itertools
 import json
@@ -14,6 +15,7 @@ import sys
 import time
 import urllib.request
 
+import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
@@ -119,9 +121,11 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
     with train(tmp_path / "run", *flags, steps=10) as run:
         run.await_event("worker_started")
         slowed = eventually(lambda: [each["pid"] for each in run.events("worker_started") if each["rank"] == 2])[0]
+        worker = psutil.Process(slowed)
         while len(run.events("step")) < 9:
             for number, seconds in ((signal.SIGSTOP, 0.04), (signal.SIGCONT, 0.01)):
-                os.kill(slowed, number)
+                with contextlib.suppress(psutil.NoSuchProcess):  # The run may end while this process waits for a core.
+                    worker.send_signal(number)
                 time.sleep(seconds)
         run.result()
         assert "The straggler is worker 2 on " in run.errors
