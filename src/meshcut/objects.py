@@ -1,15 +1,65 @@
-"""Reads what a Python object holds: a function's variables, an instance's attributes, and what a wrapper calls.
+"""Walks the user's objects, and reads what they hold: closures, slots, and the functions that wrappers call.
 
-Whatever walks the user's objects reads them through this file, and adds only what it makes of them. ir/fingerprint.py
-recognises code, job/assignments.py compares values between processes, and frontend/torch/heap.py finds a step's state.
+There is one walker. Each of its users says only which parts of an object to follow, and what to make of them:
+
+    ir/fingerprint.py           recognises a callback in another process, so it leaves out what may be a log or a cache
+    job/assignments.py          finds any assignment to a module, so it leaves out nothing but code
+    frontend/torch/heap.py      finds the state that a step changes, so it keeps the path to each place
+    frontend/torch/readings.py  finds what a function can read, so it follows only the attributes that its code names
 """
 
 import contextlib
 import dis
 import types
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass
 from functools import cache, partial
 from typing import Any
+
+
+@dataclass(slots=True)
+class Visit:
+    """An object that a walk has reached. It keeps the object alive, so that its `id` is not reused."""
+
+    thing: Any
+    context: Any
+    """Whatever else decides which of its parts are followed. An object is visited once in each context."""
+    number: int
+    """How many visits came before it."""
+    found: Any = None
+    """What `look_into` has returned. It is None until then, which is what a cycle sees."""
+
+
+class Walk:
+    """Looks into each object once, however many paths lead to it. `look_into` reaches the parts that it follows.
+
+    It goes depth first, so a part's `found` is ready when `reach` returns. With `nearest_first` it goes breadth first,
+    in `finish`. Each object is then reached by its shortest path, and no chain is too long for Python's stack.
+    """
+
+    def __init__(self, look_into: Callable[["Walk", Visit], Any], *, nearest_first: bool = False) -> None:
+        self._look_into, self._nearest_first = look_into, nearest_first
+        self._visits: dict[tuple[int, Hashable], Visit] = {}
+        self._waiting: deque[Visit] = deque()
+
+    def reach(self, thing: Any, context: Hashable = None) -> tuple[Visit, bool]:
+        """Returns an object's visit, and whether this is the first path to it."""
+        if visit := self._visits.get(key := (id(thing), context)):
+            return visit, False
+        self._visits[key] = visit = Visit(thing, context, len(self._visits))
+        if self._nearest_first:
+            self._waiting.append(visit)
+        else:
+            visit.found = self._look_into(self, visit)
+        return visit, True
+
+    def finish(self) -> list[Visit]:
+        """Looks into all that is waiting, and returns every visit in order."""
+        while self._waiting:
+            visit = self._waiting.popleft()
+            visit.found = self._look_into(self, visit)
+        return list(self._visits.values())
 
 
 def cells_of(function: types.FunctionType) -> dict[str, types.CellType]:

@@ -9,7 +9,7 @@ import sys
 import sysconfig
 from collections.abc import Iterable
 from functools import cache
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 _INSTALLED = re.compile(r".*/(?:site|dist)-packages/(.+)")
@@ -74,3 +74,8 @@ def is_users_module(module: ModuleType | None) -> bool:
 def is_users_class(kind: type) -> bool:
     """Does the same for a class. One that a notebook or an unlisted module defines is the user's too."""
     return is_users_module(sys.modules.get(kind.__module__))
+
+
+def is_users_function(function: FunctionType) -> bool:
+    """Does the same for a function. One that `python -c` defines has no file, and is the user's too."""
+    return is_users_file(function.__code__.co_filename) or function.__module__ == "__main__"

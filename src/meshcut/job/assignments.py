@@ -28,7 +28,7 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings
-from meshcut.objects import closure_of
+from meshcut.objects import Visit, Walk, closure_of
 from meshcut.own_code import installed_path, is_users_class, is_users_code, is_users_module, loaded_namespaces
 
 Globals = dict[str, int]
@@ -139,77 +139,77 @@ def _hash_globals(module: ModuleType) -> Globals:
         is_submodule = isinstance(value, ModuleType) and value is sys.modules.get(f"{module.__name__}.{key}")
         if key.isidentifier() and not key.startswith("__") and not is_submodule:
             try:
-                hashes[key] = _ValueHasher().hash(value)
+                hashes[key] = _hash_value(value)
             except RecursionError:
                 hashes[key] = 0
     return hashes
 
 
-class _ValueHasher:
+def _hash_value(value: Any) -> int:
     """Hashes all that a value holds, by the protocol of `pickle`, alike in every process.
 
     A pickle itself would differ with the order of sets and the identity of strings, and refuse closures. Of a function
     or a class it hashes what can be assigned to, and not the code, which only an edit changes.
     """
+    visit, _ = Walk(_hash_parts).reach([value])
+    return int(visit.found)
 
-    def __init__(self) -> None:
-        self._seen: dict[int, tuple[Any, int]] = {}
-        """The hash of each object by its id, with the object so that the id is not reused. It is 0 inside a cycle."""
 
-    def hash(self, value: Any) -> int:
-        if type(value) in _SCALARS:
-            return xxhash.xxh3_64_intdigest(value if isinstance(value, bytes) else ascii(value).encode())
-        if id(value) not in self._seen:
-            self._seen[id(value)] = value, 0
-            try:
-                parts = list(self._parts(value))
-            except Exception:  # An object may refuse in any way.
-                parts = [_attributes_of(value)]
-            hashes = [self.hash(part) for part in parts]
-            ordered = sorted(hashes) if isinstance(value, set | frozenset) else hashes
-            self._seen[id(value)] = value, xxhash.xxh3_64_intdigest(f"{type(value).__name__} {ordered}".encode())
-        return self._seen[id(value)][1]
+def _hash_parts(walk: Walk, visit: Visit) -> int:
+    value, hashes = visit.thing, []
+    try:
+        parts = list(_parts_of(value))
+    except Exception:  # An object may refuse in any way.
+        parts = [_attributes_of(value)]
+    for part in parts:
+        if type(part) in _SCALARS:
+            hashes.append(xxhash.xxh3_64_intdigest(part if isinstance(part, bytes) else ascii(part).encode()))
+        else:
+            hashes.append(walk.reach(part)[0].found or 0)
+    ordered = sorted(hashes) if isinstance(value, set | frozenset) else hashes
+    return xxhash.xxh3_64_intdigest(f"{type(value).__name__} {ordered}".encode())
 
-    def _parts(self, value: Any) -> Iterable[Any]:
-        if isinstance(value, ModuleType):
-            return [object.__getattribute__(value, "__name__")]
-        if isinstance(value, set | frozenset) or type(value) in (list, tuple):
-            return list(value)
-        if type(value) in (dict, MappingProxyType):
-            return [part for item in value.items() for part in item]
-        if isinstance(value, CodeType):
-            return value.co_code, value.co_consts, value.co_names
-        if isinstance(value, np.memmap) and value.mode == "r":
-            return value.filename, value.offset, value.shape, value.dtype.str
-        if not isinstance(value, type) and hasattr(type(value), "__dlpack__"):  # Any library's array.
-            return _array_parts(value)
-        if callable(value) and _is_from_a_library(value):
-            return value.__module__, value.__qualname__
-        if isinstance(value, type):
-            is_users = is_users_class(value)
-            own = {key: each for key, each in vars(value).items() if is_users and not _is_pythons(key, each)}
-            return value.__qualname__, own
-        if isinstance(value, FunctionType):
-            cells = list(closure_of(value).values())
-            if installed_path(value.__code__.co_filename):  # Optax's schedules convert theirs at their first call.
-                cells = [int(each) if type(each) is float and each.is_integer() else each for each in cells]
-            code = value.__code__ if value.__name__ == "<lambda>" else os.path.basename(value.__code__.co_filename)
-            return value.__qualname__, code, cells, value.__defaults__, value.__kwdefaults__, vars(value)
-        if isinstance(value, ContextVar):
-            return [value.get()]
-        if isinstance(value, property):
-            return value.fget, value.fset
-        if (callable(value) or isinstance(value, classmethod)) and hasattr(value, "__wrapped__"):
-            public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
-            return value.__wrapped__, public  # As by `jax.jit`, `jax.custom_vjp` or `functools.cache`.
-        reduce = copyreg.dispatch_table.get(type(value))
-        reduced: Any = reduce(value) if reduce else value.__reduce_ex__(4)
-        if isinstance(reduced, str):
-            return [reduced]
-        state = reduced[2] if len(reduced) > 2 else None
-        if isinstance(state, dict):
-            state = {key: each for key, each in state.items() if not _is_filled_by_use(value, key, each)}
-        return [*reduced[:2], state, *(list(items or ()) for items in reduced[3:5])]
+
+def _parts_of(value: Any) -> Iterable[Any]:
+    if isinstance(value, ModuleType):
+        return [object.__getattribute__(value, "__name__")]
+    if isinstance(value, set | frozenset) or type(value) in (list, tuple):
+        return list(value)
+    if type(value) in (dict, MappingProxyType):
+        return [part for item in value.items() for part in item]
+    if isinstance(value, CodeType):
+        return value.co_code, value.co_consts, value.co_names
+    if isinstance(value, np.memmap) and value.mode == "r":
+        return value.filename, value.offset, value.shape, value.dtype.str
+    if not isinstance(value, type) and hasattr(type(value), "__dlpack__"):  # Any library's array.
+        return _array_parts(value)
+    if callable(value) and _is_from_a_library(value):
+        return value.__module__, value.__qualname__
+    if isinstance(value, type):
+        is_users = is_users_class(value)
+        own = {key: each for key, each in vars(value).items() if is_users and not _is_pythons(key, each)}
+        return value.__qualname__, own
+    if isinstance(value, FunctionType):
+        cells = list(closure_of(value).values())
+        if installed_path(value.__code__.co_filename):  # Optax's schedules convert theirs at their first call.
+            cells = [int(each) if type(each) is float and each.is_integer() else each for each in cells]
+        code = value.__code__ if value.__name__ == "<lambda>" else os.path.basename(value.__code__.co_filename)
+        return value.__qualname__, code, cells, value.__defaults__, value.__kwdefaults__, vars(value)
+    if isinstance(value, ContextVar):
+        return [value.get()]
+    if isinstance(value, property):
+        return value.fget, value.fset
+    if (callable(value) or isinstance(value, classmethod)) and hasattr(value, "__wrapped__"):
+        public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
+        return value.__wrapped__, public  # As by `jax.jit`, `jax.custom_vjp` or `functools.cache`.
+    reduce = copyreg.dispatch_table.get(type(value))
+    reduced: Any = reduce(value) if reduce else value.__reduce_ex__(4)
+    if isinstance(reduced, str):
+        return [reduced]
+    state = reduced[2] if len(reduced) > 2 else None
+    if isinstance(state, dict):
+        state = {key: each for key, each in state.items() if not _is_filled_by_use(value, key, each)}
+    return [*reduced[:2], state, *(list(items or ()) for items in reduced[3:5])]
 
 
 def _attributes_of(value: Any) -> dict[str, Any] | None:
@@ -221,7 +221,7 @@ def _attributes_of(value: Any) -> dict[str, Any] | None:
 def _is_filled_by_use(owner: Any, key: Any, value: Any) -> bool:
     """Tells whether an attribute is certainly no setting: a cache that holds what it should, or a serial number."""
     if isinstance(cached := getattr(type(owner), str(key), None), cached_property):
-        return _ValueHasher().hash(cached.func(owner)) == _ValueHasher().hash(value)
+        return _hash_value(cached.func(owner)) == _hash_value(value)
     return key in getattr(type(owner), "_working_state", ()) or type(value).__module__ == "flax.ids"
 
 

@@ -1,4 +1,4 @@
-"""Tells the user's code from a framework's, and turns an exception in it into a message that names their line."""
+"""Turns an exception in the user's code into a message that names their line."""
 
 import traceback
 from collections.abc import Iterable, Iterator

@@ -4,7 +4,6 @@ Each only formats a text. To learn how, its own Python is run once while compili
 what it makes becomes a template for `str.format`.
 """
 
-import inspect
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any
@@ -21,6 +20,7 @@ from meshcut.frontend.sources import model_frames
 from meshcut.ir import Op, Source, Value
 from meshcut.ir.jaxprs import constant_like
 from meshcut.ir.keys import to_stored
+from meshcut.objects import closure_of
 
 Inline = Callable[[Callable[..., Any], Sequence[Value]], list[Value]]
 """Adds a JAX function of some values to the graph, and returns its results."""
@@ -114,7 +114,7 @@ def read_error_if(cond: Op, inline: Inline) -> Callable[[list[Value]], EffectOp]
             else:
                 return None
             (choice,) = inline(lambda way, index: _first_failure(way > 0, index), [cond.operands[0], index])
-            messages = enumerate(inspect.getclosurevars(function).nonlocals["msgs"])
+            messages = enumerate(closure_of(function)["msgs"])
             templates = {code: f"{cond.source}: {text}".translate(_TO_TEMPLATE) for code, text in messages}
             return partial(_guarding, Effect(True, templates, is_conditional=True), choice, cond.source)
     return None

@@ -6,7 +6,6 @@ It walks from the model, the optimizer and the step through attributes, containe
 and names each object by the shortest path to it, such as `model.norm.running_mean` or `history[0]`.
 """
 
-import collections
 import enum
 import math
 import types
@@ -20,6 +19,7 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.holders import Holder, holders_of
 from meshcut.frontend.torch.numbers import Number
+from meshcut.objects import Visit, Walk
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, frozenset, types.CodeType})
 _ATOMS |= {torch.dtype, torch.device, torch.Size}
@@ -129,25 +129,23 @@ class Snapshot:
         """The places that hold a number which is known only when the step runs."""
         self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
-        self._by_id: dict[int, _Object] = {}
-        self._queue: collections.deque[_Object] = collections.deque()
+        self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
             for path, root in roots.items():
                 self._link(root, path, None)
-            while self._queue:
-                self._visit(self._queue.popleft())
+            self._walk.finish()
 
     def _link(self, thing: Any, path: str, place: Place | None) -> Link:
-        if id(thing) not in self._by_id:
+        visit, is_new = self._walk.reach(thing)
+        if is_new:
             path = self._unique(self._names.get(id(thing), path))
             identity: Any = type(thing)
             if isinstance(thing, torch.Tensor):
                 self.tensors[path], identity = thing, self._identify(thing, path)
             elif isinstance(thing, type | types.ModuleType):
                 identity = thing.__name__
-            self._by_path[path] = self._by_id[id(thing)] = found = _Object(thing, path, place, identity)
-            self._queue.append(found)
-        return Link(self._by_id[id(thing)].path)
+            self._by_path[path] = visit.found = _Object(thing, path, place, identity)
+        return Link(visit.found.path)
 
     def _unique(self, path: str) -> str:
         unique, count = path, 1
@@ -155,7 +153,8 @@ class Snapshot:
             unique, count = f"{path}~{count}", count + 1
         return unique
 
-    def _visit(self, found: _Object) -> None:
+    def _look_into(self, _: Walk, visit: Visit) -> _Object:
+        found: _Object = visit.found
         for holder in holders_of(found.thing):
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
@@ -171,6 +170,7 @@ class Snapshot:
                     group.keys[described_key] = key
                 if holder.followed is None or key in holder.followed:
                     group.described[described_key] = self._describe(value, group, described_key)
+        return found
 
     def _describe(self, value: Any, group: _Group, key: Any) -> Any:
         if _is_atom(value):

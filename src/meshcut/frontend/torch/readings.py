@@ -9,54 +9,49 @@ import inspect
 import sys
 import types
 from collections.abc import Callable, Hashable, Iterable
+from functools import partial
 from typing import Any
 
 import numpy as np
 import torch
 import xxhash
 
-from meshcut.objects import closure_of, delegates_of, names_in
-from meshcut.own_code import installed_path, is_users_file
+from meshcut.objects import Visit, Walk, closure_of, delegates_of, names_in
+from meshcut.own_code import installed_path, is_users_file, is_users_function
 
 _ATOMS = (type(None), int, float, complex, str, bytes, range, slice, enum.Enum, np.generic, torch.dtype)
+_ARRAYS, _COLLECTIONS = (torch.Tensor, np.ndarray), (list, tuple, set, frozenset)
 
 
 def readings_of(function: Callable[..., Any]) -> Hashable:
     """Returns a hash of the numbers, texts and arrays that a function reaches through its closure and its globals."""
     names = {"__call__": None}
     while True:
-        count, readings = len(names), _walk(function, names)
+        count, walk = len(names), Walk(partial(_read, names), nearest_first=True)
+        walk.reach([function])
+        readings = [visit.found for visit in walk.finish()]
         if len(names) == count:  # A helper may name an attribute of an object that was visited before it.
             return xxhash.xxh3_128_digest(repr(readings).encode())
 
 
-def _walk(root: Any, names: dict[str, None]) -> list[Any]:
-    """Describes all that can be reached, and adds to `names` those that its code mentions."""
-    readings, positions, things = list[Any](), dict[int, int](), [root]
-    for thing in things:
-        if isinstance(thing, _ATOMS):
-            readings.append(thing)
-        elif id(thing) in positions:
-            readings.append([positions[id(thing)]])
-        elif isinstance(thing, torch.Tensor | np.ndarray):
-            positions[id(thing)] = len(readings)
-            readings.append((thing.shape, thing.dtype, _hash_of(thing)))
-        else:
-            positions[id(thing)], parts = len(readings), list(_parts_of(thing, names))
-            readings.append((id(thing.__code__ if inspect.isfunction(thing) else type(thing)), len(parts)))
-            things += parts
-    return readings
+def _read(names: dict[str, None], walk: Walk, visit: Visit) -> Any:
+    """Describes an object, and adds to `names` those that its code mentions."""
+    thing = visit.thing
+    if isinstance(thing, _ARRAYS):
+        return thing.shape, thing.dtype, _hash_of(thing)
+    parts = [part if isinstance(part, _ATOMS) else [walk.reach(part)[0].number] for part in _parts_of(thing, names)]
+    return id(thing.__code__ if inspect.isfunction(thing) else type(thing)), parts
 
 
 def _parts_of(thing: Any, names: dict[str, None]) -> Iterable[Any]:
     if isinstance(thing, types.FunctionType):
         yield from (closure_of(thing), thing.__defaults__, thing.__kwdefaults__)
-        if is_users_file(thing.__code__.co_filename) or thing.__module__ == "__main__":
+        if is_users_function(thing):
             names.update(dict.fromkeys(own := names_in(thing.__code__)))
             yield from map(thing.__globals__.get, own)
     elif isinstance(thing, dict):
         yield from (*thing, *thing.values())
-    elif isinstance(thing, list | tuple | set | frozenset):
+    elif isinstance(thing, _COLLECTIONS):
         yield from tuple(thing)
     elif isinstance(thing, property):
         yield thing.fget
