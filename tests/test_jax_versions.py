@@ -38,7 +38,7 @@ def test_the_package_accepts_the_oldest_release_and_is_built_with_its_headers():
 
 def test_only_an_untested_release_gets_a_warning_and_only_once(monkeypatch):
     warnings = []
-    monkeypatch.setattr(jax_compat.logger, "warning", warnings.append)
+    monkeypatch.setattr(jax_compat.releases.logger, "warning", warnings.append)
     for version in (jax_compat.OLDEST_TESTED, (0, 11, 1), jax_compat.NEWEST_TESTED, (1, 0, 0), (1, 0, 0)):
         jax_compat.warn_if_untested(version)
     (warning,) = warnings
@@ -47,8 +47,8 @@ def test_only_an_untested_release_gets_a_warning_and_only_once(monkeypatch):
 
 def test_only_jax_compat_imports_private_modules_or_asks_for_the_release():
     private = re.compile(r"^\s*(from|import) jax\._src|jax\.__version_info__", re.MULTILINE)
-    files = [path.name for path in (ROOT / "src").rglob("*.py") if private.search(path.read_text())]
-    assert files == ["jax_compat.py"]
+    folders = {path.parent.name for path in (ROOT / "src").rglob("*.py") if private.search(path.read_text())}
+    assert folders == {"jax_compat"}
 
 
 def test_the_release_that_runs_is_the_one_that_was_asked_for():

@@ -24,7 +24,7 @@ from meshcut.errors import BadInput
 from meshcut.files import any_path
 from meshcut.ir.keys import to_stored
 from meshcut.permissions import make_own_directory
-from meshcut.storage import bucket_url
+from meshcut.storage import bucket_url, cache_folder
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -159,20 +159,17 @@ def hash_file(path: str) -> str:
 def remembered(path: str, kind: str, compute: Callable[[str], str]) -> str:
     """Returns 32 characters that are computed from a whole file, and caches them while the file is untouched."""
     _, size, _, changed_at_ns = stamp = stamp_of(path)
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", f"file-{kind}")
-    entry = cache / xxhash.xxh3_128_hexdigest(repr((bucket_url(path) or os.path.realpath(path), stamp)).encode())
-    is_cached = size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S
-    try:
-        if is_cached:
-            make_own_directory(cache, 0o700)
-    except (OSError, BadInput):
-        is_cached = False
+    name, entry = xxhash.xxh3_128_hexdigest(repr((bucket_url(path) or os.path.realpath(path), stamp)).encode()), None
+    if size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S:
+        with contextlib.suppress(OSError, BadInput):
+            make_own_directory(cache := cache_folder(f"file-{kind}"), 0o700)
+            entry = cache / name
     with contextlib.suppress(OSError, ValueError):
-        if is_cached and (text := entry.read_text())[:32] * 2 == text != "":
+        if entry and (text := entry.read_text())[:32] * 2 == text != "":
             return text[:32]
     fact = compute(path)
     with contextlib.suppress(OSError):
-        if is_cached and stamp_of(path) == stamp:
+        if entry and stamp_of(path) == stamp:
             entry.write_text(fact * 2)  # Twice, so that a torn or damaged entry shows.
     return fact
 

@@ -7,6 +7,8 @@ compilers) inherit it. Importing `meshcut` applies it.
 import logging
 import os
 
+# It shows what the compiler and the processes decide; its cost was not measured. It is off because that buries the
+# progress lines. Turn it on, or give -v, to look into a slow plan or a fault (journal/switches.md).
 LEVEL_VARIABLE = "MESHCUT_LOG_LEVEL"
 
 _handler = logging.StreamHandler()

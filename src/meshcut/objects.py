@@ -17,6 +17,8 @@ from dataclasses import dataclass
 from functools import cache, partial
 from typing import Any
 
+_METHODS = (types.MethodType, staticmethod, classmethod)
+
 
 @dataclass(slots=True)
 class Visit:
@@ -104,6 +106,6 @@ def delegates_of(thing: Any) -> dict[str, Any] | None:
     """Returns the functions that one of Python's own wrappers calls, with what it passes them, and else None."""
     if isinstance(thing, partial):
         return {"func": thing.func, "args": thing.args, "keywords": thing.keywords}
-    if isinstance(thing, types.MethodType | staticmethod | classmethod):
+    if isinstance(thing, _METHODS):
         return {"function": thing.__func__, "self": getattr(thing, "__self__", None)}
     return None

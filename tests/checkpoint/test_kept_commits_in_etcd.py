@@ -5,9 +5,8 @@ from unittest import mock
 
 import pytest
 
-from meshcut.checkpoint import Disk, open_log
+from meshcut.checkpoint import Disk, open_log, storage_of
 from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.run_dir import read_kept_commits
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import small_schema, start_run
 from tests.support.needs import needs_etcd
@@ -26,14 +25,14 @@ def history(tmp_path_factory):
         yield cluster.settings(0), log
 
 
-def test_a_long_history_is_read_in_a_few_ranges(history):
+def test_a_long_history_is_read_in_a_few_ranges(history, tmp_path):
     etcd, log = history
     with mock.patch.object(EtcdCluster, "call", autospec=True, side_effect=EtcdCluster.call) as call:
-        kept = read_kept_commits(etcd, log.run_id)
+        kept = storage_of(tmp_path, etcd).kept_commits(log.run_id)
     assert [commit.step for commit, _ in kept] == list(reversed(STEPS)) and call.call_count < 20
 
 
 def test_a_log_in_etcd_can_be_read_on_a_machine_whose_disk_is_dead(history, tmp_path, monkeypatch):
     etcd, log = history
     monkeypatch.setattr(Disk, "names", mock.Mock(side_effect=OSError(errno.EIO, "Input/output error")))
-    assert open_log(tmp_path, etcd).latest == read_kept_commits(etcd, log.run_id)[0][0] == log.latest
+    assert open_log(tmp_path, etcd).latest == storage_of(tmp_path, etcd).kept_commits(log.run_id)[0][0] == log.latest

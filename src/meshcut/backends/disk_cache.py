@@ -15,6 +15,7 @@ import meshcut
 from meshcut.errors import BadInput
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.permissions import make_own_directory
+from meshcut.storage import cache_folder
 
 logger = logging.getLogger(__name__)
 
@@ -30,10 +31,7 @@ class DiskCache:
 
     @property
     def folder(self) -> Path:
-        try:
-            return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshcut" / self.name
-        except RuntimeError as error:  # The user has no home, so every look-up is a miss.
-            raise FileNotFoundError(str(error)) from None
+        return cache_folder(self.name)
 
     def path(self, key: str) -> Path:
         """Returns the file for a key. Another version of Meshcut's code uses other files."""

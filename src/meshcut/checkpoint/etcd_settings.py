@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
@@ -101,7 +102,7 @@ def copied_from(run_dir: str | Path) -> str | None:
     with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
         written = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE))
         if all(written[key] != value for key, value in _place_of(run_dir).items()):
-            return written["directory"]
+            return cast(str, written["directory"])
     return None
 
 

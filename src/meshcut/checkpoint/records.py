@@ -9,7 +9,7 @@ import itertools
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -54,6 +54,16 @@ class Identity(msgspec.Struct, frozen=True):
     """The random identifier of that entry's writer."""
     etcd_name: str | None = None
     """The name of the log in etcd, or None if the log is in the directory."""
+
+    @property
+    def has_local_disks(self) -> bool:
+        """Whether each machine keeps shards in a directory of its own."""
+        return bool(self.etcd_name)
+
+    @property
+    def log_place(self) -> str:
+        """Where the log is, in the words of a message."""
+        return f"etcd, as {self.etcd_name}" if self.etcd_name else "its directory"
 
 
 class Commit(msgspec.Struct, frozen=True, tag="commit", rename={"generation": "epoch"}):
@@ -432,7 +442,7 @@ def _change(old: object, new: object) -> str:
     return "" if old == new else f"was {old}, is now {new}"
 
 
-def _changes(old: dict, new: dict, shown: int = 4) -> str:
+def _changes(old: dict[Any, Any], new: dict[Any, Any], shown: int = 4) -> str:
     lines = [
         f"{key} {change}" for key in old | new if (change := _change(old.get(key, "absent"), new.get(key, "absent")))
     ]

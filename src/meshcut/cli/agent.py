@@ -2,7 +2,7 @@
 
 import socket
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -55,6 +55,11 @@ DrainWait = Annotated[
     ),
 ]
 EngineName = Annotated[str, typer.Option("--engine", metavar="native|jax", help="As for the run. GPUs need jax.")]
+
+
+def flag(help: str, **more: Any) -> Any:
+    """Returns an option that the help shows among those for several machines."""
+    return typer.Option(help=help, rich_help_panel=PANEL, **more)
 
 
 def addresses(text: str) -> tuple[Address, ...]:

@@ -26,20 +26,16 @@ from meshcut.runtime.launch.inspecting.scratch import Subject
 from meshcut.runtime.os.addresses import parse_ports
 
 
-def _cluster(help: str, **more: Any) -> Any:
-    return typer.Option(help=help, rich_help_panel=machines.PANEL, **more)
-
-
 @dataclass(frozen=True)
 class MachineFlags:
     """The flags with which other machines take part."""
 
-    scratch_dir: Annotated[str | None, _cluster("A new directory, which is the agents' --run-dir.", metavar="DIR")] = (
-        None
-    )
-    listen: Annotated[str, _cluster("Where agents reach this command.", metavar="HOST:PORT")] = "127.0.0.1:0"
+    scratch_dir: Annotated[
+        str | None, machines.flag("A new directory, which is the agents' --run-dir.", metavar="DIR")
+    ] = None
+    listen: Annotated[str, machines.flag("Where agents reach this command.", metavar="HOST:PORT")] = "127.0.0.1:0"
     secret_file: machines.SecretFile = None
-    workers: Annotated[int | None, _cluster("On this machine. By default, all.")] = None
+    workers: Annotated[int | None, machines.flag("On this machine. By default, all.")] = None
     machine: machines.MachineName = ""
     host: machines.Host = None
     ports: machines.Ports = None

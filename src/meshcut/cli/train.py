@@ -48,10 +48,6 @@ def _watching(help: str, **more: Any) -> Any:
     return typer.Option(help=help, rich_help_panel="Watching", **more)
 
 
-def _cluster(help: str, **more: Any) -> Any:
-    return typer.Option(help=help, rich_help_panel=machines.PANEL, **more)
-
-
 @with_flag_group(PlanFlags)
 def train(
     given: PlanFlags,
@@ -103,18 +99,18 @@ def train(
     trace_steps: Annotated[
         str | None, _watching("By default, the first few that are run.", metavar="FIRST-LAST")
     ] = None,
-    listen: Annotated[str, _cluster("Where agents reach this coordinator.", metavar="HOST:PORT")] = "127.0.0.1:0",
+    listen: Annotated[str, machines.flag("Where agents reach this coordinator.", metavar="HOST:PORT")] = "127.0.0.1:0",
     coordinators: machines.Coordinators = "",
     secret_file: machines.SecretFile = None,
-    workers: Annotated[int | None, _cluster("On this machine. By default --workers-per-machine, or all.")] = None,
+    workers: Annotated[int | None, machines.flag("On this machine. By default --workers-per-machine, or all.")] = None,
     machine: machines.MachineName = "",
     host: machines.Host = None,
     ports: machines.Ports = None,
-    readmit: Annotated[str, _cluster("Lift the bar on machines that computed wrongly.", metavar="NAME,...")] = "",
+    readmit: Annotated[str, machines.flag("Lift the bar on machines that computed wrongly.", metavar="NAME,...")] = "",
     failure_domain: machines.FailureDomain = None,
     drain_wait: machines.DrainWait = Timing().drain_s,
     on_sigterm: Annotated[
-        str, _cluster("Whether SIGTERM ends the whole run, or leaves it to a standby.", metavar="stop|hand-over")
+        str, machines.flag("Whether SIGTERM ends the whole run, or leaves it to a standby.", metavar="stop|hand-over")
     ] = "stop",
     etcd: disks.EtcdEndpoints = "",
     etcd_name: disks.EtcdName = "",

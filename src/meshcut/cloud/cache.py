@@ -9,13 +9,13 @@ import contextlib
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import xxhash
 
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput
 from meshcut.permissions import make_own_directory
+from meshcut.storage import cache_folder
 from meshcut.units import parse_bytes
 
 LIMIT_VARIABLE, DEFAULT_LIMIT = "MESHCUT_BUCKET_CACHE", "1GB"
@@ -49,10 +49,9 @@ class _Slots:
     def __init__(self) -> None:
         self._count = parse_bytes(os.environ.get(LIMIT_VARIABLE, DEFAULT_LIMIT)) // _SLOT_BYTES
         self._file = -1
-        folder = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "meshcut", "bucket")
         with contextlib.suppress(OSError, BadInput):
             if self._count:
-                make_own_directory(folder, 0o700)
+                make_own_directory(folder := cache_folder("bucket"), 0o700)
                 self._file = os.open(folder / "blocks", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
                 if os.fstat(self._file).st_size > self._count * _SLOT_BYTES:
                     os.ftruncate(self._file, self._count * _SLOT_BYTES)

@@ -29,6 +29,8 @@ class Options:
     """The engine for CPUs. Accelerators always use "jax"."""
     numerics: dict[str, str] | None = None
     """The instruction set and kernels to compile for. None takes the best that this machine has."""
+    # It saves the whole search, and pins a plan that has been reviewed. It is off because a plan suits only the step
+    # that it was made for. Give it to plan once and train elsewhere (journal/switches.md).
     replay: bytes | None = None
     """An earlier `Compiled.plan_file` to use in place of a search. It brings its own target."""
     # It frees the planner from constraints that were written for another mesh. Patching them out once took MaxText 8B
@@ -50,6 +52,8 @@ class Options:
     # the search takes stages by itself where they pay. Set it to compare other numbers of them (journal/stages.md).
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
+    # They tune XLA for one cluster; no gain has been measured. There are none by default because an option can move
+    # memory either way, and change the bits. Give those that you have timed on your GPUs (journal/accelerators.md).
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()
     """The user's own options for an accelerator's compiler, by name."""
     loaded: tuple[str, ...] = ()

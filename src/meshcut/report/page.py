@@ -102,12 +102,12 @@ def _collective(collective: plan_summary.Collective, reason: str) -> dict[str, A
 
 def _files(explanation: Explanation) -> list[dict[str, Any]]:
     """Returns each of the user's files, with the largest distinct arrays that each of its lines makes."""
-    made: dict[str, dict[int, dict[tuple, Value]]] = defaultdict(lambda: defaultdict(dict))
+    made: dict[str, dict[int, dict[tuple[Any, ...], Value]]] = defaultdict(lambda: defaultdict(dict))
     for value, sharding, source, name in plan_summary.arrays_of(explanation):
         if source.file and value.rank:
             made[source.file][source.line].setdefault((value.type, sharding, name, source.is_backward), value)
 
-    def largest(arrays: dict[tuple, Value]) -> list[dict[str, Any]]:
+    def largest(arrays: dict[tuple[Any, ...], Value]) -> list[dict[str, Any]]:
         # A key is (type, sharding, name, is_backward). The forward pass comes first.
         keys = sorted(arrays, key=lambda key: (key[3], -key[0].bytes))[:ARRAYS_PER_LINE]
         return [_array(explanation, arrays[key], key[1], key[2] + " (backward)" * key[3]) for key in keys]

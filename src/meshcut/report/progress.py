@@ -56,7 +56,7 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
         case "compiled":
             return f"Plan {event['plan_hash'][:12]} needs {describe_bytes(event['peak_bytes'])} a worker."
         case "note":
-            return event["text"]
+            return str(event["text"])
         case "waiting":
             return f"Waiting: {event['reason']}"
         case "slow":
@@ -76,7 +76,7 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
         case "corruption":
             return f"Step {event['step']} was computed wrongly: {event['reason']}."
         case "barred":
-            return event["text"]
+            return str(event["text"])
         case "readmitted":
             return f"{event['host']} computed step {event['step']} wrongly, and may now work again."
         case "links":

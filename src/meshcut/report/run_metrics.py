@@ -68,10 +68,7 @@ class RunMetrics:
                 self.waiting = event["reason"]
             case "leading" if self.has_standbys:
                 self.leads = event["host"] == self._machine
-            case "shapes":
-                self._examples_per_step = next((shape[0] for shape in event["batch"].values() if shape), None)
-                self._gaps_s.clear()
-            case "resized":
+            case "shapes" | "resized":
                 self._gaps_s.clear()
             case "compiled":
                 self.usage, self.about = msgspec.convert(event, Usage), event.get("about", {})

@@ -1,5 +1,6 @@
 """The host and port at which a process listens, and their spelling on the command line."""
 
+import ipaddress
 from typing import NamedTuple
 
 from meshcut.errors import BadInput
@@ -25,3 +26,12 @@ class Address(NamedTuple):
 
     def __str__(self) -> str:
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+def is_ip(host: str) -> bool:
+    """Returns whether a host is given as an IP address, and not by name."""
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True

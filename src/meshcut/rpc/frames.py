@@ -39,7 +39,7 @@ def body_bytes(prefix: bytes | bytearray) -> int:
     (size,) = LENGTH.unpack(prefix)
     if size > MAX_FRAME_BYTES:
         raise ChannelClosed(f"the peer announced a frame of {size} bytes")
-    return size
+    return int(size)
 
 
 def decode(body: bytes | bytearray, incoming: Any) -> Any:
@@ -51,5 +51,5 @@ def decode(body: bytes | bytearray, incoming: Any) -> Any:
 
 
 @functools.cache
-def _decoder(incoming: Any) -> msgspec.msgpack.Decoder:
+def _decoder(incoming: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(incoming)

@@ -48,9 +48,9 @@ class TlsServer:
         self._max_unproven = max_unproven
         self._stream_handler = handler
         self._loop = asyncio.get_running_loop()
-        self._tasks: set[asyncio.Task] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
-        self._handshakes: dict[socket.socket, asyncio.Task] = {}
+        self._handshakes: dict[socket.socket, asyncio.Task[Any]] = {}
         self._with_token: set[socket.socket] = set()
         self._since_handshake = 0
         """How many connections have been accepted since the last handshake that was begun without the token."""
@@ -191,5 +191,5 @@ def _peek(sock: socket.socket) -> bytes:
 def _queue_length(listener: socket.socket) -> int:
     """Returns how many connections are waiting to be accepted, which Linux reports as a listener's `tcpi_unacked`."""
     with contextlib.suppress(OSError, struct.error):
-        return struct.unpack_from("24xI", listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 28))[0]
+        return int(struct.unpack_from("24xI", listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 28))[0])
     return 0

@@ -21,7 +21,7 @@ def lower(function: DeviceFunction, platform: Platform) -> Lowered:
         collectives = TransportCollectives(function.mesh, function.target, token, rank)
         results = list(function.trace(collectives)(*blocks))
         for leaf, result in zip(function.outputs, results, strict=True):
-            assert (result.shape, result.dtype) == (leaf.block_shape, leaf.dtype), f"{leaf} came out as {result}"
+            assert result.shape == leaf.block_shape and result.dtype == leaf.dtype, f"{leaf} came out as {result}"
         buckets.extend(collectives.buckets)
         return results
 

@@ -22,6 +22,8 @@ from meshcut.errors import BadInput
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}
 _CPU_FLAGS = {"avx512": _AVX2 | {"avx512f", "avx512cd", "avx512vl", "avx512bw", "avx512dq"}, "avx2": _AVX2}
 """The instruction sets that XLA's code can be held to, best first, with the processor flags that each needs."""
+# With "avx2", machines without AVX-512 can join a run. It is off because that cost 3 to 7% of a step. Set it if the
+# machine that compiles is newer than some that will join (journal/pinned-numerics.md).
 MAX_ISA_VARIABLE = "MESHCUT_MAX_ISA"
 """Holds a new run to an older instruction set, for a mixed pool whose oldest machine cannot be the one to compile."""
 

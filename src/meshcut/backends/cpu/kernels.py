@@ -23,7 +23,7 @@ MAX_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
 
 
-def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params) -> jax.Array:
+def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params: Any) -> jax.Array:
     """Multiplies each group of rows with its own matrix only.
 
     JAX's lowering for CPUs multiplies every row with every group's matrix. It remains the fallback for unusual cases.

@@ -72,5 +72,5 @@ class CpuClient(LocalDevice):
     def view(array: jax.Array) -> np.ndarray:
         """Returns a view of an array's memory."""
         if array.dtype == np.float32:  # The buffer protocol takes half the time, and NaN counting views every leaf.
-            return np.frombuffer(memoryview(array), np.float32).reshape(array.shape)  # type: ignore[arg-type]
+            return np.frombuffer(memoryview(array), np.float32).reshape(array.shape)
         return LocalDevice.read(array)

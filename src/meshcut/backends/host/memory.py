@@ -78,6 +78,8 @@ def worker_bounds(executables: Collection[Executable], held_bytes: int) -> Memor
 
 def idle_bytes(usual_bytes: int = IDLE_BYTES) -> int:
     """Returns the estimate for a worker with nothing loaded, which `MESHCUT_IDLE_MIB` overrides."""
+    # Raising it lets workers start whose Python or libraries are unusually large, and gains no speed. It is unset
+    # because it loosens the bound. Set it when a worker's refusal says so (journal/worker-memory.md).
     given = os.environ.get("MESHCUT_IDLE_MIB", str(usual_bytes // MIB))
     if not given.isdecimal():
         raise BadInput(f"MESHCUT_IDLE_MIB is {given!r}. Set it to a whole number of MiB, such as 200.")

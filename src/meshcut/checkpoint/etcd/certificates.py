@@ -25,6 +25,7 @@ from meshcut.checkpoint.etcd_settings import TLS_FILE_NAMES, Etcd
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
+from meshcut.rpc.address import is_ip
 
 
 class TlsFiles(NamedTuple):
@@ -64,15 +65,6 @@ def make_certificates(tls_dir: Path, hosts: Sequence[str]) -> None:
     for name, content in zip(TLS_FILE_NAMES, _issue(Secret.generate(), hosts), strict=True):
         (tls_dir / name).touch(mode=0o600)
         (tls_dir / name).write_bytes(content)
-
-
-def is_ip(host: str) -> bool:
-    """Returns whether a host is given as an IP address, and not by name."""
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
 
 
 def _token_of_key(key_file: str | None) -> str:

@@ -85,10 +85,10 @@ class _StreamedLeaf:
     leaf: SavedLeaf
 
 
-class _StreamingHandler(type_handlers.NumpyHandler):
+class _StreamingHandler(type_handlers.NumpyHandler):  # type: ignore[misc, unused-ignore]
     """Writes a `_StreamedLeaf` so that it is restored as a NumPy array."""
 
-    async def serialize(self, values: Sequence[Any], infos: Sequence[Any], args: Any = None) -> list:
+    async def serialize(self, values: Sequence[Any], infos: Sequence[Any], args: Any = None) -> list[Any]:
         for value, info in zip(values, infos, strict=True):
             await info.await_path_creation()
             await _write_zarr(value.leaf, value.selection.windows(value.leaf), info.path)
@@ -110,14 +110,14 @@ async def _write_zarr(leaf: SavedLeaf, parts: Iterator[tuple[Box, np.ndarray]], 
         await array[tuple(slice(*span) for span in box)].write(window)
 
 
-class _OpeningHandler(type_handlers.NumpyHandler):
+class _OpeningHandler(type_handlers.NumpyHandler):  # type: ignore[misc, unused-ignore]
     """Opens each array of a restore, at the point where Orbax would read it."""
 
     def __init__(self) -> None:
         super().__init__()
         self.arrays: dict[str, tensorstore.TensorStore] = {}
 
-    async def deserialize(self, infos: Sequence[Any], args: Any = None) -> list:
+    async def deserialize(self, infos: Sequence[Any], args: Any = None) -> list[Any]:
         opening = {}
         for info in infos:
             spec = type_handlers.get_json_tspec_read(

@@ -273,7 +273,7 @@ class RemoteCopy(NamedTuple):
         """Returns the length of the file, or raises BadCopy."""
         with self.peers.talk(self.machine) as channel:
             channel.send(GetSize(self.save, self.rank, self.run))
-            return expect(channel.receive(), Size).length
+            return int(expect(channel.receive(), Size).length)
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
         """Fills the buffer from `offset` on, or raises BadCopy."""

@@ -16,7 +16,7 @@ from meshcut.checkpoint.etcd_settings import Etcd, copied_from, remember_etcd, r
 from meshcut.checkpoint.failures import LogUnavailable, WrongDirectory
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Identity, LogExtent, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.checkpoint.storages.interface import Pin, Say, Storage
 from meshcut.errors import BadInput
@@ -84,6 +84,23 @@ class LocalDisks(_Directory):
     def __init__(self, run_dir: str | Path, etcd: Etcd) -> None:
         super().__init__(run_dir)
         self.etcd = etcd
+
+    @property
+    def log_name(self) -> str:
+        return self.etcd.name
+
+    @property
+    def flags(self) -> list[str]:
+        return [self.etcd.flags]
+
+    def remember(self) -> None:
+        remember_etcd(self.run_dir, self.etcd)
+
+    def kept_commits(self, run_id: str) -> list[tuple[Commit, Placement | None]]:
+        """Reads them from etcd, and never touches this machine's disk."""
+        from meshcut.checkpoint.etcd.history import EtcdHistory  # It needs an extra, which most runs do without.
+
+        return CommitLog(EtcdHistory(self.etcd), etcd_name=self.etcd.name, run_id=run_id).commits_to_keep()
 
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
         try:

@@ -11,7 +11,7 @@ from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.checkpoint.locks import in_use
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Identity, LogExtent, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
 from meshcut.checkpoint.shards.shards import Shards
 
 Say = Callable[[str], None]
@@ -49,6 +49,21 @@ class Storage(abc.ABC):
 
     def __init__(self, run_dir: str) -> None:
         self.run_dir = run_dir
+
+    # Finding it again.
+
+    @property
+    def log_name(self) -> str | None:
+        """The name of the commit log in a service outside `run_dir`, if it is kept in one."""
+        return None
+
+    @property
+    def flags(self) -> list[str]:
+        """The flags with which another command reaches that service."""
+        return []
+
+    def remember(self) -> None:  # noqa: B027
+        """Notes in `run_dir` where the log is, so that later commands need no such flags."""
 
     # The shards and the log.
 
@@ -91,6 +106,10 @@ class Storage(abc.ABC):
 
     def _log(self, shards: Shards, labels: set[str], skip_damaged: bool) -> CommitLog:
         return CommitLog(shards.ownership.entries, skip_damaged=skip_damaged, run_id=min(labels, default=""))
+
+    def kept_commits(self, run_id: str) -> list[tuple[Commit, Placement | None]]:
+        """Returns the commits of which agents must keep copies, newest first. Shards that are shared need none."""
+        return []
 
     def verify(self, checkpoint: Checkpoint | None) -> None:
         """Reads every shard of a commit that it is for a command to check, and raises Damaged naming those lost."""

@@ -39,7 +39,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.certificates import TlsFiles, is_ip, tls_files
+from meshcut.checkpoint.etcd.certificates import TlsFiles, tls_files
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster, holds_runs, member_name
 from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import LogUnavailable
@@ -50,6 +50,7 @@ from meshcut.deploy.etcd.moving import Origin, first_to_move, is_moving
 from meshcut.deploy.etcd.wal import GIVEN_UP, NO_LOG, LogEnd
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
+from meshcut.rpc.address import is_ip
 from meshcut.rpc.trust import HOW_TO_TRUST
 
 QUOTA_BYTES = 8 << 30

@@ -36,6 +36,8 @@ def job(
     schedule: Callable[[Any], Any] | None = None,
     *,
     batch_size: int | Mapping[int, int] | None = None,
+    # It gives each pass a new order; its cost was not measured. It is off as in PyTorch's DataLoader, so that a ported
+    # loop sees the same batches. Turn it on where that loop has it (journal/switches.md).
     shuffle: bool = False,
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,

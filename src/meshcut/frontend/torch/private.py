@@ -210,8 +210,3 @@ def radam_in_float64() -> AbstractContextManager[Any]:
 def version_of(tensor: torch.Tensor) -> int | None:
     """Returns how often a real tensor has been written to, if PyTorch counts that."""
     return None if tensor.is_inference() else int(tensor._version)
-
-
-def base_of(tensor: torch.Tensor) -> torch.Tensor:
-    """Returns the tensor of which this is a view, or else itself."""
-    return tensor if tensor._base is None else tensor._base

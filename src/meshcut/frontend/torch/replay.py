@@ -166,10 +166,6 @@ class Replay(Interpreter):
                 self._record_check(OTHER_LAYOUT, holds)
             return array
 
-    def forbid(self, tensor: torch.Tensor, message: str) -> None:
-        """Makes it an error to read a tensor's storage before it is overwritten."""
-        (tensors.contents_of(tensor) or self.contents(tensor)).refusal = message
-
     def checks(self) -> dict[str, Any]:
         """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
         return {text: reduce(jnp.logical_and, map(self.read, each)) for text, each in self.conditions.items()}

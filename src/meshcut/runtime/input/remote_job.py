@@ -10,7 +10,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import Future
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -83,7 +83,7 @@ class RemoteJob:
         reply = self._channel.receive()
         if reply.error:
             raise BadInput(reply.error)
-        return reply
+        return cast(Reply, reply)
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ import msgspec
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
+from meshcut.checkpoint import Storage
 from meshcut.runtime.config import CoordinatorSetup, Welcome
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
@@ -46,7 +47,7 @@ def coordinator_setup(
         machine=cluster.machine,
         is_open=bool(cluster.secret_file),
         has_caller=bool(training.caller_port),
-        links=_expected_links(bundle, cluster),
+        links=_expected_links(bundle, cluster, cluster.storage(training.run_dir)),
         has_stages=bundle.has_stages,
         commit_of_other_data=prepared.commit_of_other_data,
         places=prepared.places,
@@ -74,7 +75,7 @@ def coordinator_setup(
     )
 
 
-def _expected_links(bundle: Bundle, cluster: Cluster) -> ExpectedLinks | None:
+def _expected_links(bundle: Bundle, cluster: Cluster, storage: Storage) -> ExpectedLinks | None:
     """Returns what the plan assumes of the links, if `meshcut calibrate` could measure them."""
     target = bundle.target
     if target.accelerator:
@@ -84,7 +85,7 @@ def _expected_links(bundle: Bundle, cluster: Cluster) -> ExpectedLinks | None:
         f"meshcut calibrate links.json --machines {ceil_div(bundle.mesh.size, per_machine)}",
         f"--workers-per-machine {per_machine} --run-dir NEW_DIR --listen {cluster.listen}",
         f"--secret-file {cluster.secret_file}",
-        *([cluster.etcd.flags] if cluster.etcd else []),
+        *storage.flags,
     ]
     remedy = f"With agents on the other machines, `{' '.join(command)}` measures them for --links."
     bytes_per_s = target.between.bytes_per_s * target.devices_per_machine

@@ -86,6 +86,8 @@ class Training:
     """The steps between commits. None, the default, chooses the interval from the measured cost of saving."""
     keep: int | Literal["auto"] | UnsetType | None = UNSET
     """How many commits to keep, or None for all. "auto", the default, keeps 2, and up to 4 older ones."""
+    # It shows how the model does on other data while it trains. It is off because each evaluation holds up the steps,
+    # for a time that only the job decides. Set it if the job has an evaluation (journal/evaluation.md).
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
     # "continue" lets a run go on through a NaN; it has no gain to measure. It is off because such a run usually learns
@@ -96,10 +98,14 @@ class Training:
     """Weights that replace what `init` makes, for the leaves that they name: a path, a `Weights`, or several."""
     rename: Renamings = ()
     """Regular expressions and their replacements, for the names in those weights."""
+    # It loads weights that have more arrays than the model, and has no gain to measure. It is empty by default because
+    # a misnamed array would leave its leaf random. Name the arrays that you mean to drop (journal/initial-weights.md).
     ignore_weights: Patterns = ()
     """Regular expressions for the names of the arrays there that are not to be loaded."""
     from_step: int | None = None
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
+    # It lets a run go on after a deliberate edit, and has no gain to measure. It is empty by default because an
+    # accidental change would then go unnoticed. Name only what you have changed on purpose (journal/switches.md).
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
     # A timeline shows which worker or collective holds up a step. It is off because its size grows with the workers and
@@ -123,6 +129,8 @@ class Training:
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
     audit: float | UnsetType = UNSET
     """The share of the steps that are run twice, to find a machine that computes wrongly. By default 0.01."""
+    # It wins back a machine, and has no gain to measure. It is empty by default because that machine has given wrong
+    # bits. Name one once it has been repaired (journal/repeats.md).
     readmit: frozenset[str] = frozenset()
     """The names of machines that were barred for that, and have been mended."""
     origin: Origin | None = None
@@ -137,6 +145,8 @@ class Training:
     """The smallest mesh that the run may go on with while it lacks machines. With None, the default, it waits."""
     shrink_after_s: float | UnsetType = UNSET
     """How long it waits for them first."""
+    # It reproduces the bits of a run that has shrunk. It is off because the run then uses the smaller meshes even with
+    # every machine at hand. Set it to repeat such a run (journal/resizing.md).
     meshes_from: str | Path | None = None
     """Another run, whose changes of mesh this one makes at the same steps and with the same plans."""
     commits_on_signal: bool = True

@@ -361,9 +361,8 @@ def _check_etcd_name(training: Training, cluster: Cluster, claims: bool) -> None
 def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpoint.Identity) -> None:
     """Refuses a standby whose log is not the one that another coordinator is using."""
     advice = "Give all coordinators one directory on a shared file system, or the same --etcd and --etcd-name."
-    if theirs.etcd_name != (cluster.etcd and cluster.etcd.name):
-        place = f"etcd, as {theirs.etcd_name}" if theirs.etcd_name else "its directory"
-        raise BadInput(f"Another of the --coordinators keeps the commit log in {place}. {advice}")
+    if theirs.etcd_name != cluster.storage(training.run_dir).log_name:
+        raise BadInput(f"Another of the --coordinators keeps the commit log in {theirs.log_place}. {advice}")
     try:
         with contextlib.suppress(OSError, checkpoint.LogUnavailable):
             cluster.storage(training.run_dir).shards().ownership.check(theirs)

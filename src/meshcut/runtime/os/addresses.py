@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from meshcut.errors import BadInput
 from meshcut.rpc import LOOPBACK, Address
+from meshcut.rpc.address import is_ip
 from meshcut.rpc.tcp import listen_on_first
 from meshcut.runtime.config import Network
 
@@ -47,7 +48,7 @@ def open_side_listener(beside: Address, ports: tuple[int, int] | None) -> socket
 
 
 def _host_to_bind(host: str) -> str:
-    return host if _is_numeric(host) or is_loopback(host) else EVERY_INTERFACE
+    return host if is_ip(host) or is_loopback(host) else EVERY_INTERFACE
 
 
 def network_towards(coordinators: Sequence[Address], host: str | None, ports: tuple[int, int] | None) -> Network:
@@ -111,19 +112,11 @@ def _source_towards(address: Address) -> str | None:
     try:
         with socket.socket(socket.AF_INET6 if ":" in address.host else socket.AF_INET, socket.SOCK_DGRAM) as probe:
             probe.connect(tuple(address))  # Chooses a route, and sends nothing.
-            return probe.getsockname()[0]
+            return str(probe.getsockname()[0])
     except OSError:
         return None
 
 
-def _is_numeric(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
-
-
 def is_loopback(host: str) -> bool:
     """Returns whether a host's name or number leads only to this machine."""
-    return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
+    return ipaddress.ip_address(host).is_loopback if is_ip(host) else host == "localhost"

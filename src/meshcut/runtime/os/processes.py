@@ -26,7 +26,7 @@ _PR_SET_PDEATHSIG = 1
 
 def start_module(
     module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None, in_own_session: bool = False
-) -> subprocess.Popen:
+) -> subprocess.Popen[bytes]:
     """Starts `python -m module` with these file descriptors, whose numbers become its arguments.
 
     The child ignores Ctrl-C and SIGTERM, and its output goes to standard error. Only the user's command acts on those

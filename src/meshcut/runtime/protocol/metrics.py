@@ -5,7 +5,7 @@ worker about ten times the memory of the array itself.
 """
 
 import math
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -72,14 +72,14 @@ def _json_cost(array: np.ndarray) -> int:
 def _nested_lists(metric: ArrayMetric) -> list[Any]:
     array = np.frombuffer(metric.data, metric.dtype).reshape(metric.shape)
     if array.dtype.kind == "c":
-        return _jsonable(array.tolist())
+        return cast(list[Any], _jsonable(array.tolist()))
     if np.isfinite(array).all():
-        return array.tolist()
+        return cast(list[Any], array.tolist())
     numbers = array.astype(np.float64)
     values = numbers.astype(object)
     for spelling, is_meant in (("nan", np.isnan), ("inf", np.isposinf), ("-inf", np.isneginf)):
         values[is_meant(numbers)] = spelling
-    return values.tolist()
+    return cast(list[Any], values.tolist())
 
 
 def _jsonable(value: Any) -> Any:

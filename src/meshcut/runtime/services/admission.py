@@ -6,6 +6,7 @@ checked the `Welcome` that comes back. A `meshcut train` with standbys asks the 
 
 import asyncio
 import contextlib
+from typing import cast
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.registry import numerics_differences
@@ -24,7 +25,7 @@ async def greet(channel: rpc.Channel, timeout_s: float, source: str = "") -> Wel
     """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer."""
     channel.send(Hello(source))
     async with asyncio.timeout(timeout_s):
-        return await channel.receive()
+        return cast(Welcome, await channel.receive())
 
 
 def check_machine(welcome: Welcome, machine: str, engine: str) -> None:

@@ -20,7 +20,6 @@ from meshcut.checkpoint import (
     Identity,
     Placement,
 )
-from meshcut.checkpoint.run_dir import read_kept_commits
 from meshcut.checkpoint.shards.shard_file import NO_FILE
 from meshcut.runtime.config import (
     CoordinatorSetup,
@@ -149,9 +148,8 @@ class Downloads:
     async def send_commits(self, channel: rpc.Channel, request: FetchCommits, as_of: Identity | None) -> None:
         """Sends the kept commits. They are read once for all agents, and not on the thread that writes the log."""
         if as_of not in self._kept:
-            etcd, run = self._setup.etcd, self._setup.welcome.identity.run
-            assert etcd
-            reading = asyncio.to_thread(lambda: pack_commits(read_kept_commits(etcd, run)))
+            storage, run = self._setup.storage, self._setup.welcome.identity.run
+            reading = asyncio.to_thread(lambda: pack_commits(storage.kept_commits(run)))
             self._kept = {as_of: asyncio.ensure_future(reading)}
         await self._show_life_until(kept := self._kept[as_of], channel, KeptCommit(None))
         if kept.exception():

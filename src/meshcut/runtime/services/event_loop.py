@@ -37,7 +37,7 @@ class EventLoop:
         self.done: asyncio.Future[Done] = asyncio.get_running_loop().create_future()
         self._handle = handle
         self._pending: deque[Any] = deque()
-        self._tasks: set[asyncio.Task] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
 
     def perform(self, effect: Effect) -> None:
         """Carries out one effect.
@@ -56,7 +56,7 @@ class EventLoop:
                 self.perform(effect)
             self._pending.popleft()
 
-    def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task:
+    def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Starts a task. If the task raises an exception, so does `run`."""
         task = asyncio.create_task(work)
         self._tasks.add(task)
@@ -75,7 +75,7 @@ class EventLoop:
         self.spawn(self._limit_bytes_in_flight())
         return await self.done
 
-    def _finished(self, task: asyncio.Task) -> None:
+    def _finished(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()) and not self.done.done():
             self.done.set_exception(error)

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
+from typing import Any
 
 from meshcut import rpc
 from meshcut.runtime.protocol.coordinator.pacing import MAX_STEPS_AHEAD
@@ -20,10 +21,10 @@ CALM_S = 30.0
 class MetricsSender:
     """Keeps one connection for each generation. If that fails, the agent's next repetition opens another."""
 
-    def __init__(self, secret: rpc.Secret, spawn: Callable[[Coroutine], asyncio.Task]) -> None:
+    def __init__(self, secret: rpc.Secret, spawn: Callable[[Coroutine[Any, Any, None]], asyncio.Task[Any]]) -> None:
         self._secret = secret
         self._spawn = spawn
-        self._task: asyncio.Task | None = None
+        self._task: asyncio.Task[Any] | None = None
         self._channel: rpc.Channel | None = None
         self._generation = 0
         self._patience_s, self._replaced_at = FIRST_PATIENCE_S, 0.0

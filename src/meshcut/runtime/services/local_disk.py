@@ -13,14 +13,13 @@ from meshcut import rpc
 from meshcut.backends.executable import Bundle
 from meshcut.checkpoint import (
     CopyService,
-    Etcd,
     Machine,
     Placement,
     Save,
     SaveFailed,
     Schema,
     Shards,
-    remember_etcd,
+    Storage,
 )
 from meshcut.checkpoint.failures import CopyRefused
 from meshcut.checkpoint.locks import allow_pins
@@ -67,9 +66,9 @@ class LocalDisk:
         assert self._copies
         return rpc.Address(self._network.advertise, self._copies.address.port)
 
-    async def serve(self, etcd: Etcd, bundle: Bundle) -> rpc.Address:
+    async def serve(self, storage: Storage, bundle: Bundle) -> rpc.Address:
         """Offers the shards to other machines, unless it does so already, and returns the address."""
-        self._serving = self._serving or self._service.spawn(self._serve_copies(etcd))
+        self._serving = self._serving or self._service.spawn(self._serve_copies(storage))
         await asyncio.shield(self._serving)  # It goes on to the end, whatever becomes of this call.
         self._schema = Schema.of(bundle.mesh, bundle.state)
         state_bytes = sum(math.prod(leaf.shape) * leaf.itemsize for leaf in self._schema.leaves)
@@ -89,11 +88,11 @@ class LocalDisk:
         """Waits for the deletions that have been started."""
         await asyncio.to_thread(self._cleanup_thread.shutdown)
 
-    async def _serve_copies(self, etcd: Etcd) -> None:
+    async def _serve_copies(self, storage: Storage) -> None:
         setup = self._setup
         with contextlib.suppress(OSError, MeshcutError):  # The disk may be full, and each write claims it anyway.
             await asyncio.to_thread(self._shards.claim)
-            await asyncio.to_thread(remember_etcd, setup.run_dir, etcd)
+            await asyncio.to_thread(storage.remember)
             await asyncio.to_thread(allow_pins, self._shards.run_dir)
         start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         noted = None

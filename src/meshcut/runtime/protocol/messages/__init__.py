@@ -14,7 +14,15 @@ from meshcut.runtime.protocol.messages.between_machines import (
     StandingBy,
     Status,
 )
-from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
+from meshcut.runtime.protocol.messages.common import (
+    Endpoint,
+    Message,
+    NanChanges,
+    SaveReport,
+    Start,
+    StepMetrics,
+    merge_reports,
+)
 from meshcut.runtime.protocol.messages.delays import Cost, Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Cause, Fault, root_cause
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S, STEP_DEADLINE_S, Timing

@@ -3,7 +3,9 @@
 import msgspec
 
 from meshcut.checkpoint import Checkpoint, Identity, Placement
+from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.records import Reused
+from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.replicas import ReplicaHashes
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.metrics import ArrayMetric, Metrics
@@ -68,6 +70,26 @@ class SaveReport(msgspec.Struct, frozen=True):
     """The files of earlier saves that hold what these shards leave out."""
     decayed: tuple[int, ...] = ()
     """The ranks that have written other bits than a repeated step made."""
+
+
+def merge_reports(reports: list[SaveReport]) -> SaveReport:
+    """Combines the reports of several workers or machines on the same save."""
+    return SaveReport(
+        step=reports[0].step,
+        checksums={rank: checksum for report in reports for rank, checksum in report.checksums.items()},
+        error=next((report.error for report in reports if report.error), None),
+        is_disk_full=any(report.is_disk_full for report in reports),
+        room=least_room(*(report.room for report in reports)),
+        cost_s=max(report.cost_s for report in reports),
+        sent_bytes=max(report.sent_bytes for report in reports),
+        process_bytes=max(report.process_bytes for report in reports),
+        busiest=max(report.busiest for report in reports),
+        least_busy_s=min(report.least_busy_s for report in reports),
+        partial_digest=digest.combine(report.partial_digest for report in reports),
+        replicas={rank: hashes for report in reports for rank, hashes in report.replicas.items()},
+        reused=tuple(file for report in reports for file in report.reused),
+        decayed=tuple(rank for report in reports for rank in report.decayed),
+    )
 
 
 class Start(msgspec.Struct, frozen=True):

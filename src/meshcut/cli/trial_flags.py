@@ -1,0 +1,58 @@
+"""What `meshcut calibrate` and `meshcut doctor` share: each makes a short run, which other machines may join."""
+
+import contextlib
+import socket
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+from meshcut import runtime, storage
+from meshcut.cli import agent as machines
+from meshcut.cli import etcd as disks
+from meshcut.errors import BadInput
+from meshcut.rpc import Address
+from meshcut.runtime.os.addresses import parse_ports
+
+NEW_RUN_DIR = "A new one, as for `meshcut train`."
+
+
+@dataclass(frozen=True)
+class TrialFlags:
+    """The flags with which other machines take part."""
+
+    listen: Annotated[str, machines.flag("Where agents reach this command.", metavar="HOST:PORT")] = "127.0.0.1:0"
+    secret_file: machines.SecretFile = None
+    machine: machines.MachineName = ""
+    host: machines.Host = None
+    ports: machines.Ports = None
+    failure_domain: machines.FailureDomain = None
+    etcd: disks.EtcdEndpoints = ""
+    etcd_name: disks.EtcdName = ""
+    etcd_tls: disks.EtcdTls = None
+
+    def check(self, num_machines: int, run_dir: str | Path | None) -> None:
+        """Refuses a run on several machines that no agent could join."""
+        if num_machines > 1 and not (self.secret_file and run_dir):
+            raise BadInput(
+                f"--machines is {num_machines}, but no agent could join. Give --listen, --secret-file and --run-dir."
+            )
+
+    @contextlib.contextmanager
+    def place(self, command: str, run_dir: str | Path | None, workers: int) -> Iterator[tuple[str, runtime.Cluster]]:
+        """Yields the run's directory, which is a temporary one unless the user has named one, and its cluster."""
+        with tempfile.TemporaryDirectory(prefix=f"meshcut-{command}-") as scratch:
+            directory = str(run_dir or scratch)
+            cluster = runtime.Cluster(
+                listen=Address.parse(self.listen),
+                secret_file=self.secret_file,
+                workers=workers,
+                machine=self.machine or socket.gethostname(),
+                host=self.host,
+                ports=parse_ports(self.ports),
+                failure_domain=self.failure_domain,
+                etcd=disks.etcd_settings(directory, self.etcd, self.etcd_name, self.etcd_tls, self.secret_file),
+                rehearsal=run_dir is None or storage.is_rehearsal(),  # Nothing in `scratch` is meant to last.
+            )
+            yield directory, cluster
