@@ -36,6 +36,8 @@ def job(
     schedule: Callable[[Any], Any] | None = None,
     *,
     batch_size: int | Mapping[int, int] | None = None,
+    # It gives each pass a new order; its cost was not measured. It is off as in PyTorch's DataLoader, so that a ported
+    # loop sees the same batches. Turn it on where that loop has it (journal/switches.md).
     shuffle: bool = False,
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,
@@ -99,6 +101,7 @@ def job(
             model_folder=it.model_folder,
             dialect=TorchDialect(it.code, batches, it.scheduled),
             for_shapes=for_shapes,
+            prepare_batches=it.prepare_batches,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
@@ -146,8 +149,12 @@ class _Translation:
     def _schedule(self) -> Schedule | None:
         if "_recorded" in vars(self):
             return self._recorded.schedule
-        with recording(self.code, Changing()) as recorder:
+        with without_garbage_collection(), recording(self.code, Changing()) as recorder:
             return recorder.schedule
+
+    def prepare_batches(self) -> None:
+        if self.code.schedule:
+            _ = self._schedule
 
     def batch(self, step: int) -> dict[str, Any]:
         return self.scheduled(step) | self._batches(step)
