@@ -109,3 +109,38 @@ So the test failed when the machine was *quick*.
 With the audit, resizing, `open`, `replay`, the launchers and the new pipelines, at 594dddb1, it passed in **25 minutes 34 s** and used 636 core-minutes, with the promise check beside it for seven.
 At 6b2a8229, nearly alone, it passed in 23 minutes 6 s. The target is missed. An earlier run, on a very busy machine, lost one of the checker's commands to a SIGKILL that no fault explained. Its record was deleted before anyone read it.
 The checker did signal process ids from old events, which that machine reused within seconds, so it now makes sure of each first. That this was the cause is a guess.
+
+## Failures by chance, and threads that spin
+
+Two runs in a row then failed on one test each, which had passed before. So we read the tests that start processes for races, and provoked them on three cores.
+The 222 newest ran four at a time, and passed. Then 500 of the runtime's and the RPC layer's ran six at a time, while the tests' own process was held up at random, for up to 1 s after
+reading events and 3 s after a command's end. One of those failed, the first in this table. The others were found by reading, and have not been seen to fail.
+
+| What could fail | Why | Now |
+|---|---|---|
+| The trace names the straggler | The test let its victim run while it read the events | The victim is paused meanwhile |
+| Ten steps of PyTorch's architectures | One took 1,176 s of its limit of 1,800 | See below |
+| MinIO's fixture, and seven other places | They asked the kernel for a port and closed it, so any process could get it before it was used | They take ports that the kernel never hands out |
+| Seven tests with real timeouts | They ran at idle priority. One allowed a new process 16 s to start | They are marked `processes` |
+| A machine leaves after a commit | It missed the only `waiting` event if the agent took 2 s to exit | It looks from the commit on |
+| A refusal has at most 12 lines | After 10 s, planning prints its stages too | Those are not counted |
+| A run shows its usage | A spare could join before there was a time for a step | It waits for both |
+| A Slurm node crashes | The killing stopped at a process that had died with its parent | It goes on |
+| Hypothesis's tests | Even with a fixed seed it draws constants from the modules imported so far | In CI it draws none of those, as the program fuzzer already did |
+| Tests that load a job in their own process | The job's folder and module stayed for later tests | They go when the test ends |
+| Any test that plans | A second run on one machine found the first one's stored plans | In CI each suite has a new cache |
+
+The 1,176 s were waste. Eager PyTorch gave each tiny operation to 32 threads, which spun while they waited for each other on busy cores. On a developer's few cores that does not show,
+and we had taken the long times for the price of idle priority. So "we looked for other waste and found little" above was wrong. Each figure here is from one run on a busy machine.
+
+| Change | Gain |
+|---|---|
+| Eager PyTorch has one thread in the tests' own process | GPT-2's ten steps take 23 core-seconds. Beside that run, with 32 threads, they had used 303 when we gave up. The fine-tuning through a kill takes 78 s on three crowded cores, and took 542 s in CI |
+| OpenBLAS has one thread, and OpenMP's threads in other processes sleep when they wait | Not measured alone. Commands keep OpenMP's threads, so that a loader still forks beside them as a user's does |
+| Python's full collections are 20 times rarer | Five mixed tests spend 0.8 s and not 4.1 s collecting, of 51 core-seconds. A long-lived worker gains less |
+
+These lost or were left out:
+
+- `gc.freeze()` would hide JAX's primitives from the helper that lists them, and so weaken the tests that every primitive has a rule.
+- One part for XLA's code generation (49 core-seconds against 51), and larger caches in malloc (58), gained nothing that we could tell from noise.
+- The kernel shares the cores equally among sessions, whatever their priority. A session for each timed test would give it more, but at the cost of the checker's machines. We could not try that at full size.

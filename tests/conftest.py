@@ -36,7 +36,12 @@ if hypothesis.settings().derandomize:
     providers._get_local_constants = providers.Constants
 gc.set_threshold(*gc.get_threshold()[:2], 200)  # A full collection scans all of JAX and PyTorch.
 pytest.register_assert_rewrite("tests.support")
-pytest_plugins = ["tests.support.buckets", "tests.support.longest_first", "tests.support.needs"]
+pytest_plugins = [
+    "tests.support.buckets",
+    "tests.support.isolation",
+    "tests.support.longest_first",
+    "tests.support.needs",
+]
 
 
 def pytest_addoption(parser):

@@ -60,7 +60,7 @@ def background(*arguments):
 def test_serve_waits_for_the_port_of_an_agent_that_has_yet_to_exit(tmp_path):
     (secret := tmp_path / "secret").write_text(32 * "ab")
     secret.chmod(0o600)
-    with socket.create_server(("127.0.0.1", 0)) as agent:
+    with socket.create_server(("127.0.0.1", free_ports(1))) as agent:
         remember_address(tmp_path, rpc.Address(*agent.getsockname()))
         command = [sys.executable, "-m", "meshcut.cli", "serve", tmp_path, "--secret-file", secret]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as server:

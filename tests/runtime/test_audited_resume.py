@@ -15,8 +15,8 @@ from meshcut.checkpoint import open_log
 from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.report.status import run_status
 from meshcut.rpc import Address, Secret
-from meshcut.runtime.os.addresses import open_listener
 from tests.runtime.commands import Command, eventually, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -114,8 +114,7 @@ def test_the_audit_outlives_any_process_and_the_step_deadline(tmp_path, start, v
 
 def test_machines_share_the_audit_and_a_command_that_has_none_does_it_alone(tmp_path, start):
     Secret.generate().write(tmp_path / "secret")
-    with open_listener(Address()) as free:
-        address = Address(*free.getsockname())
+    address = Address(port=free_ports(1))
     secret, own = ("--secret-file", tmp_path / "secret"), ("env", "MACHINE=b", "DELAY_S=0.1")
     flags = "--listen", address, "--allow-change=mesh", *secret
     with Command("agent", "--coordinators", address, "--workers=1", *secret, run_dir=tmp_path / "run", prefix=own):

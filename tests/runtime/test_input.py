@@ -10,8 +10,8 @@ import psutil
 import pytest
 
 from meshcut.rpc import Address, Secret
-from meshcut.runtime.os.addresses import open_listener
 from tests.runtime.commands import JOB, Command, eventually, files_of, is_gone, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -191,8 +191,7 @@ def test_a_refusal_takes_back_the_secret_that_it_made_unless_another_run_may_sha
 def test_a_run_goes_on_when_the_agent_of_its_command_gives_up(tmp_path, monkeypatch):
     monkeypatch.setenv("MARKS", str(tmp_path))
     Secret.generate().write(tmp_path / "secret")
-    with open_listener(Address()) as free:
-        address = Address(*free.getsockname())
+    address = Address(port=free_ports(1))
     shared = "--secret-file", tmp_path / "secret", "--workers", 2
     with train_on(tmp_path / "run", "breaks_the_loader", "--listen", address, *shared) as run:
         eventually(lambda: "have left the run" in run.errors)

@@ -122,11 +122,13 @@ def test_the_trace_shows_every_workers_steps_and_names_the_straggler(tmp_path):
         run.await_event("worker_started")
         slowed = eventually(lambda: [each["pid"] for each in run.events("worker_started") if each["rank"] == 2])[0]
         worker = psutil.Process(slowed)
-        while len(run.events("step")) < 9:
-            for number, seconds in ((signal.SIGSTOP, 0.04), (signal.SIGCONT, 0.01)):
-                with contextlib.suppress(psutil.NoSuchProcess):  # The run may end while this process waits for a core.
-                    worker.send_signal(number)
-                time.sleep(seconds)
+        with contextlib.suppress(psutil.NoSuchProcess):  # The run may end while this process waits for a core.
+            while len(run.events("step")) < 9:  # This can be slow, so the worker is paused meanwhile.
+                worker.resume()
+                time.sleep(0.01)
+                worker.suspend()
+                time.sleep(0.04)
+            worker.resume()
         run.result()
         assert "The straggler is worker 2 on " in run.errors
     events = json.loads(gzip.decompress(path.read_bytes()))["traceEvents"]

@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from meshcut.rpc import Address, Secret
-from meshcut.runtime.os.addresses import open_listener
 from tests.runtime.commands import Command, eventually, files_of, train
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -86,8 +86,7 @@ def start(tmp_path, monkeypatch):
 def second_machine(tmp_path, data):
     """Runs an agent that reads `data`, and yields the flags of the command that it is to join."""
     Secret.generate().write(tmp_path / "secret")
-    with open_listener(Address()) as free:
-        address = Address(*free.getsockname())
+    address = Address(port=free_ports(1))
     shared, own = ("--secret-file", tmp_path / "secret", "--workers", 1), ("env", f"DATA={data}")
     with Command("agent", "--coordinators", address, "--machine=b", *shared, run_dir=tmp_path / "run", prefix=own):
         yield "--listen", address, "--machine=a", *shared

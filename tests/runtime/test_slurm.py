@@ -85,7 +85,8 @@ def crash(slurm, node):
             arguments = process.cmdline()
             if "srun" not in arguments[:1] and "--machine" in arguments and node in arguments:
                 for victim in [*process.children(recursive=True), process]:
-                    victim.kill()
+                    with contextlib.suppress(psutil.NoSuchProcess):  # Some die with their parents.
+                        victim.kill()
     slurm.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=crashed")
 
 

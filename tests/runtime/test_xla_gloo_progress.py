@@ -23,6 +23,7 @@ from meshcut.rpc.tcp import TcpInfo
 from meshcut.runtime.protocol import Timing
 from meshcut.threads import ThreadState
 from tests.runtime.commands import eventually
+from tests.support.ports import free_ports
 
 TIMING = Timing()
 CALLER, GLOO = 1, 2
@@ -176,8 +177,7 @@ def check_assumptions(service: Address, pipe) -> None:
 
 @pytest.mark.processes
 def test_real_gloo_meets_the_assumptions():
-    with socket.create_server((LOOPBACK, 0)) as free:
-        service = Address(*free.getsockname())
+    service = Address(LOOPBACK, free_ports(1))
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
     checker = context.Process(target=check_assumptions, args=(service, ours))

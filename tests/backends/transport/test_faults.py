@@ -26,6 +26,7 @@ from meshcut.rpc.tcp import own_connections
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
 from meshcut.threads import is_runnable, times_slept
+from tests.support.ports import free_ports
 from tests.support.ranks import SECRET, Ranks
 
 PAIR, FOUR = Mesh.of({"x": 2}), Mesh.of({"x": 2, "y": 2})
@@ -465,8 +466,7 @@ def test_spans_say_whom_a_collective_waited_for():
 def test_a_peer_that_cannot_be_reached_is_given_up_early_however_long_the_timeout_has_become():
     with Ranks(PAIR, 1) as ranks:
         ranks.load([Bucket((Move(Transfer((8,), Sharding((PAIR.sub_axes,)), Sharding(((),))), "int32"),))])
-        with socket.create_server(("127.0.0.1", 0)) as closed:
-            gone = msgspec.structs.replace(ranks.addresses[0], host="127.0.0.1", port=closed.getsockname()[1])
+        gone = msgspec.structs.replace(ranks.addresses[0], host="127.0.0.1", port=free_ports(1))
         began_at = time.monotonic()
         with pytest.raises(Aborted, match="no connection to rank 0"):
             ranks.transports[1].connect("run", 1, [gone, ranks.addresses[1]], timeout_s=16, silence_s=0.5)

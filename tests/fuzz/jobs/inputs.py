@@ -5,7 +5,6 @@ helper module, so every change is sure to matter. No such command may exit with 
 """
 
 import math
-import socket
 from random import Random
 
 import numpy as np
@@ -14,6 +13,7 @@ import psutil
 from tests.fuzz.jobs.case import Case
 from tests.fuzz.jobs.commands import Outcome, Workspace
 from tests.fuzz.jobs.judge import expect, require
+from tests.support.ports import free_ports
 
 MARKED_JOB = """
 import os
@@ -74,8 +74,7 @@ def change_inputs(case: Case, workspace: Workspace) -> None:
     if (workers := math.prod(case.mesh.values())) > 1:
         wrong_step, own = rng.randint(1, steps), rng.randint(1, workers - 1)
         np.save(directory / "stale.npy", altered(wrong_step, wrong_step))
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
+        address = f"127.0.0.1:{free_ports(1)}"
         with workspace.agent(address, "stale-machine", workers - own, {"MARKS": "stale.npy"}) as (secret, agent):
             outcome = train(steps, "--listen", address, "--workers", own, "--secret-file", secret)
             expect(outcome, 1, "machines trained on different data")
