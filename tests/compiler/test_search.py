@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import jax
 import jax.numpy as jnp
+import msgspec
 import numpy as np
 import optax
 import pytest
@@ -23,7 +24,7 @@ from meshcut.compiler.search import _Search, search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function, trace_job
-from meshcut.passes import Microbatch, PipelineStages
+from meshcut.passes import FuseAttention, Microbatch, PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -328,3 +329,19 @@ def test_a_step_that_only_the_smallest_plans_fit_gets_no_more_microbatches_than_
 @pytest.mark.parametrize(("function", "rows"), [(lambda x: None, 8), (lambda x: x + 1, 0)])
 def test_a_function_that_holds_no_bytes_fits_a_cap(function, rows):
     meshcut.jit(function, {"data": 2}, memory="1GB").plan(np.ones((rows, 8), np.float32))
+
+
+def test_attention_is_left_as_written_if_only_that_fits(monkeypatch):
+    def attending(x, w):
+        return jax.nn.softmax((x @ w) @ x.T) @ x
+
+    job, build = residual_job({"data": 1}, layers=1, rows=128, width=32, layer=attending), Builder.build
+    fused = compile_job(job, Options(cache=False))
+    assert FuseAttention() in fused.main.rewrites
+    too_large = Built(fused.functions, msgspec.structs.replace(fused.bundle, peak_bytes=2 * 10**8))
+
+    def build_unless_fused(builder, candidate):
+        return too_large if FuseAttention() in candidate.rewrites else build(builder, candidate)
+
+    monkeypatch.setattr(Builder, "build", build_unless_fused)
+    assert FuseAttention() not in compile_job(job, Options(memory=10**8, cache=False)).main.rewrites

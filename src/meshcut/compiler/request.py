@@ -66,7 +66,7 @@ class Request:
         inputs, outputs = freed(self.function.inputs), freed(self.function.outputs)
         return replace(self, function=replace(self.function, graph=graph, inputs=inputs, outputs=outputs))
 
-    def root(self, cap_bytes: int | None, may_roll: bool = True) -> Variant:
+    def root(self, cap_bytes: int | None, may_roll: bool = True, may_fuse: bool = True) -> Variant:
         """Returns the function with only those rewrites that a search under a cap may not take back.
 
         The variant is new each time, since one that has been solved remembers the budgets that it was solved for.
@@ -77,4 +77,4 @@ class Request:
             function = with_named_boundary(function, self.mesh, options)
         memo = cache.SOLUTIONS if options.cache else None
         as_written = Variant.as_written(function, self.mesh, options.target, memo=memo)
-        return with_inner_axis(starting_point(as_written, options, cap_bytes, may_roll))
+        return with_inner_axis(starting_point(as_written, options, cap_bytes, may_roll, may_fuse))

@@ -34,7 +34,7 @@ from meshcut.compiler.request import Request
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
-from meshcut.passes import Microbatch
+from meshcut.passes import FuseAttention, Microbatch
 from meshcut.sharding.mesh import divisors
 
 DOUBTS = (1.5, 4)
@@ -76,6 +76,14 @@ class SmallestPlans:
         if may_fit_unrolled(self.root, self._least_bytes, max(cap_bytes, (1 - MOST_MEMORY) * self._least_bytes)):
             self._effort = 0
             yield from self._builds_from(self._root(may_roll=False))
+
+    def unfused_builds(self) -> Iterator[Built]:
+        """Yields the smallest plan with attention as it is written, which can need less once its scores are small."""
+        if self.builder.engine == "native" and FuseAttention() in self.root.rewrites:
+            rival = SmallestPlans(self.request, self.builder)
+            candidate = next(rival._candidates(self.request.root(None, may_fuse=False)))
+            if candidate.estimated_bytes < self._least_bytes:
+                yield self.builder.with_room(candidate.estimated_bytes).build_without_overlap(candidate)
 
     def builds_with_small_loops(self) -> Iterator[Built]:
         """Yields the smallest variant's plan with the loops that seemed not to pay, if there is effort to spare.

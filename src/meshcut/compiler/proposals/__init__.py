@@ -26,12 +26,16 @@ Loops come last because their trips are sized to the room that the others leave.
 
 
 def starting_point(
-    as_written: Variant, options: Options, cap_bytes: int | None = None, may_roll: bool = True
+    as_written: Variant, options: Options, cap_bytes: int | None = None, may_roll: bool = True, may_fuse: bool = True
 ) -> Variant:
     """Returns the variant from which the search starts: rerolled, fused, and with the rewrites that the user forces."""
+
+    def reroll(variant: Variant) -> Variant:
+        return rerolled(variant, cap_bytes) if may_roll else variant
+
     start = as_written
     if not options.as_written:
-        start = rerolled_and_fused(start, lambda variant: rerolled(variant, cap_bytes) if may_roll else variant)
+        start = rerolled_and_fused(start, reroll) if may_fuse else reroll(start)
     if options.stages not in (None, 1):
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:
