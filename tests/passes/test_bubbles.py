@@ -233,7 +233,7 @@ def test_the_state_leaves_its_stages_if_the_budget_has_no_room_for_their_padding
 
 
 def test_on_fast_links_a_faster_schedule_is_not_given_up_to_save_hops():
-    assert deep_and_wide(layers=16, tokens=4096).pipeline.laps == 2
+    assert deep_and_wide(layers=16, tokens=1024).pipeline.laps == 2
 
 
 @pytest.mark.processes

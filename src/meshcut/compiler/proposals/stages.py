@@ -17,14 +17,14 @@ from meshcut.passes import PassDoesNotApply, PipelineStages
 from meshcut.passes.stages.layers import NoLayers, flowing, stacked_weights
 from meshcut.passes.stages.residents import find_residents
 from meshcut.planner.exposure import straggling
-from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
+from meshcut.planner.memory_budget import TIE
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
 from meshcut.spmd.timeline import KERNEL_S
 from meshcut.target import Target
 
 CLOSE_ENOUGH = 1.1
-"""On slow links, the schedule that sends least is taken from those within this factor of the fastest."""
+"""Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
 MOST_TRIED = 3
 """How many numbers of microbatches to try. One may fail where the step reshapes its batch into groups."""
 CLEAR_GAIN = 1.25
@@ -207,10 +207,16 @@ class _Formula:
         return _Formula(variant, scans, batch, examples, find_residents(variant.graph, leaves, split, found))
 
     def ranked(self, stages: int, microbatches: int | None) -> list[PipelineStages]:
-        """Returns a few schedules, the best first. Hops cost more than their time: they are what stages are to save."""
-        seconds = {each: self.seconds(each) for each in self._schedules(stages, microbatches)}
-        hops_matter = self.variant.target.needs_overlap(self.variant.mesh)
-        enough_s = (CLOSE_ENOUGH if hops_matter else 1 + CLOSE_TO_BOUND) * min(seconds.values())
+        """Returns a few schedules, the best first. Hops cost more than their time: they are what stages are to save.
+
+        On fast links that allowance is all the credit that one lap gets, and covers its resident state too.
+        """
+        is_slow = self.variant.target.needs_overlap(self.variant.mesh)
+        seconds = {
+            each: self.seconds(each if is_slow else replace(each, residents=()))
+            for each in self._schedules(stages, microbatches)
+        }
+        enough_s = CLOSE_ENOUGH * min(seconds.values())
         ordered = sorted(seconds, key=lambda each: (max(seconds[each], enough_s), each.laps, seconds[each]))
         counts = list(dict.fromkeys(each.microbatches for each in ordered))[:MOST_TRIED]
         return [next(each for each in ordered if each.microbatches == count) for count in counts]
