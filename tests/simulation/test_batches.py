@@ -91,6 +91,33 @@ def test_a_stuck_batch_is_reported_within_ten_seconds_while_the_steps_use_those_
     assert reported_steps(world)[-1] < BATCHES_AHEAD and not world.events("abort")
 
 
+def test_a_stuck_batch_is_reported_within_ten_seconds_although_a_recovery_comes_between():
+    world = Scripted(commit_every=10)
+    world.run(0.6)
+    block_on_batch(world, world.worker(3).machine.name, 41)
+    world.run(5)
+    world.worker(0).kill()
+    world.run(4.9)
+    assert [event["step"] for event in world.events("resume")] == [40]
+    assert [event["host"] for event in world.events("slow")] == [world.worker(3).machine.name]
+
+
+def test_a_batch_that_arrives_between_two_generations_is_not_held_against_the_next():
+    world = Scripted(commit_every=10)
+    world.run(0.6)
+    block_on_batch(world, "host1", 41)
+    world.run(1)
+    world.machines["host0"].agent.kill()
+    world.machines["host0"].power_off()
+    world.run(2)
+    world.machines["host1"].stuck_batch = None
+    world.run(100)
+    world.machines["host1"].stuck_batch = 41
+    world.machines["host0"].power_on()
+    world.run(4)
+    assert world.events("resume") and not world.events("slow")
+
+
 def test_a_source_that_stalls_while_the_ring_is_full_is_asked_for_a_batch_after_the_next_step():
     world = Scripted(step_s=2.0)
     world.run(1)

@@ -320,3 +320,11 @@ def test_waiting_for_slow_commits_is_not_blamed_on_the_links():
     world.shared_disk.sync_directory = slowly
     world.run(60)
     assert world.commits and not world.events("links")
+
+
+def test_one_long_stall_and_a_little_noise_move_no_machine():
+    world = training()
+    for slowness, seconds in ((12.0, 1), (1.5, 15), (1.0, 30)):
+        world.machines["host1"].slowness = slowness
+        world.run(seconds)
+    assert not world.events("slow") and not world.events("moved")
