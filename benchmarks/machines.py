@@ -172,6 +172,15 @@ class Machine:
         return run
 
 
+def measure_links(machine: Machine, build: runs.Meshcut, links: Path) -> None:
+    """Takes this machine's part in `meshcut calibrate`. Only the first machine gets the file."""
+    with tempfile.TemporaryDirectory(dir=machine.args.scratch, ignore_cleanup_errors=True) as folder:
+        if machine.args.me:
+            machine.follow(build, Path(folder))
+        else:
+            machine.calibrate(build, Path(folder), links)
+
+
 def await_step(train: subprocess.Popen, run: runs.Run, log: Path, step: int) -> None:
     while train.poll() is None and step not in run.metrics:
         time.sleep(runs.POLL_S)
@@ -243,13 +252,17 @@ def main() -> None:
     add("--mesh", help="by default data=MACHINES,model=WORKERS")
     add("--lose-a-machine", action="store_true", help="the second host falls silent, and the last is the spare")
     add("--repeats", type=int, default=5)
+    add("--calibrate", type=Path, metavar="FILE", help="the first build measures the links, and all plan for those")
     args = parse(parser)
     mesh = args.mesh or f"data={len(args.hosts) - args.lose_a_machine},model={args.workers}"
     job = [*shlex.split(args.job), "--mesh", mesh, "--workers-per-machine", str(args.workers)]
     builds = [runs.Meshcut(name=name, program=path) for name, path in (each.split("=", 1) for each in args.build)]
+    job += ["--links", str(args.calibrate)] if args.calibrate else []
     machine, finished, results = Machine(args), [], []
     for speed in args.megabytes_per_s:
         with capped(args.interface, speed):
+            if args.calibrate:
+                measure_links(machine, builds[0], args.calibrate)
             for _, build in itertools.product(range(args.repeats), builds):
                 with tempfile.TemporaryDirectory(dir=args.scratch, ignore_cleanup_errors=True) as folder:
                     if args.me:

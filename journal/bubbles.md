@@ -123,3 +123,8 @@ At 1.5 GB/s the 72B rightly stays without stages, at 36.4 s against 36.9. The fl
 - **A false refusal.** A stack that stays on its stages is padded to a multiple of them. With 8 stages and Adam, 9, 12 and 15 layers all needed 647 MB, where the release had needed
   456, 532 and 607 MB. The predicted step went from 2.5 s to 3.3, 3.3 and 1.9 s. So the state now stays only if padding adds at most a tenth. Within that limit, a plan may still need
   a few percent more memory than before; the search does not try both layouts.
+
+## On 64 machines
+
+**The question.** One host cannot give 512 workers a core each, and there the workers of an idle stage leave their cores to the others, which hides the bubbles.
+So is "deep" on 64 machines 1.3 times as fast as at 66007733, with its slowest 1% of steps within 1.25 of the median? And is it twice as fast on 8 machines at 100 MB/s?
