@@ -1,4 +1,4 @@
-"""Shows the README's known issues that have no neighbours. A fixed one gets an ordinary test instead."""
+"""Shows the open bugs of docs/limits.md that have no neighbours. A fixed one gets an ordinary test instead."""
 
 import os
 import sys
@@ -19,9 +19,9 @@ from meshcut.backends.accelerator import cuda
 from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
-from tests.checkpoint.etcd_cluster import free_ports
 from tests.runtime.commands import Command, eventually, train
 from tests.support.needs import needs_checker
+from tests.support.ports import free_ports
 from tests.support.without_compiler import PREFIX
 
 

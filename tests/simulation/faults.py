@@ -156,10 +156,16 @@ def rolling_replacement(strike: Strike) -> None:
 
 def standby_with_other_flags(strike: Strike) -> None:
     """Starts a coordinator's command again with other flags, which the run then remembers. The others run on."""
-    world, command = strike.world, Process(strike.machine.clock)
-    command.machine = strike.machine
+    world = strike.world
     keep, commit_every = world.random.choice((None, 3)), world.random.choice((1, 2))
     world.setup = replace(world.setup, keep=keep, commit_every=commit_every)
+    restart_command(strike)
+
+
+def restart_command(strike: Strike) -> None:
+    """Kills a coordinator, and has its new command record the policy of its flags."""
+    world, command = strike.world, Process(strike.machine.clock)
+    command.machine = strike.machine
 
     def record_run() -> None:
         with suppress(checkpoint.LogUnavailable, checkpoint.Fenced):
@@ -293,7 +299,7 @@ def lose_holder(strike: Strike) -> None:
     world, until = strike.world, strike.world.kernel.now + strike.lasts_s
 
     def strike_once_saved() -> None:
-        if (agent := strike.machine.agent) and agent.alive and agent.core._status.saves:
+        if (agent := strike.machine.agent) and agent.alive and agent.core._uplink.status.saves:
             empty_disk(strike)
         elif world.kernel.now < until:
             world.operator.later(0.01, strike_once_saved)

@@ -89,6 +89,8 @@ class Job:
     """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
     for_shapes: Callable[[int], "Job"] | None = None
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
+    prepare_batches: Callable[[], None] | None = None
+    """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -118,7 +120,7 @@ class Job:
             return self
         with user_code(f"calling batch({number})"):
             batch = self.batch(number)
-        return replace(self.for_shapes(number) if self.for_shapes else self, batch_shapes=batch)
+        return replace(self.for_shapes(number) if self.for_shapes else self, mesh=self.mesh, batch_shapes=batch)
 
     def function(self, name: str) -> Callable[..., Any]:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
