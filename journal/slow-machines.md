@@ -43,3 +43,15 @@ wherever it runs, such as a busy expert's. Without it those ranks would go throu
 The same figures show when *all* the links differ from the plan's. The bytes of a step over its duration are a lower bound on their rate,
 and the median machine's wait is what they cost. A run reports a factor of three, once, with the `calibrate` command for its machines.
 It does not replan, because a plan that followed a measurement would give other bits for the same inputs.
+
+## One stall was enough evidence, and a move hid the next
+
+CI failed once at 147b22a5, after passing twice. A disk had been frozen for 11 s and thawed, and then another machine's batch was stuck. Four seconds into that, a `slow` event named
+a machine that computed for 42 ms a step against 18, and no event named the stuck one within the promised 10 s. The record was gone, so the causes are inferred. The simulator shows each by itself.
+
+- **A stall that was over supplied all the lost time** that a move needs, and two noisy periods supplied the rest. Now no period counts for more than 2 s.
+  A machine that lags evenly is moved as soon as before, since it needs three periods anyway.
+- **A new generation restarted the clock of a stuck batch,** although the loader was still in the same call. So any move or recovery could put the report off by up to 6 s.
+  The time now stays with the loader's process until it answers. Keeping it with the generation would have blamed a new loader for its predecessor's batch.
+
+The checker's test is unchanged.
