@@ -26,7 +26,7 @@ inline cpu_set_t only_core(int core) {
 
 // Returns how long this thread has been ready to run while another had its core, or zero if Linux does not say.
 inline int64_t delay_ns() {
-  thread_local const std::unique_ptr<FILE, int (*)(FILE*)> file(fopen("/proc/thread-self/schedstat", "re"), fclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(fopen("/proc/thread-self/schedstat", "re"), fclose);
   char text[64] = {};
   long long delay = 0;
   if (file && pread(fileno(file.get()), text, sizeof text - 1, 0) > 0) sscanf(text, "%*s %lld", &delay);
