@@ -15,3 +15,10 @@ def without_garbage_collection() -> Iterator[None]:
     finally:
         if was_enabled:
             gc.enable()
+
+
+def count_all_as_old() -> None:
+    """Moves every object to the collector's oldest generation, which saves the two scans that it would survive."""
+    if not gc.get_freeze_count():  # Otherwise this would thaw what the process has frozen on purpose.
+        gc.freeze()
+        gc.unfreeze()

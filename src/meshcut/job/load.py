@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.garbage import without_garbage_collection
+from meshcut.garbage import count_all_as_old, without_garbage_collection
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.job.submitted import read_source
@@ -69,6 +69,7 @@ def _build_function(path: Path, source: bytes, accelerator: Accelerator | None) 
     # Collecting would add a second to the import of PyTorch and Transformers.
     with user_code(f"importing {path.name}"), without_garbage_collection():
         exec(compile(source, path, "exec", dont_inherit=True), vars(module))
+        count_all_as_old()
     build: Callable[..., Any] | None = getattr(module, "build", None)
     if not callable(build):
         raise BadInput(f"{path} has no build function. Define build(mesh, **settings), returning a meshcut.Job.")
