@@ -6,9 +6,13 @@ import pytest
 
 pytest.importorskip("torch")
 import torch
+from safetensors.numpy import save_file
 
 import meshcut.torch
+from meshcut.compiler import Options
 from meshcut.job.saved_leaves import going_on_from
+from meshcut.runtime.launch.initial_weights import choose_start
+from meshcut.weights import parse_sources
 from tests.torch.eager_loop import initial_state, translated
 
 X = np.random.default_rng(0).standard_normal((6, 4), np.float32)
@@ -64,6 +68,18 @@ def test_another_optimizer_does_not_inherit_the_count():
     saved = initial_state(job_of("", torch.optim.RMSprop))
     with going_on_from(saved):
         assert "optimizer/step" in saved.keys() - initial_state(job_of("")).keys()
+
+
+def test_weights_may_not_bring_a_count_for_parameters_that_it_has_not_counted(tmp_path):
+    def start(trained, parts):
+        state, path = initial_state(job_of("1.")), tmp_path / f"{len(parts)}.safetensors"
+        save_file({name: np.asarray(x) for name, x in state.items() if name.startswith(parts)}, path)
+        return choose_start(job_of(trained), parse_sources(str(path)), Options())
+
+    assert "optimizer/step" in start("1.", ("params", "optimizer")).replaced
+    assert "optimizer/step" not in start("", ("params",)).replaced
+    with pytest.raises(meshcut.BadInput, match=r"optimizer/0\.bias/step"):
+        start("", ("params", "optimizer"))
 
 
 @pytest.mark.processes

@@ -21,6 +21,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
+from meshcut.job.saved_leaves import going_on_from, saved_leaves
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.sharding import boxes
@@ -63,6 +64,8 @@ def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options
     choice = WeightChoice({name: stored_type(value.type) for name, value in graph.values.items()})
     for sources in (given, declared, _reads_of(graph)):
         choice.add(sources)
+    if job.init_reading and (given or declared) and not saved_leaves():
+        _refuse_if_wrongly_shared(job, graph, choice, options)
     while True:
         derivation = Derivation(graph, choice.arrays)
         _refuse_if_unclear(derivation, choice)
@@ -135,6 +138,18 @@ def _reads_of(graph: InitGraph) -> list[Weights]:
         path, name = graph.read_from[label]
         by_path.setdefault(path, {})[target] = name
     return [Weights(path, leaves=leaves) for path, leaves in by_path.items()]
+
+
+def _refuse_if_wrongly_shared(job: Job, graph: InitGraph, choice: WeightChoice, options: compiler.Options) -> None:
+    """Refuses weights in which values differ that a new run of the job keeps in one leaf (job/saved_leaves.py)."""
+    with going_on_from([*choice.arrays, *(name_in_state(each.source, each.name) for each in choice.unused())]):
+        needed = _init_of(job, options).leaves
+    if missing := [name for name in needed if name not in graph.leaves]:
+        raise BadInput(
+            "The weights hold the state of an optimizer that has not trained all of this job's parameters for the same "
+            f"number of steps, and a new run has no {some(missing)} to count them in. Leave that state out with "
+            "--ignore-weights '^optimizer/', or keep it with --fork-from and --allow-change state."
+        )
 
 
 def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
