@@ -147,6 +147,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A PyTorch job: state, the first step, and the round trip](pytorch-job.md)
 - [The interpreter of the PyTorch front end](pytorch-interpreter.md)
 - [Published PyTorch models, as users train them](pytorch-breadth.md)
+- [The PyTorch front end against its targets](pytorch-targets.md)
 - [A loop of the user's own around a run](open.md)
 - [`meshcut.jit` as a stand-in for `jax.jit`](jit-stand-in.md)
 
