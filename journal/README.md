@@ -162,6 +162,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [The 66 promises, and their verdicts](promises.md)
 - [Checking the promises from outside](promise-checks.md)
+- [Every reproduction of a known bug, run again](reproductions.md)
+- [Nine leads that independent tests left open](late-leads.md)
 - [The simulator, the parsers, and what they found](simulation.md)
 - [Fuzzing the compiler](fuzzing.md)
 - [Fuzzing models' training steps](model-fuzzer.md)

@@ -177,7 +177,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Two coordinators that each reached a mesh took turns for ever](coordinators_take_turns_for_ever.md)
 - [With etcd, a copy in the original's place retired the original's commits](copy_in_the_originals_place.md)
 - [On the jax engine, workers that were slow to find each other seemed deadlocked](crowded_jax_workers_seem_deadlocked.md)
-- [Ctrl-C while the command is imported prints a traceback (open)](ctrl_c_during_imports_prints_a_traceback.md)
+- [Ctrl-C while the command is imported prints a traceback](ctrl_c_during_imports_prints_a_traceback.md)
 - [What a custom backward pass computed again could miss its own maximum](custom_backward_pass_misses_its_own_maximum.md)
 - [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
 - [A standby that was cut off as the run was stopped never ended (open)](cut_off_standby_misses_the_stop.md)

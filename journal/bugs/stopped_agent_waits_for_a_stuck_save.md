@@ -4,7 +4,7 @@
 
 **Cause.** An agent leaves once its last step is saved, and only `--step-deadline` limited that wait.
 
-**Fix.** It may leave once it has waited for the stall limit while a machine is stuck with no spare. A stop of the whole run still waits.
+**Fix.** It may leave once it has waited for the stall limit while a machine is stuck with no spare. A stop of the whole run still waited, until [it got a limit too](../late-leads.md#a-stop-that-waited-for-ever).
 
 **Test.** `test_an_agent_that_is_told_to_stop_waits_for_a_stuck_…` in `tests/simulation/test_phases.py`.
 
