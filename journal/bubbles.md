@@ -33,7 +33,7 @@ a worker has one sequence of each already. Half of the time is thus one sequence
 
 ## Measurements
 
-Only six cores of a busy host were to be had, so **neither target has been timed at its own size.** The plans for those are:
+At first only six cores of a busy host were to be had. The targets were [timed at their own sizes](#on-64-machines) later. The plans for those are:
 
 | Gigabit links for 64 machines, and 100 MB/s for 8 | Predicted step at 66007733, s | Now | MB out of a machine |
 |---|--:|--:|---|
@@ -128,3 +128,25 @@ At 1.5 GB/s the 72B rightly stays without stages, at 36.4 s against 36.9. The fl
 
 **The question.** One host cannot give 512 workers a core each, and there the workers of an idle stage leave their cores to the others, which hides the bubbles.
 So is "deep" on 64 machines 1.3 times as fast as at 66007733, with its slowest 1% of steps within 1.25 of the median? And is it twice as fast on 8 machines at 100 MB/s?
+
+We had 64 virtual machines with 8 cores of a Zen 5 each, for about 265 core-hours. The builds alternated, with no memory cap. The new one has the compiler of 147b22a5.
+Their losses agreed, and the runs of each ended with one digest. [The results](../benchmarks/results/machines.json) have every step.
+
+| | Median step of each run at 66007733, s | Now | Times as fast | Target |
+|---|---|---|--:|--:|
+| 8 machines at 100 MB/s, 14 steps a run | 1.69, 1.65, 1.62 | 0.94, 0.80, 0.83 | 1.99; the worst pair 1.80 | 2 |
+| 64 machines on their own links, 9 steps a run | 5.27, 5.70, 3.87 | 3.07, 3.75, 2.97 | 1.72; the worst pair 1.30 | 1.3 |
+
+**The second row says little about good machines.** The hosts were overloaded. By the kernels' counts they took away 5% to 53% of the processor time that a machine asked for, and a fifth on the median one.
+In the `slow` events the median machine computed for 0.6 to 0.8 s a step, and the worst, which kept changing, for 2 to 5.6 s. An older commit had taken 0.95 s on quiet hosts.
+Part of the gain is probably that the new plan has no collective inside its layers, so that a stolen core holds up fewer workers. The predictions give 1.33.
+
+**The slowest 1% missed its target of 1.25.** On 64 machines the runs were too short for a percentile, and their worst steps took 1.5 to 2.8 times the median. On 8 machines, 201 steps with a commit every 50
+had a median of 0.76 s, and the three slowest took 2.86, 2.53 and 1.84 times that. Six of the ten slowest came between steps 64 and 83, around a report that a host took 0.47 s a step from one machine.
+Nor could quiet machines meet the target by default any longer: the [audit](repeats.md) runs one step in a hundred twice.
+
+**What stops the 8 machines.** In that run the busiest worker computed for 0.31 to 0.41 s of the 0.76, and the 15.1 MB out of a machine need 0.15 s. The prediction is 0.70 s.
+The rest is the bubbles, above all those of the forward pass, which nothing fills.
+
+**What went wrong.** We began with the release's `meshcut calibrate`, and stopped it after 12 minutes. Its probe of 8,000 small collectives inside each machine took about 190 s a turn, presumably because each waits for any core that is taken away.
+Nothing bounds that time, in this version either. The plans were made for links that an earlier calibration had measured. A first run of 101 steps at 66007733 had a median of 6.3 s, and we stopped that too, after 80.
