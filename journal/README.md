@@ -147,6 +147,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A PyTorch job: state, the first step, and the round trip](pytorch-job.md)
 - [The interpreter of the PyTorch front end](pytorch-interpreter.md)
 - [Published PyTorch models, as users train them](pytorch-breadth.md)
+- [The PyTorch front end against its targets](pytorch-targets.md)
 - [A loop of the user's own around a run](open.md)
 - [`meshcut.jit` as a stand-in for `jax.jit`](jit-stand-in.md)
 
@@ -164,6 +165,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [The 66 promises, and their verdicts](promises.md)
 - [Checking the promises from outside](promise-checks.md)
+- [Every reproduction of a known bug, run again](reproductions.md)
+- [Nine leads that independent tests left open](late-leads.md)
 - [The simulator, the parsers, and what they found](simulation.md)
 - [Fuzzing the compiler](fuzzing.md)
 - [Fuzzing models' training steps](model-fuzzer.md)
