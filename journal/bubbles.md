@@ -128,3 +128,20 @@ At 1.5 GB/s the 72B rightly stays without stages, at 36.4 s against 36.9. The fl
 
 **The question.** One host cannot give 512 workers a core each, and there the workers of an idle stage leave their cores to the others, which hides the bubbles.
 So is "deep" on 64 machines 1.3 times as fast as at 66007733, with its slowest 1% of steps within 1.25 of the median? And is it twice as fast on 8 machines at 100 MB/s?
+
+## Caps and schedules that the release did better
+
+We rebuilt the review's case as a stack of MLPs with Adam, in 8 stages on 8 devices with the default links. Steps are predictions.
+
+| | 66007733 | 147b22a5 | Now |
+|---|--:|--:|--:|
+| 15 layers: the smallest cap, MB | 575 | 598 | 550 |
+| The step under 575 MB, s | 2.88 | refused | 2.88 |
+| 16 layers: the step with no cap, s | 2.25 | 2.52 | 2.29 |
+| The step under 604 MB, s | 2.49 | 2.76 | 2.26 |
+
+- **The search now tries both layouts** (c16a35a5), if the resident state is padded and the budget binds. That costs a second search, in such cases only.
+- **The 16 layers had lost their second lap.** Today's timeline still prices the release's plan at 2.25 s, so the choice had changed, and not the model. The formula counted on split slots, which exist only on slow links.
+  It also credited one lap twice: with its resident state, and with the 10% that we allow for sending less. On fast links it now does neither (4ab7bfd9).
+- **What lost:** an allowance of 2% on fast links (fa5b6ce4). One golden plan gained a predicted 6% with four laps, but the 18B in 8 stages sent 23.7 GB, over its limit of 23. Laps also run slower than predicted, as measured above.
+- **What it costs:** that golden plan went from 3.194 to 3.219 s. The release's took 3.22.

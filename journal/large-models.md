@@ -131,3 +131,31 @@ its graph over fourfold, plus 10,000 operations, is dropped before the graph is 
 The first attempts and the smallest plans are exempt, since without them a step that fits would be refused. The count does not know that disturbed code
 takes six times as long to build either. So **we expect most of the [known runaways](bugs/planning_runs_away.md) to remain**, and no new campaign has run.
 Building without LLVM's optimisations, just to learn the memory, saved nothing on seed 1200104: 3.5 s either way. We did not confirm that XLA obeyed the flags.
+
+## The gate and the ratios, beside both floors
+
+`benchmarks/planning.py` prints every target. Its `gate` ran at f13201dd, and its `ratios` at 2f1c2cb1. XLA certified each plan. "Kernels" is a roofline over what XLA compiled, with communication free.
+
+| | step, s | arithmetic, s | kernels, s | over arithmetic | target |
+|---|--:|--:|--:|--:|---|
+| dense-72b | 19.05 | 9.99 | 13.97 | 1.91 | |
+| dense-70b | 36.84 | 19.63 | 27.21 | 1.88 | 2, met |
+| dense-70b-wide | 9.22 | 4.91 | 6.53 | 1.88 | 2, met |
+| long-8b | 6.65 | 3.24 | 8.60, or 5.79 as below | 2.05 | 2.5, met |
+| dropless-235b | 12.47 | 3.24 | 8.40 | 3.85 | 3, [**missed**](experts.md#why-3-times-the-arithmetic-is-missed) |
+
+**The gate holds, at 1.000.** With 1, 2, 4, 8 and 16 microbatches the 72B takes 19.05, 19.09, 19.95, 21.14 and 24.96 s. It takes 25.22 and 24.03 s in 2 and 4 stages, and 19.05 and 19.34 s under 72 and 60 GB.
+
+**For `long-8b` the roofline is above the prediction, and the fault is the roofline's.** It counts a conditional as its costliest branch. The backward pass of attention loops over 16 x 16 blocks, of which the causal mask
+skips 120 and halves 16. At 0.69 ms a block and 32 layers, that is 2.81 s too much. The script still prints the uncorrected figure.
+
+## Does everything that fitted still fit?
+
+For 15 cases we took the smallest cap that the release's refusal quotes, and planned with both builds under it and with the job's own cap. They were ten examples at size "small" on 16 devices, the small decoder in 4 stages,
+and four stacks of MLPs. The examples were planned at 147b22a5. We stopped `unet`, for which the release had used 286 core-seconds without an answer.
+
+- The stacks showed [two faults of pipelines](bubbles.md#caps-and-schedules-that-the-release-did-better), which are mended. Their steps are now at most 2% longer than the release's.
+- No example's predicted step is longer than the release's.
+- **`moe` needed 43.8 MB for 42.4,** because fusing attention was never taken back. With 64 microbatches its scores are small, and the plain code needs less. A refusal on the native engine now builds that plan too (8ee858d8),
+  at the cost of one more descent and build.
+- **Two caps are still refused, by under 0.5%.** The release's own plan for `moe` now builds to 42.42 MB for 42.39, and `state_space` needs 36.1 MB where it fitted in 35.93. We did not find which buffers have grown.

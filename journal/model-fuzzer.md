@@ -208,3 +208,16 @@ A model takes about two core-minutes, and those in progress at the end are not c
 - Replayed at 8c232e7d, before the last fixes, 1800069 and 1800124 are falsely refused too, and 1800006, 1800128 and 1800140 run away too.
 
 No campaign of 2,000 models has run on one version of this code, and only the last row is of the final compiler. Such a campaign takes about two hours on 32 idle cores.
+
+## After fused attention, routed experts and the new pipelines
+
+We meant to run 500 models from seed 2100000 on, and finished 310 in the hour that we had, on a part of a busy machine. Those in progress at each stop are not counted, and slow ones are more likely among them.
+
+| Commit | Models | Clean | On a mesh | With stages; fused attention; routed experts | Wrong | Error | Falsely refused | Runaway |
+|---|--:|--:|--:|---|--:|--:|--:|--:|
+| 147b22a5 | 108 | 633 | 319 | 68; 8; 8 | 0 | 0 | 0 | 0 |
+| f13201dd | 202 | 1,199 | 603 | 128; 28; 36 | 0 | 1 | 0 | 2 |
+
+The error, seed 2100155, is raised in the reference. The runaways are 2100108, which is not disturbed, and 2100356. Both take second derivatives under a cap, like most that we have
+[profiled](bugs/planning_runs_away.md). We did not profile these two, so the aim of none is **missed**. Few models reach fused attention, so this campaign says little about it.
+The search has changed twice since, in 8ee858d8 and 4ab7bfd9.

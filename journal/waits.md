@@ -58,3 +58,27 @@ These are single runs of `benchmarks/waits.py`, each alone on [a quiet machine o
 
 "deep" has two workers to a core here. Its cold start was slower because its first build missed the cap, which cost two more searches. [That is mended](planning-time.md#back-under-the-release).
 Both runs reached our time limit during `check`. By itself, at 0a223cc0, `check` took 64 s, which **misses** its 40. The release's was not timed there.
+
+## Work that stood in line
+
+Profiles of 147b22a5 showed little waste, but much that waited for its turn.
+
+| Change | Why | What it costs |
+|---|---|---|
+| `train` starts its agent and coordinator before it imports JAX (2f1c2cb1) | The release did so. The display of estimates had come to import the compiler first, so the fork server's own import of JAX followed the command's. A test now guards the order | A stop signal waits for that import. Inside an extension's initialisation it became an `ImportError`, or was swallowed (105e254a) |
+| A batch loader records a PyTorch schedule while the command compiles, and with the collector paused (2f1c2cb1) | It had begun only when the first batch was asked for | `make` runs in the loader even if the command then refuses |
+| `check` measures each leaf once (255daf87) | A second pass asked whether an unchanged leaf would pass too. The first pass's norms rule that out for nearly every leaf | |
+| `check` runs the reference, and lowers the next plans, while its workers load and compute (255daf87) | One side was always idle | The reference's memory and the workers' now peak together |
+
+These are single runs of `benchmarks/waits.py`, in turns on four cores of a busy machine. The changes in a row were not timed apart.
+
+| seconds | 147b22a5 | after | target |
+|---|--:|--:|---|
+| `check` of "small" | 69.6 | 59.1 | 40, **missed** |
+| SmolLM2's first resume | 25.7 | 21.7 | 6, **missed** |
+| of that, after the workers have started | 7.8 | 4.6 | |
+
+**What stops `check`.** Before the changes, a profile on three cores took 93 s: 5 to start, with no cached bytecode, 14 to compile the job, 15 to plan and build four forced plans, 9 to load workers, 23 in six calls on the mesh, 12 in the reference and 14 comparing.
+More cores shorten the calls and the reference. The 29 s of compiling are mostly Python on one thread, and only fewer forced plans or other processes would shorten them.
+
+**What stops SmolLM2.** Its workers start after 17 s, since a resume always imports the job and traces it. Importing PyTorch and Transformers alone takes longer than the target.

@@ -90,7 +90,7 @@ ONCE_RUNAWAY = {310023: (3, 4), 315001: (0, 2), 315019: (0,), 1200009: (0, 1)}
 """For each seed, the case that failed, after the one that its cap is a share of."""
 STILL_FALSELY_REFUSED = {1200207: (0, 2), 1300208: (0, 2, 3, 4), 1800069: (0, 2, 3, 4), 1800124: (3, 4)}
 STILL_RUNAWAY = {1200104: (3, 4)} | dict.fromkeys([1200073, 1200193, 1200276, 1200310, 1200337, 1200376], (0, 2))
-STILL_RUNAWAY |= dict.fromkeys([1300029, 1300110, 1300195], (0, 1))
+STILL_RUNAWAY |= dict.fromkeys([1300029, 1300110, 1300195, 2100108, 2100356], (0, 1))
 STILL_RUNAWAY |= {1500062: (3, 4)} | dict.fromkeys([1500077, 1600001], (0, 2))
 STILL_RUNAWAY |= dict.fromkeys([1700012, 1700088, 1800006, 1800045], (0, 2))
 STILL_RUNAWAY |= {1800128: (0, 1)} | dict.fromkeys([1800023, 1800140], (3, 4))
