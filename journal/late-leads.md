@@ -44,3 +44,6 @@ After these changes, 600 schedules each of the kinds `stalls`, `lasting`, `drain
 
 **A near miss.** The policy is stored as a dictionary of scalars, so the first version with bars could not read its own record. Widening the type to `Any` would have cured that, but a tuple comes back as a list.
 No command would then have found its own record in the log, and each standby's start would have aborted a generation. The field is typed.
+
+**A test that depends on load.** While these changes were checked, with four tests at a time on four cores, `test_a_large_job_loses_nodes_beside_a_stream_of_short_ones` failed in its one run. Its large job
+finished all 600 steps and exited with 0 after 134 s, while the four short ones beside it were done only after 168 s. So no job was left to strike. The test has been neither changed nor run again.
