@@ -78,6 +78,10 @@ These are single runs of `benchmarks/waits.py`, in turns on four cores of a busy
 | SmolLM2's first resume | 25.7 | 21.7 | 6, **missed** |
 | of that, after the workers have started | 7.8 | 4.6 | |
 
+**The warm start of "small" is level with the release's, and shows no gain over it.** On the same four cores it took 6.7 and 5.8 s, and the release 4.9 and 6.5. The workers started after 3.4 and 2.9 s, against 2.6 and 3.4.
+147b22a5 took 5.1 and 5.6 s, but only its sources had cached bytecode. With none for any build or library, the workers started after 9.4 and 8.9 s at 147b22a5, 7.5 and 6.9 now, and 7.1 and 6.7 in the release.
+About half of a start is imports and tracing, and half is `init` and the step itself. "deep" was not profiled.
+
 **What stops `check`.** Before the changes, a profile on three cores took 93 s: 5 to start, with no cached bytecode, 14 to compile the job, 15 to plan and build four forced plans, 9 to load workers, 23 in six calls on the mesh, 12 in the reference and 14 comparing.
 More cores shorten the calls and the reference. The 29 s of compiling are mostly Python on one thread, and only fewer forced plans or other processes would shorten them.
 
