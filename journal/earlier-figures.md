@@ -4,6 +4,8 @@ The README had grown to 4,200 words, with figures from five commits side by side
 at hand. The manual now gives [only current figures, once](../docs/figures.md). This entry keeps the tables that it dropped, as they stood at 147b22a5,
 because some of their rows are in no other entry.
 
+The manual's table of plans was made again for that page, by `benchmarks/plans.py --without-jax` at 147b22a5. JAX's column is still that of [plans.md](plans.md).
+
 ## From the README
 
 The model is `examples/decoder.py`, with only its weights and batch annotated. "Expert" is JAX's partitioner with the best extra
