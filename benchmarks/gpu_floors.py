@@ -104,7 +104,7 @@ CASES = [
 ]
 
 
-def estimate(command: list, arguments: str) -> dict[str, float]:
+def estimate(command: list, arguments: str, is_causal: bool = False) -> dict[str, float]:
     """Has a command write a module, and returns the figures of what XLA compiles it to."""
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "step.mlir"
@@ -114,7 +114,7 @@ def estimate(command: list, arguments: str) -> dict[str, float]:
         module = path.read_text()
     devices = int(re.search(r"mhlo.num_partitions = (\d+)", module)[1])
     report = compile_module(module, TARGETS["h100"], devices, with_hlo=True)
-    parts = xla_estimates.roofline_parts(report.hlo)
+    parts = xla_estimates.roofline_parts(report.hlo, is_causal)
     figures = parts | xla_estimates.gpu_collectives(report.hlo, devices)
     return figures | {"floor_s": sum(parts.values()), "peak_gb": report.device_bytes / 1e9}
 

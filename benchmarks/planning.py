@@ -23,7 +23,6 @@ sys.path.insert(0, str(EXAMPLES.parent / "benchmarks" / "large"))
 import table
 
 MOST_RATIOS = {"dense-70b": 2, "dense-70b-wide": 2, "long-8b": 2.5, "dropless-235b": 3}
-FUZZED_MODELS = 500
 
 
 class Row(NamedTuple):
@@ -66,7 +65,7 @@ class Targets:
             yield Row(f"plan the 18B {example} on {data}x8, s", seconds, most_s)
 
     def large(self) -> Iterator[Row]:
-        plans = {name: table.plan(MESHCUT, name, (), self._flags.limit) for name in table.JOBS}
+        plans = {name: table.plan(MESHCUT, name, (), self._flags.limit) for name in self._flags.large_job or table.JOBS}
         for title, key, most_s in ("first figures", "first_s", 15), ("certified", "certified_s", 180):
             seconds = {name: each[key] if each["fits"] else math.inf for name, each in plans.items()}
             slowest, met = max(seconds, key=seconds.__getitem__), sum(each <= most_s for each in seconds.values())
@@ -75,7 +74,7 @@ class Targets:
 
     def fuzz(self) -> Iterator[Row]:
         first, log = self._flags.first_seed, self._flags.fuzz_log
-        command = [sys.executable, "-m", "tests.fuzz.models", "--seeds", str(first), str(first + FUZZED_MODELS)]
+        command = [sys.executable, "-m", "tests.fuzz.models", "--seeds", str(first), str(first + self._flags.seeds)]
         command += ["--jobs", str(self._flags.jobs), *(["--log", log] if log else [])]
         found = last_json_line(subprocess.run(command, cwd=EXAMPLES.parent, stdout=subprocess.PIPE, text=True).stdout)
         slow, refused = found["runaway_seeds"], found["falsely_refused_seeds"]
@@ -108,7 +107,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=8, help="how many of the things that are not timed run at once")
     parser.add_argument("--limit", type=int, default=1200, help="the seconds that one plan may take")
     parser.add_argument("--model", help="the folder of SmolLM2-135M, or of another published language model")
+    parser.add_argument("--large-job", action="append", choices=table.JOBS, help="what `large` plans, in place of all")
     parser.add_argument("--first-seed", type=int, default=2_100_000)
+    parser.add_argument("--seeds", type=int, default=500, help="how many models to fuzz")
     parser.add_argument("--fuzz-log", help="the fuzzer's log. Seeds that it has already are not run again")
     flags = parser.parse_args()
     if unknown := set(flags.parts) - set(parts):

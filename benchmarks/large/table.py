@@ -46,7 +46,8 @@ def plan(program: str, name: str, flags: tuple[str, ...], limit_s: int, with_flo
         output.seek(0)
         figures = json.loads(output.readlines()[-1]) if process.returncode == 0 else {"fits": False}
         if with_floor and figures["fits"]:  # This plans again, from the cache.
-            figures["kernels_s"] = gpu_floors.estimate(["env", f"XDG_CACHE_HOME={cache}", *command], "")["floor_s"]
+            again = ["env", f"XDG_CACHE_HOME={cache}", *command]
+            figures["kernels_s"] = gpu_floors.estimate(again, "", is_causal=True)["floor_s"]
     times = {"first_s": min(estimates, default=ended_s) - started_s, "certified_s": ended_s - started_s}
     return figures | times | {"flags": flags, "exit_code": process.returncode}
 

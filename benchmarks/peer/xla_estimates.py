@@ -17,17 +17,28 @@ LIBRARIES = {"matmuls_s": "__cublas", "attention_s": "__cudnn$fmha", "other_s": 
 MACHINE_DEVICES = 8
 
 
-def _total(hlo: str, own: Callable[[str, list[Instruction]], float]) -> float:
-    """Adds up a figure over all computations, with loop trips counted. A conditional counts as its costliest branch."""
+def _total(hlo: str, own: Callable[[str, list[Instruction]], float], is_causal: bool = False) -> float:
+    """Adds up a figure over all computations, with loop trips counted. A conditional counts as its costliest branch.
+
+    If the caller knows that all attention is causal, a loop over its blocks counts the branch that each block takes.
+    """
     computations = hlo_traffic.parse(hlo)
 
-    def visit(name: str) -> float:
+    def conditional(branches: list[str], trips: int) -> float:
+        costs = list(map(visit, branches))
+        if not (is_causal and any("CAUSAL" in each.attributes for each in computations[branches[-1]])):
+            return max(costs)
+        skipped, unmasked, _, diagonal = costs
+        return ((skipped + unmasked) * (trips - 1) / 2 + diagonal) / trips  # The mean of trips x trips blocks.
+
+    def visit(name: str, trips: int = 1) -> float:
         total = own(name, computations[name])
         for each in computations[name]:
             if each.opcode == "while":
-                total += (hlo_traffic.trip_count(each, computations) or 1) * visit(each.callees("body")[0])
+                count = hlo_traffic.trip_count(each, computations) or 1
+                total += count * visit(each.callees("body")[0], count)
             elif each.opcode == "conditional":
-                total += max(map(visit, each.callees("branch_computations")))
+                total += conditional(each.callees("branch_computations"), trips)
             elif each.opcode in ("call", "fusion", "async-start"):
                 total += visit((each.callees("to_apply") + each.callees("calls"))[0])
         return total
@@ -47,7 +58,7 @@ def roofline_seconds(hlo: str) -> float:
     return sum(roofline_parts(hlo).values())
 
 
-def roofline_parts(hlo: str) -> dict[str, float]:
+def roofline_parts(hlo: str, is_causal: bool = False) -> dict[str, float]:
     """Returns the floor's seconds in matmuls, in fused attention and in all other kernels.
 
     Each kernel takes as long as its flops or its memory traffic would at the peak rate, whichever is longer.
@@ -70,7 +81,7 @@ def roofline_parts(hlo: str) -> dict[str, float]:
     def own(part: str, name: str, body: list[Instruction]) -> float:
         return 0 if name in fused else sum(seconds(each) for each in body if part_of(each) == part)
 
-    return {part: _total(hlo, partial(own, part)) for part in LIBRARIES}
+    return {part: _total(hlo, partial(own, part), is_causal) for part in LIBRARIES}
 
 
 def gpu_collectives(hlo: str, devices: int) -> dict[str, float]:
