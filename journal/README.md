@@ -86,6 +86,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Planning and lowering for accelerators](accelerators.md)
 - [A lean module for GPUs](gpu-module.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
+- [The first run on a GPU](first-gpu.md)
 
 ## Faults and recovery
 
