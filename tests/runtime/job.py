@@ -11,7 +11,9 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0", pace_s="0.2"):
+def build(
+    mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0", pace_s="0.2", slower_from="inf"
+):
     """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs."""
 
     def init(key):
@@ -21,7 +23,7 @@ def build(mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spi
 
     def batch(step):
         if hurry and not os.path.exists(hurry):
-            time.sleep(float(pace_s))
+            time.sleep(float(pace_s) * (5 if step >= float(slower_from) else 1))
         if str(step) == fails_at:
             raise KeyError("no such shard")
         x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))

@@ -139,7 +139,8 @@ def test_a_strangers_job_of_the_same_name_does_not_pass_for_the_runs(tmp_path, m
 
 
 def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, slowly, hurry, digest):
-    large = Submitted(slurm, tmp_path / "large", *MESH, "--spares", 1, *slowly)
+    # On a busy machine the short jobs take minutes, and the large one must not end before its faults.
+    large = Submitted(slurm, tmp_path / "large", *MESH, "--spares", 1, *slowly, "--set", "slower_from=400")
     large.await_event("commit")
     assert "in use" in meshcut(*large.arguments, exit_code=2, environment=slurm.environment)
     short = [Submitted(slurm, tmp_path / f"short{n}", "--mesh", "data=2,model=1", steps=20) for n in range(4)]
