@@ -1,5 +1,7 @@
 """A run that goes on with other trained parameters has eager PyTorch's bias corrections, whichever counts it shares."""
 
+from collections import OrderedDict
+
 import jax
 import numpy as np
 import pytest
@@ -90,3 +92,33 @@ def test_a_fork_that_unfreezes_matches_eager_through_a_resume(tmp_path):
         fifth = run.step()["loss"]
         sixth = run.call(lambda model, x: (model(x) - x).square().mean(), torch.tensor(X))
     np.testing.assert_allclose([fifth, sixth], eager_losses(("1.", ""))[4:], 1e-5)
+
+
+def test_counts_that_were_shared_may_not_start_again_beside_their_moments():
+    def uneven(model, optimizer, x):
+        metrics = step(model, optimizer, x)
+        model[0].zero_grad()
+        optimizer.step()
+        return metrics
+
+    job = meshcut.torch.job({"data": 1}, lambda: make(""), uneven, lambda _: X)
+    with going_on_from(own := initial_state(job)):
+        assert initial_state(job).keys() == own.keys()
+    with going_on_from(initial_state(job_of(""))), pytest.raises(meshcut.BadInput, match="would start again"):
+        choose_start(job, (), Options())
+
+
+@pytest.mark.processes
+def test_a_fork_that_wraps_the_model_needs_the_parents_weights(tmp_path):
+    def wrapped():
+        model, optimizer = make("")
+        return torch.nn.Sequential(OrderedDict(base=model)), optimizer
+
+    job, parent = meshcut.torch.job({"data": 1}, wrapped, step, lambda _: X), tmp_path / "parent"
+    fork = {"run_dir": tmp_path / "fork", "fork_from": parent, "allow_changes": {"state"}}
+    meshcut.train(job_of(""), steps=3, run_dir=parent)
+    with pytest.raises(meshcut.BadInput, match=r"params/0\.bias looks like this job's params/base\.0\.bias"):
+        meshcut.train(job, steps=4, **fork)
+    meshcut.export(parent, path := tmp_path / "w.safetensors", only="^params/", rename="^params/=params/base.")
+    with meshcut.open(job, init_from=str(path), **fork) as run:
+        np.testing.assert_allclose(run.step()["loss"], eager_losses(("", ""))[3], 1e-5)

@@ -3,12 +3,14 @@
 Adam's bias correction is then computed once, and not for each of a thousand parameters. That removes a third of the
 step's operations, and leaves the updates of all layers alike, so that they can be rolled into a loop.
 
-A parameter whose optimizer state is newer than the saved count, as when a fork unfreezes it, has a count of its own.
+A count must stay with the moments that it has counted. So a parameter with new moments, as when a fork unfreezes it,
+has a new count of its own. One with saved moments goes on with the saved count, or else the job is refused.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Mapping
 
+from meshcut.errors import BadInput
 from meshcut.frontend.torch.recordings import Numbering
 from meshcut.frontend.torch.values import Call, Value
 
@@ -34,8 +36,22 @@ def shared_leaves(
         number = Numbering({call: key for key, group in equal.items() for call in group})
         proven = {key: group for key, group in equal.items() if len({number(results[leaves[x]]) for x in group}) == 1}
         if len(proven) == len(equal):
-            return {call: f"optimizer/{key}" for key, group in equal.items() for call in group}
+            break
         equal = proven
+    shared = {call: f"optimizer/{key}" for key, group in equal.items() for call in group}
+    _refuse_restarts({leaves[call] for group in groups.values() for call in group if call not in shared} - apart, saved)
+    return shared
+
+
+def _refuse_restarts(unshared: Collection[str], saved: Collection[str]) -> None:
+    """Refuses scalars that would start again from `init`, although the saved state has them in a common leaf."""
+    for name in sorted(unshared):
+        if (common := f"optimizer/{name.rpartition('/')[2]}") in saved:
+            raise BadInput(
+                f"The saved state has one {common} for its parameters, and this job does not keep theirs equal. So "
+                f"{name} would start again while the rest of the optimizer's state went on. Export the run with "
+                "--only ^params/, and start a new run from that with --init-from."
+            )
 
 
 def _kept_apart(names: Collection[str], saved: Collection[str]) -> set[str]:

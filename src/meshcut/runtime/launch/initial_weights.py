@@ -24,6 +24,7 @@ from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import going_on_from, saved_leaves
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
+from meshcut.runtime.launch.state_change import moved_leaves
 from meshcut.sharding import boxes
 from meshcut.target import Target
 from meshcut.weights import Weights, parse_sources, with_absolute_paths
@@ -93,7 +94,10 @@ def initial_weights(
     if run and not awaits_init and ("state" not in training.allow_changes or _has_leaves_of(run, job, options)):
         return recorded, []
     remembered = recorded.sources if recorded and given is UNSET and awaits_init else ()
-    if not (start := choose_start(job, remembered if given is UNSET else given, options)):
+    start = choose_start(job, remembered if given is UNSET else given, options)
+    if saved and "state" in training.allow_changes and not training.origin:  # A replay repeats what was accepted.
+        _refuse_if_moved(saved.schema, _init_of(job, options), start)
+    if not start:
         return None, []
     found, flags = start.describe(), " ".join(f"--init-from {source}" for source in remembered)
     # The paths may be the log's. Whoever could forge those could not forge the checksums of a file they cannot read.
@@ -150,6 +154,29 @@ def _refuse_if_wrongly_shared(job: Job, graph: InitGraph, choice: WeightChoice, 
             f"number of steps, and a new run has no {some(missing)} to count them in. Leave that state out with "
             "--ignore-weights '^optimizer/', or keep it with --fork-from and --allow-change state."
         )
+
+
+def _refuse_if_moved(saved: checkpoint.Schema, graph: InitGraph, start: Start | None) -> None:
+    """Refuses to drop trained weights that the job still has under other names, unless `--init-from` gives them.
+
+    Leaves that start as zeros do not count, since another optimizer's moments may be named much like the last one's.
+    """
+    arrays = start.choice.arrays if start else {}
+    given: set[str] = set()
+    if start and start.given:
+        given = start.replaced - {name for name, each in arrays.items() if each.source not in start.given}
+    dropped = {name: tuple(leaf.shape) for name, leaf in saved.by_name.items() if name not in graph.leaves}
+    added = {name: x.shape for name, x in graph.leaves.items() if x.rank and name not in saved.by_name}
+    derivation = Derivation(graph, arrays)
+    for old, new in moved_leaves(dropped, added):
+        if new not in given and (new in arrays or not derivation.is_zero(new)):
+            raise BadInput(
+                f"The commit's {old} looks like this job's {new}, as when a model is wrapped for LoRA. Its trained "
+                "values would be dropped, and the job would go on from untrained ones. Export the run with "
+                "--huggingface, and start a new run that gives `from_pretrained` that folder. Or export only its "
+                "weights, with --rename to the new names, and add --init-from here. To reset the leaf on purpose, "
+                "give it an unrelated name."
+            )
 
 
 def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:

@@ -1,5 +1,7 @@
 """Compares a job's leaves with those of the commit that it is to go on from."""
 
+import re
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from meshcut.checkpoint import Schema
@@ -34,3 +36,22 @@ class StateChange(NamedTuple):
             self.dropped and f"dropped: {outline(self.dropped, self.kept)}",
         )
         return "; ".join(str(part) for part in parts if part)
+
+
+def moved_leaves(
+    dropped: Mapping[str, tuple[int, ...]], added: Mapping[str, tuple[int, ...]]
+) -> Iterator[tuple[str, str]]:
+    """Yields the old and new names of leaves that look wrapped or unwrapped, given each leaf's shape.
+
+    Such a pair has one shape, and one name is the other with more parts, as "params/base.q.layer.w" is of "params/q.w".
+    """
+    parts = {name: re.split(r"[/.]", name) for name in (*dropped, *added)}
+
+    def is_within(short: str, long: str) -> bool:
+        remaining = iter(parts[long])
+        return all(part in remaining for part in parts[short])
+
+    for new, shape in added.items():
+        for old in dropped:
+            if dropped[old] == shape and (is_within(old, new) or is_within(new, old)):
+                yield old, new
