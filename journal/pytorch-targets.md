@@ -27,10 +27,10 @@ We took a tiny Llama from `from_pretrained`, with a schedule of rates, a growing
 |---|---|
 | `eval` of a commit and of the published weights; a fork with another rate and mesh; a run, a fork and an export in a bucket; `meshcut.open` with `generate`, and `train` after it | Within 1e-6 |
 | `replay`, after a change of batch size, and from the published weights | The same bits |
-| `--min-workers`, from two workers to one and back | Within 1e-6 for 100 steps, which include the shrinking. By step 1,277, where it grew, the losses had drifted by up to 4e-2. We take that for magnified rounding, and did not test it |
+| `--min-workers`, from two workers to one and back | Within 1e-6 for 100 steps, which include the shrinking. By step 1,277, where it grew, the losses had drifted by up to 0.11. That is [magnified rounding](#the-drift-of-a-long-run) |
 | `export --only`, `--rename` and `--dtype` | They work. The first two are refused with `--huggingface` |
 | `--init-from` an exported folder; a resume with another rate | Refused, with the reason |
-| A fork that adds LoRA | PEFT renames every parameter, so the parent's weights are listed as dropped |
+| A fork that adds LoRA | PEFT renames every parameter, so the parent's weights were dropped. It is [now refused](#two-more-ways-to-lose-state) |
 | A fork that unfreezes parameters | **The loss was 0.28 from eager PyTorch's within four steps** |
 
 The cause was [the one count of steps](pytorch-job.md#the-size-of-the-graph) that all parameters share. A newcomer got moments of zero with an old count, so Adam's bias correction was wrong.
@@ -45,6 +45,31 @@ The manual said so, in a table's cell, but nothing told the user who did it. A c
 
 That fork is now within 1e-6, and `replay`, `eval`, `open` and a plan for a smaller mesh work on it. A run stored by 147b22a5 resumes, to the same digest as one that was never stopped.
 The cost is that newcomers do not share among themselves, so such a run has the larger graph. `--init-from` with the parent's whole export had the same fault, and is now refused.
+
+## Two more ways to lose state
+
+**Counts that become unequal.** After three steps of Adam, we went on with a step that updates one layer twice. The counts could no longer be shared, so each got a new leaf, which began at zero beside the old moments.
+The second loss was 1.307, where eager PyTorch with `load_state_dict` has 1.591. The cause is that of the two faults above: a count's leaf is named by which counts are equal, and leaves are restored by name.
+
+The rule is now that a count stays with the moments that it has counted. New moments get a new count, saved moments keep the saved one, and a job whose leaves cannot express that is refused.
+Copying the saved count into each new leaf would be better than refusing, but a restore would have to read one leaf into many, and that was not built.
+Nor have we tried a change between optimizers that have only some moments in common, such as Adam and Adamax. By our reading it keeps those and the count, and starts the others at zero.
+
+**Wrapped weights.** A fork that wrapped its model went back to the first step's loss, 5.725, from 3.105. It is now refused if a new leaf has a dropped one's shape, and one name is the other with more parts, unless `--init-from` gives the leaf.
+Shapes alone, which `--init-from` goes by, would forbid resetting a leaf by renaming it. Leaves that start as zeros are exempt, since two optimizers' moments often have such names. The pairs are not matched up, because that would be a guess.
+
+## The drift of a long run
+
+To see whether resizing caused the drift, we ran eager PyTorch against itself, with one tensor of the first weights moved by its last bit. The run under `--min-workers` had shrunk at step 6.
+
+| Largest difference from eager PyTorch's loss, up to step | 100 | 200 | 300 | 600 | 1,277 |
+|---|--:|--:|--:|--:|--:|
+| Meshcut, resized | 9.5e-7 | 1.2e-4 | 9.1e-4 | 5.1e-2 | 0.11 |
+| Eager, with one tensor nudged | 4.8e-7 | 1.5e-4 | 1.1e-3 | 6.6e-2 | 0.095 |
+| With another | 4.8e-7 | 1.1e-4 | 1.1e-3 | 3.8e-2 | 0.14 |
+| With a third | 4.8e-7 | 2.1e-4 | 1.4e-3 | 5.2e-2 | 0.13 |
+
+All four first pass 1e-5 at step 194, so it is the job that magnifies rounding. We had first reported 4e-2, from looking only at every hundredth step.
 
 ## The step
 

@@ -95,7 +95,8 @@ def initial_weights(
         return recorded, []
     remembered = recorded.sources if recorded and given is UNSET and awaits_init else ()
     start = choose_start(job, remembered if given is UNSET else given, options)
-    if saved and "state" in training.allow_changes and not training.origin:  # A replay repeats what was accepted.
+    is_replay = training.origin and not training.origin.is_fork  # It repeats what the run has already done.
+    if saved and "state" in training.allow_changes and not is_replay:
         _refuse_if_moved(saved.schema, _init_of(job, options), start)
     if not start:
         return None, []
