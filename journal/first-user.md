@@ -70,6 +70,27 @@ Slurm and the TPU's compiler were not tried, and the ViT ran for 2 steps and not
 | Ctrl-C in the first 0.1 s, while Python imports the command, prints Python's traceback. From 0.2 s on it exited with 130 and none | [Left](bugs/ctrl_c_during_imports_prints_a_traceback.md): nothing has been started by then |
 | A job that imports a missing package is told its name and line, and then to make the code run under `jax.jit` | Left |
 
+## A fourth user
+
+After the manual was rewritten, an independent review followed it from a fresh clone and an empty cache, on two busy cores.
+`make demo`, both of the README's jobs, and the examples in the tutorial and in the pages on evaluation, debugging, `meshcut.open` and monitoring worked as written.
+Those pages' files were saved with a byte-order mark and CRLF, in a folder with a space and an accent in its name. Apart from the demo, they ran in a developer's environment.
+
+The tiny decoder was trained for 300 steps outside any checkout, with a killed worker, a Ctrl-C and a resume. Its export had the same bytes as that of an undisturbed run.
+That held from a wheel on Python 3.11 with JAX 0.10.2, and from a `git+file://` URL on Python 3.13 with JAX 0.12.2. Each of the three builds took about 4 to 6 minutes, on those shared cores.
+
+These also worked: upgrading a run of 66007733 with `--allow-change numerics`, a fork of it, `tokenize` on JSON Lines with a byte-order mark and CRLF, and `doctor` on MinIO.
+So did a run in MinIO with a space and an accent in its URL, whose agent's copy of the secret ended in CRLF. Four mistakes each got a message that named the cause and the remedy:
+an upgrade without the flag, a fork from a step that was not kept, text given to `TokenFiles`, and a misspelt bucket.
+Standbys, spares, `calibrate`, `profile`, Prometheus, Weights & Biases, Grain, a change of batch size and `--allow-change state` were not tried.
+
+| What happened | Now |
+|---|---|
+| Nothing said that installing takes minutes, or how to reach the command that `make demo` has installed | The tutorial does |
+| The key `metrics` of `train --json` was not listed | docs/commands.md lists it |
+| In the debugging page's own job the state is one array, so `train` reports a NaN `in the leaf ""` | The page explains it |
+| By reading only: if such a state gained a NaN in the run and does not in a replay, `replay` takes the empty name for no name, and omits the sentence that says so | Left |
+
 ## Wrong answers found by reading
 
 - **Floats with no infinity.** The identity of `max` was minus infinity cast to the type, which in `float8_e4m3fn` is NaN. A split
