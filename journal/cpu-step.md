@@ -276,3 +276,11 @@ The loops' 8% in two rows is 1% of a step. It is probably the price of [rounding
 
 **The decoder has another plan.** The release takes two microbatches and recomputes almost nothing. With attention fused, one microbatch fits, at the price of 8% more arithmetic. The planner prefers that, since by the default
 target's costs it saves 70 ms of communication and more of memory traffic. But those costs put the step's transfers at 240 ms, and the profile has about 100 ms in the transport and its copies.
+
+## After the change of polling
+
+At e82d2448, on another Zen 3, the ratios to 66007733 were 0.939 and 0.926 for `corpus_stats`, 0.997 and 1.014 for `lstm`, and 0.978 and 1.024 for `decoder_unrolled`.
+The decoder's only figure with this polling is the 1.04 above, and `vit` was not timed again. So the target of 3% is still **missed**, by about a point.
+
+One run of `cpu_steps.py` with the long polling, with eight workers on six busy cores of the Zen 5, took 1.46 s in float32, 0.89 s in bfloat16 and 3.20 s at 2,048. That is 1.82, 2.15 and 2.35 times as fast as PyTorch.
+In bfloat16 all our kernels, attention included, took a worker 331 ms, where its matmuls would take 276 ms at the peak. So we did not try to win back the cost of attention's first sweep.

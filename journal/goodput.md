@@ -113,3 +113,25 @@ they share, such as memory bandwidth or the host's cores, and away from the coll
 
 These runs hardly commit, so they do not show what it costs that the leader now asks every machine for its files before a commit. Nor do they cover the plans for
 measured links, whose traffic inside machines has changed, or 64 machines.
+
+## Measured again, with the audit
+
+These are of e82d2448, on a Zen 3 of 32 cores whose halves ran different benchmarks at once. All answers were checked.
+**The host was overloaded during the two runs with faults:** the cores got 15,100 s and waited for another 7,200, and the step took 2.8 s where it later took 1.5. There was no time to repeat them.
+
+| Flags of `goodput.py` | | Meshcut | JAX |
+|---|---|--:|--:|
+| `--rows step --steps 8` | median and worst step of three runs, s | 1.50, 1.51 | 3.35, 3.62 |
+| | share of the matmul limit | 47% | |
+| `--rows start --repeats 1` | cold and warm start, s | 8.9, 5.7 | 24.4, 9.3 |
+| `--rows faults --repeats 1 --long-steps 64` | crash to the next step's start, median of four, s | 0.94 | 4.59 |
+| | lost for each failure, with saves, s | 5.1 | 10.5 |
+| | goodput kept | 91.4% | 85.1% |
+| | millions of tokens an hour | 3.94 | 3.35 |
+
+The last ratio is 1.17, against 2.2 for the step. One pair cannot tell whether the host's load fell between the two runs, or hurts Meshcut more. Version 0.1.0 took 0.12 s from a crash to the next step, and we do not know how much of that difference is the host's.
+
+`kept_goodput DIR --seconds 840` has the same seven faults as the full 900 s. It committed 239 steps of 2.84 s in 861 s, and broke no promise. **That keeps 78.8%, and misses 93%.**
+Of the 182 s that were lost, the start took 32, standing still after faults 36, eight steps that were run again 23, and two repeats 6. The other 85 s are 125 saves, restarts on the same cores and the host's drift, which we could not separate.
+
+Beside the step's row, on eight other cores, `waits.py` ran once for 66007733 and for this build. Cold starts took 28.1 and 29.4 s, first resumes 11.6 and 9.0 s, warm starts 9.7 and 8.1 s, and `meshcut check` 210 and 82 s.
