@@ -164,7 +164,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Testing and reviews
 
-- [The 66 promises, and their verdicts](promises.md)
+- [The promises, and their verdicts](promises.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Every reproduction of a known bug, run again](reproductions.md)
 - [Nine leads that independent tests left open](late-leads.md)

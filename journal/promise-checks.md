@@ -1217,3 +1217,25 @@ copy of an old file, which was [mended later](unchanged-leaves.md). The reproduc
 
 It ran unchanged again at 52a2119f, with seed 280310, beside other tests. All 45 held, through 81 faults. The worst abort took 7.6 s, and the worst recovery 27 s.
 It judges none of the new capabilities, though the default audit was on. Each of those had an independent review of its own, and none of those lost a commit.
+
+## The check with the newer promises
+
+An independent review added [28 promises](promises.md#promises-added-since) to the list, and eight scenarios that judge 19 of them, some only in part. The 19 older scenarios and all limits are unchanged.
+Most new ones train a job that has only integers, so that NumPy is an exact reference on any mesh. They lose racks, drain machines and wipe their disks, fail a bucket in three ways, and flip a bit of a base beneath its file system.
+They also shrink a run through a loss of power, kill a fork, edit an old batch, strike a loop around `meshcut.open` and a PyTorch job, and resume a run of 66007733. These are all the runs. Most of their time was beside a full CI.
+
+| Commit | Seed | Scenarios | Faults | Worst abort | Worst recovery | Outcome |
+|---|---|---|--:|--:|--:|---|
+| 10749c69 | 280411 | the 19 older ones | 81 | 7.6 s | 33 s | All 45 promises held. The judge caught 15 of 15 doctored records. |
+| 10749c69 | 280412 | six new ones | 19 | 5.1 s | 19 s | P62 was flagged, by a mistake of the judge's. The rest held. |
+| 10749c69 | 280413 | `frozen` with decay added, and two stops in an outage | 5 | 0.04 s | 13 s | All held. |
+| 65c71066 | 280414 | the first six new ones, and one older | 21 | 5.0 s | 19 s | All held. The new judge caught 3 of 3 doctored records. |
+
+The judge took the kept commits to have no gaps, but under `--keep-every` they do. For that scenario it now requires every multiple, and the last three commits. Nobody else has reviewed that change.
+
+**Not checked:** all 27 scenarios in one run; the newer promises on the jax engine; SSH, Kubernetes, wrong bits and partitions during a resize, which only the project's own tests and checker judge.
+
+Reading the last changes to the runtime left two leads, and neither was tried:
+
+- A stop measures a stall by the length of one disk call. So a single `fsync` that advances but takes over twice `--stall-limit` would end it, although "a save that is only slow is waited for".
+- A period adds at most 2 s to the evidence against a slow machine, but a sound period takes away a fifth of its length. With steps of over 10 s, a machine that lags in every other one may never be named.

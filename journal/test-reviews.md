@@ -330,3 +330,22 @@ check of Meshcut's own paths, the comparison of the first batch, the commit befo
 | The tests of guessing whether data has changed, and of modules that are imported afresh | Those mechanisms are deleted. The audit's tests change one batch in eight ways and require its number. Every xfail that went either passes in a successor or belonged to a deleted mechanism. |
 | The tests of a job's own reads | Withdrawn with the promise, as docs/security.md says. Those of imports and of Meshcut's own paths keep their assertions. |
 | On the newest JAX, `make test` runs only tests/between.txt | Less coverage in CI, by design. All tests still run on the oldest. |
+
+## The last changes of 8 January 2027
+
+Someone who wrote none of these changes read them. None hides a failure of the system. The verdicts come from reading alone, and no bug was planted.
+
+| Change | Verdict |
+|---|---|
+| The large Slurm job's batches are five times slower from step 400 (302c1513) | The old test was wrong, since its job could end before any fault. The new one has the same faults, limits and assertions. It is still a race: the job lasts 280 s, not 120 s, and the short jobs once took 168 s. |
+| Ctrl-Z in `test_pool_aborts.py` (09b090f8) | Stricter. A case without processes now stops everything for a minute. The case with processes stays, and the test of a deadlock keeps its beats and assertions. |
+| The checker's `has_process` (52a2119f) | As strict. It leaves out only ids that are no longer a process of that machine, and a living worker never leaves its namespace. |
+| The planted wrong first step (dd422702), and three planted bugs whose lines moved | The same edits and promises. |
+| The two tests of a decayed base (7ef75908) | Stricter. The decay must be found by the next save, not within several. |
+| The simulator's `mend` removes the later of two overlapping cuts | The old model was wrong: it restarted a link's silence although nothing had come through. No limit, seed or schedule changed. |
+| The two tests of a lifted bar restart the command, and do not cycle the power | As strict. The standby's test loses its xfail, cuts the standby off and asserts the event. |
+| A machine that leaves: `waiting` counts from the commit | The old test could miss an event that came before it looked. One commit and the same reason are still required. |
+| The straggler's events are read while it is paused | The same times and assertions. A slow test now makes the straggler plainer, where it used to remove the fault. |
+| Slurm's `crash` goes on past a process that has died | Stricter, since the rest are now killed too. |
+| `test_watching.py` waits for a step time; `test_mistakes.py` does not count lines of progress; the checker's faults are listed on another page | The same assertions otherwise. None is a fault test. |
+| Ctrl-C during the imports loses its xfail | Stricter. It also requires exit code 130. |
