@@ -86,6 +86,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Planning and lowering for accelerators](accelerators.md)
 - [A lean module for GPUs](gpu-module.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
+- [The first run on a GPU](first-gpu.md)
 
 ## Faults and recovery
 
@@ -163,7 +164,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Testing and reviews
 
-- [The 66 promises, and their verdicts](promises.md)
+- [The promises, and their verdicts](promises.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Every reproduction of a known bug, run again](reproductions.md)
 - [Nine leads that independent tests left open](late-leads.md)
