@@ -185,7 +185,7 @@ class Replay:
         for at, leaf in replayed.nans.items():
             advice = f"To find its line, add --step {at}." if at < step else "It did not come back in the search."
             return None, [f'At step {at}, the leaf "{leaf}" gains a NaN. {advice}']
-        if leaf := self._record.nans.get(step):
+        if (leaf := self._record.nans.get(step)) is not None:  # A state of one array has the empty name.
             return None, [f'In the run, the leaf "{leaf}" gained a NaN at step {step}. In the replay it does not.']
         if (failed := self._record.failed_check) and failed[0] == step:
             outcome = "In the replay, which leaves out the evaluations, it does not."
