@@ -89,7 +89,7 @@ Standbys, spares, `calibrate`, `profile`, Prometheus, Weights & Biases, Grain, a
 | Nothing said that installing takes minutes, or how to reach the command that `make demo` has installed | The tutorial does |
 | Three keys of `train --json` were not listed, and `optimality_gap` was listed though `train` does not print it | docs/commands.md is corrected |
 | In the debugging page's own job the state is one array, so `train` reports a NaN `in the leaf ""` | The page explains it |
-| If such a state gained a NaN in the run and does not in a replay, `replay` takes the empty name for no NaN, and exits with 0. For a dict it says so, and exits with 1 | Open |
+| If such a state gained a NaN in the run and does not in a replay, `replay` takes the empty name for no NaN, and exits with 0. For a dict it says so, and exits with 1 | Fixed |
 
 ## Wrong answers found by reading
 

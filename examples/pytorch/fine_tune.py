@@ -10,7 +10,7 @@ import meshcut.torch
 
 
 def build(mesh, name="HuggingFaceTB/SmolLM2-135M-Instruct", text=Path(__file__).parents[1] / "demo.txt"):
-    ids = torch.tensor(AutoTokenizer.from_pretrained(name)(Path(text).read_text()).input_ids)
+    ids = torch.tensor(AutoTokenizer.from_pretrained(name)(Path(text).read_text("utf-8-sig")).input_ids)
 
     def make():
         model = AutoModelForCausalLM.from_pretrained(name, dtype=torch.float32).train()
