@@ -284,3 +284,13 @@ The decoder's only figure with this polling is the 1.04 above, and `vit` was not
 
 One run of `cpu_steps.py` with the long polling, with eight workers on six busy cores of the Zen 5, took 1.46 s in float32, 0.89 s in bfloat16 and 3.20 s at 2,048. That is 1.82, 2.15 and 2.35 times as fast as PyTorch.
 In bfloat16 all our kernels, attention included, took a worker 331 ms, where its matmuls would take 276 ms at the peak. So we did not try to win back the cost of attention's first sweep.
+
+With the final kernels and polling, `cpu_steps.py --steps 6` had eight cores of the Zen 5 to itself, while about 16 others were busy. These are medians of three alternating runs, with the worst in brackets.
+
+| | Meshcut, s | PyTorch, s | Times as fast | Share of the peak |
+|---|--:|--:|--:|--:|
+| float32 | 1.25 (1.34) | 2.31 (2.49) | 1.85 (1.80) | 53% (45%) |
+| bfloat16 | 0.74 (0.77) | 1.52 (1.75) | 2.05 (1.96) | 48% (47%) |
+| sequences of 2,048 | 2.62 (2.67) | 5.57 (5.72) | 2.12 (2.08) | 55% (55%) |
+
+Both systems were slower than when float32 reached 60% with 0.92 s, and PyTorch took 1.86 s. So the machine varies by more than the builds do.
