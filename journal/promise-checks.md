@@ -1231,11 +1231,11 @@ They also shrink a run through a loss of power, kill a fork, edit an old batch, 
 | 10749c69 | 280413 | `frozen` with decay added, and two stops in an outage | 5 | 0.04 s | 13 s | All held. |
 | 65c71066 | 280414 | the first six new ones, and one older | 21 | 5.0 s | 19 s | All held. The new judge caught 3 of 3 doctored records. |
 
-The judge took the kept commits to have no gaps, but under `--keep-every` they do. For that scenario it now requires every multiple, and the last three commits. Nobody else has reviewed that change.
+The judge took the kept commits to have no gaps, but under `--keep-every` they do. For that scenario it now requires every multiple, and the last three commits. A second reader found that right.
 
 **Not checked:** all 27 scenarios in one run; the newer promises on the jax engine; SSH, Kubernetes, wrong bits and partitions during a resize, which only the project's own tests and checker judge.
 
 Reading the last changes to the runtime left two leads, and neither was tried:
 
 - A stop measures a stall by the length of one disk call. So a single `fsync` that advances but takes over twice `--stall-limit` would end it, although "a save that is only slow is waited for".
-- A period adds at most 2 s to the evidence against a slow machine, but a sound period takes away a fifth of its length. With steps of over 10 s, a machine that lags in every other one may never be named.
+- A period adds at most 2 s to the evidence against a slow machine, but a sound period takes away a fifth of its length. With steps of over 10 s, a machine that lags in every other one may never be named. That was [true, and is fixed](slow-machines.md#one-stall-was-enough-evidence-and-a-move-hid-the-next).

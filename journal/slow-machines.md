@@ -51,6 +51,7 @@ a machine that computed for 42 ms a step against 18, and no event named the stuc
 
 - **A stall that was over supplied all the lost time** that a move needs, and two noisy periods supplied the rest. Now no period counts for more than 2 s.
   A machine that lags evenly is moved as soon as before, since it needs three periods anyway.
+  We first capped only what counts against a machine. An independent review saw that one sound step of over 10 s then cleared it, so the cap now applies both ways.
 - **A new generation restarted the clock of a stuck batch,** although the loader was still in the same call. So any move or recovery could put the report off by up to 6 s.
   The time now stays with the loader's process until it answers. Keeping it with the generation would have blamed a new loader for its predecessor's batch.
 

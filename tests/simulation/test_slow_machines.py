@@ -7,7 +7,7 @@ import pytest
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.membership import Membership
-from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachines, _link_mismatch
+from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachines, _Evidence, _link_mismatch
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Cost, Costs, Status
 from tests.simulation.children import WorkerProcess
@@ -328,3 +328,12 @@ def test_one_long_stall_and_a_little_noise_move_no_machine():
         world.machines["host1"].slowness = slowness
         world.run(seconds)
     assert not world.events("slow") and not world.events("moved")
+
+
+def test_a_machine_that_lags_in_every_other_long_step_is_found_slow():
+    evidence = _Evidence()
+    for _ in range(3):
+        evidence.add(share=0.6, period_s=30.0)
+        evidence.add(share=0.0, period_s=12.0)
+        assert evidence.score_s > 0
+    assert evidence.is_enough
