@@ -141,13 +141,17 @@ Building without LLVM's optimisations, just to learn the memory, saved nothing o
 | dense-72b | 19.05 | 9.99 | 13.97 | 1.91 | |
 | dense-70b | 36.84 | 19.63 | 27.21 | 1.88 | 2, met |
 | dense-70b-wide | 9.22 | 4.91 | 6.53 | 1.88 | 2, met |
-| long-8b | 6.65 | 3.24 | 8.60, or 5.79 as below | 2.05 | 2.5, met |
+| long-8b | 6.65 | 3.24 | 5.44 | 2.05 | 2.5, met |
 | dropless-235b | 12.47 | 3.24 | 8.40 | 3.85 | 3, [**missed**](experts.md#why-3-times-the-arithmetic-is-missed) |
 
 **The gate holds, at 1.000.** With 1, 2, 4, 8 and 16 microbatches the 72B takes 19.05, 19.09, 19.95, 21.14 and 24.96 s. It takes 25.22 and 24.03 s in 2 and 4 stages, and 19.05 and 19.34 s under 72 and 60 GB.
 
-**For `long-8b` the roofline is above the prediction, and the fault is the roofline's.** It counts a conditional as its costliest branch. The backward pass of attention loops over 16 x 16 blocks, of which the causal mask
-skips 120 and halves 16. At 0.69 ms a block and 32 layers, that is 2.81 s too much. The script still prints the uncorrected figure.
+**For `long-8b` the roofline was 8.60 s, above the prediction, and the fault was the roofline's.** It counted a conditional as its costliest branch. The backward pass of attention loops over 16 x 16 blocks, of which the causal mask
+skips 120 and halves 16. At 0.69 ms a block and 32 layers, that is 2.81 s too much. Another 0.35 s was for the other kernels of the branch with a bias, which no causal block takes.
+For the large jobs, the script now counts the branch that each block takes, and the table has that figure, from ad09247d's plan. The prediction did not change. The other rows were not run again.
+
+Four more parts of the script have run once, only to show that they work: `plans`, `check`, `large --large-job lora-8b`, and `fuzz --seeds 2` on a log that had both seeds.
+The machine was too busy for their times to mean anything. `starts` has never run, though `benchmarks/waits.py` makes the same calls.
 
 ## Does everything that fitted still fit?
 
@@ -158,4 +162,14 @@ and four stacks of MLPs. The examples were planned at 147b22a5. We stopped `unet
 - No example's predicted step is longer than the release's.
 - **`moe` needed 43.8 MB for 42.4,** because fusing attention was never taken back. With 64 microbatches its scores are small, and the plain code needs less. A refusal on the native engine now builds that plan too (8ee858d8),
   at the cost of one more descent and build.
-- **Two caps are still refused, by under 0.5%.** The release's own plan for `moe` now builds to 42.42 MB for 42.39, and `state_space` needs 36.1 MB where it fitted in 35.93. We did not find which buffers have grown.
+- **Two caps are still refused, by under 0.5%.** With 0.1 MB more, `moe` and `state_space` get the release's rewrites, traffic and predicted step.
+
+| Bytes of the bound | `moe`, 66007733 | ad09247d | `state_space`, 66007733 | ad09247d |
+|---|--:|--:|--:|--:|
+| one call of the step | 26,530,616 | +24,576 | 19,583,241 | +73,728 |
+| constants in the code, four copies | 1,008 | +6,208 | 320 | the same |
+| snapshot, batches, metrics, workspace and messages | 15,861,072 | the same | 16,346,129 | the same |
+| in all | 42,392,696 | 42,423,480 | 35,929,690 | 36,003,418 |
+
+The state, the batch and the number of arrays are unchanged, so the call has grown in XLA's temporaries or in its scratch. Nearly all the new constants are in `init`.
+We did not find which temporaries have grown, so we cannot say whether they are needed, and none was won back.

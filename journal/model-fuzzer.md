@@ -218,6 +218,14 @@ We meant to run 500 models from seed 2100000 on, and finished 310 in the hour th
 | 147b22a5 | 108 | 633 | 319 | 68; 8; 8 | 0 | 0 | 0 | 0 |
 | f13201dd | 202 | 1,199 | 603 | 128; 28; 36 | 0 | 1 | 0 | 2 |
 
-The error, seed 2100155, is raised in the reference. The runaways are 2100108, which is not disturbed, and 2100356. Both take second derivatives under a cap, like most that we have
-[profiled](bugs/planning_runs_away.md). We did not profile these two, so the aim of none is **missed**. Few models reach fused attention, so this campaign says little about it.
+The error, seed 2100155, is raised in the reference. The runaways are 2100108, which is not disturbed, and 2100356. Both take second derivatives under a cap, and we have
+[profiled](bugs/planning_runs_away.md) them. The aim of none is **missed**. Few models reach fused attention, so this campaign says little about it.
 The search has changed twice since, in 8ee858d8 and 4ab7bfd9.
+
+After those changes we began 190 more at ad09247d, from seed 2200000 on. In 35 minutes on eight busy cores 116 finished, which makes 426 of the 500.
+They gave 686 clean cases, of which 376 were on a mesh and 58 on workers. No answer was wrong, and no plan was over its cap. These finds are open, and none has a test or has been replayed:
+
+- **Two models are falsely refused, so that aim is missed too.** Seed 2200024 needs 488 kB with `as_written`, yet the default refuses 732 kB and suggests 4.1 MB.
+  That gap is near the 3.8 MB of the kernels' workspace, so we suspect that a default pass brings in a kernel that is never taken back. Seed 2200063 is refused under two caps that `microbatches=2` fits.
+- Seeds 2200000, 2200013 and 2200054 run away, each in a disturbed case under a cap.
+- Seed 2200106 raises an error in its first case.

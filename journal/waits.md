@@ -80,7 +80,12 @@ These are single runs of `benchmarks/waits.py`, in turns on four cores of a busy
 
 **The warm start of "small" is level with the release's, and shows no gain over it.** On the same four cores it took 6.7 and 5.8 s, and the release 4.9 and 6.5. The workers started after 3.4 and 2.9 s, against 2.6 and 3.4.
 147b22a5 took 5.1 and 5.6 s, but only its sources had cached bytecode. With none for any build or library, the workers started after 9.4 and 8.9 s at 147b22a5, 7.5 and 6.9 now, and 7.1 and 6.7 in the release.
-About half of a start is imports and tracing, and half is `init` and the step itself. "deep" was not profiled.
+About half of a start is imports and tracing, and half is `init` and the step itself.
+
+**What stops "deep".** We profiled an eighth of it at ad09247d: all 48 layers with 64 examples on 2x4, under 512 MiB, on ten busy cores. Each worker has the same arithmetic as at full size, but another plan.
+A warm start took 22.9 s. The workers had started after 6.9 s, and a later step took 8.0 s, which leaves 8 s for loading, `init` and whatever makes a first step slower.
+A second start, under `py-spy`, took 17.9 s, with the workers at 5.4. Of the 689 samples of the workers' main threads, 643 were in the step itself, and the command had 67 in all.
+So on one host the wait is mostly the first step, which alone outlasts the target here. The target is for eight machines, on which we have made no profile.
 
 **What stops `check`.** Before the changes, a profile on three cores took 93 s: 5 to start, with no cached bytecode, 14 to compile the job, 15 to plan and build four forced plans, 9 to load workers, 23 in six calls on the mesh, 12 in the reference and 14 comparing.
 More cores shorten the calls and the reference. The 29 s of compiling are mostly Python on one thread, and only fewer forced plans or other processes would shorten them.

@@ -48,3 +48,13 @@ since a change to the search would have voided the campaign.
 
 The others are 1200193, 1200276, 1200310 and 1200376, and from the next campaigns 1300029, 1300110, 1300195, 1500062, 1500077 and 1600001, whose replay was stopped at about 160 core-seconds. The last two campaigns added 1700012, 1700088, 1800006, 1800023, 1800045, 1800128 and 1800140. All are in `STILL_RUNAWAY`. Each would cost CI over 200 core-seconds, so their test is expected to fail and runs only with `pytest --runxfail`.
 Seed 1600004 had probably only been starved, since its replay ended after about 90 core-seconds.
+
+**Two profiles at ad09247d.** We replayed seeds 2100108 and 2100356 under `py-spy` for 11 minutes each, on a very busy machine. They used 771 and 518 core-seconds, and each reached its fifth case, so their slow compilations do end.
+The shares are of the main thread's 955 and 1,164 samples, over all those cases. They leave out XLA's own threads, and so understate the builds.
+
+| Seed | Building | Exploring variants | What stops it |
+|---|--:|--:|---|
+| 2100108 | 41% | 19% | The cost of a refusal. The last resorts take 36%: 22% for the suggested caps and 14% for the smallest plans. Half of a build is emitting the program in Python. |
+| 2100356 | 17% | 63% | Proposing tiled loops takes 53%, with 29% in `members_around`, which finds the operations of a loop. The slow case ends with a right plan that has microbatches and no such loop. |
+
+We tried no fix. For the second, we would first try to keep what `members_around` finds from one proposal to the next.
