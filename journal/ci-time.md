@@ -144,3 +144,6 @@ These lost or were left out:
 - `gc.freeze()` would hide JAX's primitives from the helper that lists them, and so weaken the tests that every primitive has a rule.
 - One part for XLA's code generation (49 core-seconds against 51), and larger caches in malloc (58), gained nothing that we could tell from noise.
 - The kernel shares the cores equally among sessions, whatever their priority. A session for each timed test would give it more, but at the cost of the checker's machines. We could not try that at full size.
+
+With these changes, at 10749c69, `.ci/run` passed in 25 minutes 19 s on a crowded machine, and used 491 core-minutes. At ee450ae2 it passed in **19 minutes 17 s** and used 449,
+although other work took six to eight cores for its first half. So the target of 20 minutes is met, where 66007733 took 45.

@@ -223,7 +223,7 @@ The error, seed 2100155, is raised in the reference. The runaways are 2100108, w
 The search has changed twice since, in 8ee858d8 and 4ab7bfd9.
 
 After those changes we began 190 more at ad09247d, from seed 2200000 on. In 35 minutes on eight busy cores 116 finished, which makes 426 of the 500.
-They gave 686 clean cases, of which 376 were on a mesh and 58 on workers. No answer was wrong, and no plan was over its cap. These finds are open, and none has a test or has been replayed:
+They gave 686 clean cases, of which 376 were on a mesh and 58 on workers. No answer was wrong, and no plan was over its cap. These finds are open. The refusals and runaways are among the tests that are expected to fail:
 
 - **Two models are falsely refused, so that aim is missed too.** Seed 2200024 needs 488 kB with `as_written`, yet the default refuses 732 kB and suggests 4.1 MB.
   That gap is near the 3.8 MB of the kernels' workspace, so we suspect that a default pass brings in a kernel that is never taken back. Seed 2200063 is refused under two caps that `microbatches=2` fits.

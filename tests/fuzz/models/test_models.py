@@ -94,6 +94,8 @@ STILL_RUNAWAY |= dict.fromkeys([1300029, 1300110, 1300195, 2100108, 2100356], (0
 STILL_RUNAWAY |= {1500062: (3, 4)} | dict.fromkeys([1500077, 1600001], (0, 2))
 STILL_RUNAWAY |= dict.fromkeys([1700012, 1700088, 1800006, 1800045], (0, 2))
 STILL_RUNAWAY |= {1800128: (0, 1)} | dict.fromkeys([1800023, 1800140], (3, 4))
+STILL_FALSELY_REFUSED |= {2200024: range(8), 2200063: range(6)}
+STILL_RUNAWAY |= {2200000: range(8), 2200013: range(8), 2200054: range(8)}
 
 
 def failures_of(seed, falsely_refused, runaway):
