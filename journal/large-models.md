@@ -173,3 +173,4 @@ and four stacks of MLPs. The examples were planned at 147b22a5. We stopped `unet
 
 The state, the batch and the number of arrays are unchanged, so the call has grown in XLA's temporaries or in its scratch. Nearly all the new constants are in `init`.
 We did not find which temporaries have grown, so we cannot say whether they are needed, and none was won back.
+The likeliest cause is [the rounding of every product](rounded-products.md), which mended a wrong answer and added 2% to the uncapped `state_space`. We have not tested that.

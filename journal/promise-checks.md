@@ -1230,10 +1230,11 @@ They also shrink a run through a loss of power, kill a fork, edit an old batch, 
 | 10749c69 | 280412 | six new ones | 19 | 5.1 s | 19 s | P62 was flagged, by a mistake of the judge's. The rest held. |
 | 10749c69 | 280413 | `frozen` with decay added, and two stops in an outage | 5 | 0.04 s | 13 s | All held. |
 | 65c71066 | 280414 | the first six new ones, and one older | 21 | 5.0 s | 19 s | All held. The new judge caught 3 of 3 doctored records. |
+| 86f5a85f | 280515 | all 27 | 101 | 8.0 s | 27 s | All 64 promises held, and the judges caught all 18 doctored records. We started this run ourselves, after the last change to the source. |
 
 The judge took the kept commits to have no gaps, but under `--keep-every` they do. For that scenario it now requires every multiple, and the last three commits. A second reader found that right.
 
-**Not checked:** all 27 scenarios in one run; the newer promises on the jax engine; SSH, Kubernetes, wrong bits and partitions during a resize, which only the project's own tests and checker judge.
+**Not checked:** the newer promises on the jax engine; SSH, Kubernetes, wrong bits and partitions during a resize, which only the project's own tests and checker judge.
 
 Reading the last changes to the runtime left two leads, and neither was tried:
 

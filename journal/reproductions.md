@@ -12,6 +12,8 @@ All but one were run twice: at 147b22a5, and at d86a976d, after [the late fixes]
 | `overrun_is_never_noticed` | no set-up | passed | The script races with the check that it tests: in the first run its own output has the overrun's message. [Its reviewed replacement](test-reviews.md#the-script-for-an-overrun-that-was-never-noticed), written again, passed at d86a976d |
 | `many_machines_never_start` | not run | not run | It needs 8 cores and 28 GB, which these runs did not have |
 
+After the last change to the source, at 86f5a85f, all 170 ran once more. 169 passed, and the outdated script again could not set up its fault.
+
 ## The scripts that passed
 
 Some need more than the usual environment, and count with the result that they had in theirs. `random_streams_internal_error` and `unstable_sort_scratch_uncounted` need JAX 0.12.2, where the first run already had most of the late fixes.
