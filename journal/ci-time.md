@@ -147,3 +147,4 @@ These lost or were left out:
 
 With these changes, at 10749c69, `.ci/run` passed in 25 minutes 19 s on a crowded machine, and used 491 core-minutes. At ee450ae2 it passed in **19 minutes 17 s** and used 449,
 although other work took six to eight cores for its first half. So the target of 20 minutes is met, where 66007733 took 45.
+At 52d93467 it passed in 16 minutes 8 s, with other work beside it only at first, and used 384 core-minutes.
