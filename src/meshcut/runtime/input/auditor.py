@@ -18,10 +18,11 @@ from meshcut.job import as_target, hashing
 from meshcut.job.hashes import find_change, hash_of_batch, totals_of
 from meshcut.rpc import BlockingChannel, ChannelClosed
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input.loader import build_job, outlive_stop_signals, read_program
+from meshcut.runtime.input.loader import build_job, outlive_stop_signals
+from meshcut.runtime.input.program_file import read_program
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.request_queue import RequestQueue
-from meshcut.runtime.protocol.messages import MadeAgain, MakeAgain
+from meshcut.runtime.protocol.messages import Load, MadeAgain, MakeAgain
 
 NICENESS = 5
 
@@ -29,9 +30,8 @@ NICENESS = 5
 class Auditor:
     """Answers the orders of one audit."""
 
-    def __init__(self, setup: ChildSetup) -> None:
-        self._setup = setup
-        self._program: Program = read_program(setup)
+    def __init__(self, setup: ChildSetup, program: Program) -> None:
+        self._setup, self._program = setup, program
         self._job: Any = None
 
     def answer(self, order: MakeAgain) -> MadeAgain:
@@ -66,8 +66,11 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     os.nice(NICENESS)
     with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    channel = BlockingChannel(sock, MakeAgain)
-    orders, auditor = RequestQueue[MakeAgain](channel), Auditor(setup)
+    channel = BlockingChannel(sock, Load | MakeAgain)
     with contextlib.suppress(ChannelClosed):
+        load, orders = channel.receive(), RequestQueue[MakeAgain](channel)
+        while not (program := read_program(setup, load)):  # The agent is still fetching the leader's.
+            time.sleep(setup.timing.heartbeat_s)
+        auditor = Auditor(setup, program)
         while True:
             channel.send(auditor.answer(orders.next()))

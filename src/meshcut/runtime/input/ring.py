@@ -3,10 +3,11 @@
 Step n uses entry n % depth. An entry holds each distinct block that the machine's ranks need, once. If ranks 0 to 3
 of the mesh data=2,model=2 share a machine, and the leaves x and y are sharded over `data` and replicated:
 
-    | n | x[0:B/2] (ranks 0, 1) | x[B/2:B] (ranks 2, 3) | y (all ranks) | the evaluation batch, likewise |
+    | label | x[0:B/2] (ranks 0, 1) | x[B/2:B] (ranks 2, 3) | y (all ranks) | the evaluation batch, likewise |
 
-The batch loader and the workers each compute this arrangement for themselves. There is no lock, because the agent
-asks for step n + depth only once every worker on the machine has finished step n.
+The batch loader and the workers each compute this arrangement for themselves, so the label names the plan and the ranks
+that the blocks were cut for, as well as n. There is no lock, because the agent asks for step n + depth only once every
+worker on the machine has finished step n.
 """
 
 import os
@@ -15,6 +16,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.runtime.input.block_files import block_of, read_block, write_block
@@ -25,7 +27,7 @@ RING_BYTES = 1 << 26
 MIN_BATCHES_AHEAD = 3
 MAX_BATCHES_AHEAD = 64
 
-_STEP_NUMBER = struct.Struct("<q")
+_LABEL = struct.Struct("<qQ")
 
 
 def batches_ahead(bundle: Bundle, workers: int) -> int:
@@ -87,10 +89,11 @@ class BatchRing:
     def __init__(self, file: int, bundle: Bundle, ranks: Sequence[int], workers: int) -> None:
         self.ranks = tuple(ranks)
         self._file = file
+        self._cut = xxhash.xxh3_64_intdigest(f"{bundle.plan_hash} {self.ranks}".encode())
         self._depth = batches_ahead(bundle, workers)
         self._layouts: dict[str, tuple[int, BlockLayout]] = {}
         """For each function, the offset of its batch in an entry, and the places of its blocks."""
-        self._entry_bytes = _STEP_NUMBER.size
+        self._entry_bytes = _LABEL.size
         for function, leaves in (("step", bundle.batch), ("evaluate", eval_leaves(bundle))):
             self._layouts[function] = self._entry_bytes, (layout := BlockLayout(leaves, ranks))
             self._entry_bytes += layout.size_bytes
@@ -98,16 +101,16 @@ class BatchRing:
     def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
         """Copies this machine's blocks of one function's batch, which is given as whole arrays by leaf name."""
         start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
-        os.pwrite(self._file, _STEP_NUMBER.pack(step), start)
+        os.pwrite(self._file, _LABEL.pack(step, self._cut), start)
         layout.write(self._file, start + offset, arrays)
 
     def read(self, step: int, function: str, rank: int) -> list[np.ndarray]:
         """Returns a rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
         start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
         arrays = layout.read(self._file, start + offset, rank)
-        # As in a seqlock, the number is written first and read last, so it vouches for everything that was read.
-        if os.pread(self._file, _STEP_NUMBER.size, start) != _STEP_NUMBER.pack(step):
-            raise RuntimeError(f"The batch of step {step} was overwritten before it was used.")
+        # As in a seqlock, the label is written first and read last, so it vouches for everything that was read.
+        if os.pread(self._file, _LABEL.size, start) != _LABEL.pack(step, self._cut):
+            raise RuntimeError(f"The batch of step {step} was overwritten, or was cut for another plan.")
         return arrays
 
     def reader(self, rank: int) -> "BatchReader":

@@ -71,7 +71,7 @@ class WriterWatchdog:
         self._checked_at = self.confirmed_alive_at = time.monotonic()
         """The latest time at which the thread was certainly not hung, as of the last call of `hung_s`."""
 
-    def take(self, jobs: queue.SimpleQueue[T]) -> T:
+    def take(self, jobs: queue.Queue[T]) -> T:
         """Waits for the next job. The thread that calls this is the one that is watched."""
         self._thread = self._thread or processes.OwnThread()
         while True:

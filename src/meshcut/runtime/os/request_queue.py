@@ -20,7 +20,7 @@ class RequestQueue(Generic[R]):
     """
 
     def __init__(self, channel: BlockingChannel, on_arrival: Callable[[R], None] = lambda _: None) -> None:
-        self._requests: queue.SimpleQueue[R] = queue.SimpleQueue()
+        self._requests: queue.Queue[R] = queue.Queue()
         start_helper("listen", lambda: self._listen(channel, on_arrival))
 
     def next(self) -> R:

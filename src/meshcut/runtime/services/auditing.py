@@ -11,7 +11,7 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.runtime.os.fork_client import ForkServer
-from meshcut.runtime.protocol.messages import Assignment, MadeAgain, MakeAgain
+from meshcut.runtime.protocol.messages import Assignment, Load, MadeAgain, MakeAgain
 
 MOST_DEATHS = 3
 """A range that has killed this many auditors in a row counts as one that raised an error."""
@@ -79,6 +79,8 @@ class AuditorKeeper:
         if self._auditor is None:
             child = next(self._ids)
             self._auditor = child, await rpc.adopt(self._forks.fork(child, "auditor"), MadeAgain)
+            assert self._assignment
+            self._auditor[1].send(Load(self._assignment.program))
         channel = self._auditor[1]
         channel.send(order)
         answer: MadeAgain = await channel.receive()

@@ -25,7 +25,7 @@ from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, Send
 from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes
 from meshcut.runtime.services.caller_links import PIECE_BYTES, send_pieces
 
-Replies = queue.SimpleQueue[Reply | BaseException]
+Replies = queue.Queue[Reply | BaseException]
 """Where a request is answered. A `concurrent.futures.Future` would not do, since Ctrl-C can leave its lock held."""
 
 

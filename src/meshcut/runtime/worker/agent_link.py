@@ -66,6 +66,8 @@ class AgentLink:
         self.device: Device | None = None
         self.disk_timer: DiskTimer | None = None
         self.saver: WriterWatchdog | None = None
+        self.load = Load("")
+        """The latest that the compute thread has taken."""
         self._run_id = ""
         self._blocked = False
         self._socket = sock
@@ -84,7 +86,9 @@ class AgentLink:
     def next_request(self) -> Load | Join:
         """Waits for the agent's next Load or Join."""
         request = self.wait(lambda: self._requests.pop(0) if self._requests else None)
-        if isinstance(request, Join) and request.start.identity:
+        if isinstance(request, Load):
+            self.load = request
+        elif request.start.identity:
             self._run_id = request.start.identity.run
         return request
 

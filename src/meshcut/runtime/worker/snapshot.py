@@ -91,7 +91,7 @@ class Snapshot:
         self._on_saved = on_saved
         self._watchdog = watchdog
         self._holds: tuple[int, Save] | None = None
-        self._jobs: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._jobs: queue.Queue[Callable[[], None]] = queue.Queue()
         self._is_prepared = sum(block.nbytes for block in self.blocks) < _POPULATE_BYTES
         self._copiers = ThreadPoolExecutor(_COPY_THREADS)
         start_helper("save", self._work_forever)

@@ -15,13 +15,12 @@ import time
 from functools import partial
 from typing import Literal
 
-import msgspec
-
 from meshcut import checkpoint
 from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.errors import MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.input.program_file import read_program
 from meshcut.runtime.input.ring import BatchReader, BatchRing
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
@@ -274,10 +273,12 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
         os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
         agent_link.device = device = _open_when_possible(agent_link, setup)
-        agent_link.next_request()  # The first is a Load, which says that the program file is ready.
+        agent_link.next_request()  # The first is a Load.
         while True:
-            program = msgspec.msgpack.decode(processes.map_file(setup.program_path), type=Program)
-            (Participant if program.is_stateless else Worker)(agent_link, setup, device, program).serve()
+            if program := read_program(setup, agent_link.load):
+                (Participant if program.is_stateless else Worker)(agent_link, setup, device, program).serve()
+            else:  # The agent is about to replace this worker, or to name its new program.
+                agent_link.next_request()
     except MeshcutError as error:
         agent_link.tell(m.CannotLoad(str(error), error.exit_code))
         agent_link.wait(lambda: None)  # This never returns.
