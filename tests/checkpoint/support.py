@@ -8,8 +8,10 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut import checkpoint
+from meshcut.checkpoint import descriptions
 from meshcut.sharding import Mesh, Sharding
 from meshcut.target import Target
 
@@ -60,10 +62,14 @@ def write_step(shards, schema, save, padding=0):
     ]
 
 
-def start_run(run_dir, schema, **options):
+def start_run(run_dir, schema, folder=None, **options):
+    """`folder` is a description of the run's model."""
     log = checkpoint.open_log(run_dir, **options)
     log.begin_generation("leader")
-    log.record_run(run_of(schema))
+    invocation = checkpoint.Invocation({}, {}, "", model=descriptions.name_of(folder))
+    log.record_run(replace(run_of(schema), invocation=invocation))
+    if folder:
+        descriptions.keep(checkpoint.storage_of(run_dir), folder)
     return log
 
 

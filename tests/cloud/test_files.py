@@ -11,7 +11,6 @@ import pytest
 
 import meshcut
 from meshcut import checkpoint
-from meshcut.checkpoint.formats.huggingface import keep_model_folder
 from meshcut.cloud.bucket import Bucket
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
@@ -37,10 +36,10 @@ def upload(folder, url):
 @pytest.fixture
 def run(bucket):
     storage = checkpoint.storage_of(url := f"{bucket}/run")
-    save_step(start_run(url, small_schema()), storage.shards(), 1)
     array = FolderArray(leaf="params/w", leaf_shape=(9, 7), box=((0, 9), (0, 7)), shape=(9, 7), dtype="float32")
     weights = {"model.safetensors": WeightsFile({"w": array}, False)}
-    keep_model_folder(storage, ModelFolder(weights=weights, files={"config.json": b"{}"}))
+    folder = ModelFolder(weights=weights, files={"config.json": b"{}"})
+    save_step(start_run(url, small_schema(), folder), storage.shards(), 1)
     return url
 
 

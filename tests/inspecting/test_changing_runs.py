@@ -33,7 +33,7 @@ def train(subject, steps, workers=1, **flags):
     meshcut.train(subject.job, mesh={"data": workers}, steps=steps, run_dir=subject.run_dir, observers=[], **flags)
 
 
-def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject, monkeypatch):
+def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject):
     train(subject, 3, keep=1, keep_every=2)
     train(subject, 4, workers=2, settings={"rate": "10"}, allow_changes=frozenset({"program", "mesh"}))
     assert [commit.step for commit in subject.log.commits] == [2, 4]
@@ -42,9 +42,40 @@ def test_a_step_has_the_settings_and_the_mesh_that_it_had_then(subject, monkeypa
     evaluated = evaluate(subject, 2, (events := []).append)
     assert [event["step"] for event in events if event["event"] == "print"] == [2]
     assert (evaluated.metrics, evaluated.mesh) == ({"w": 2, "rate": 1}, {"data": 1})
+    with pytest.raises(meshcut.BadInput, match="resumed with another program within steps 3 to 4"):
+        Replay(subject, print).run(4)
+
+
+def test_a_replay_across_a_change_of_mesh_runs_and_explains_what_differs(subject, monkeypatch):
+    train(subject, 3, keep=1, keep_every=2)
+    train(subject, 4, workers=2, allow_changes=frozenset({"mesh"}))
+    subject.job.write_text(JOB.replace("w + int", "w - int"))
     monkeypatch.setattr(f"{Replay.__module__}.numerics_differences", lambda _: ["other kernels"])
     message = Replay(subject, print).run(4).message
     assert "resumed with changes within these steps" in message and "other kernels" in message
+
+
+def test_steps_before_a_rollback_keep_their_own_settings(subject):
+    train(subject, 4, commit_every=2)
+    train(subject, 5, from_step=2, keep=1, settings={"rate": "10"}, allow_changes=frozenset({"program"}))
+    assert [subject.run_of(step).invocation.settings.get("rate") for step in range(1, 5)] == [None, None, "10", "10"]
+
+
+def test_saved_values_of_an_edited_job_do_not_pass_for_the_runs(subject, tmp_path):
+    job = JOB.replace("x, {})", 'x, {"w": checkpoint_name(w, "w")})') + "from jax.ad_checkpoint import checkpoint_name"
+    subject.job.write_text(job)
+    train(subject, 3)
+    options = {"run_dir": subject.run_dir, "step": 3, "save": ["w"], "out": tmp_path / "out.safetensors"}
+    assert meshcut.replay(subject.job, **options).passed
+    subject.job.write_text(job.replace("w + int", "w + 2 * int"))
+    assert not meshcut.replay(subject.job, **options).passed
+
+
+def test_a_fork_has_no_step_0_to_evaluate(subject, tmp_path):
+    train(subject, 1, seed=3)
+    train(fork := Subject(subject.job, tmp_path / "fork"), 2, fork_from=subject.run_dir)
+    with pytest.raises(meshcut.BadInput, match="Evaluate step 0 there"):
+        evaluate(fork, 0, print)
 
 
 def test_a_commit_may_be_retired_once_it_has_been_chosen(subject, monkeypatch):

@@ -3,6 +3,9 @@
 Each folder in old_runs is named for the commit that made it. Never make one again with a later version.
 
     3c9765a   meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
+    1bebcaf0-described
+              meshcut train described_job.py --mesh data=1 --keep 0 --machine alpha --run-dir described, first with
+                  --steps 2 --set rate=1, and then with --steps 4 --set rate=10 --allow-change program
     others    meshcut train tokens_job.py --mesh data=2 --steps 6 --commit-every 2 --keep 0 --machine alpha \\
                   --init-from start.safetensors --run-dir run
 
@@ -97,9 +100,11 @@ def expected_total(step: int) -> list[int]:
     return (np.arange(1, 5) * 1000 + np.arange(8 * step).reshape(-1, 4).sum(0)).tolist()
 
 
-def resume_tokens(run_dir: Path, prefix=()) -> Command:
+def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     """Resumes as a user would: first with no flag, and then with the one that a refusal asks for."""
     before, options = files_of(run_dir), {"job": OLD_RUNS / "tokens_job.py", "mesh": "data=2", "steps": 8}
+    if release == "1bebcaf0":  # Whether it needs the flag depends on the version of JAX, and on the processor.
+        return train(run_dir, "--allow-change", "numerics,program", **options, prefix=prefix)
     with train(run_dir, **options, prefix=prefix) as run:
         changes = re.search(r"--allow-change ([a-z,]+)", run.refusal())[1]
     assert files_of(run_dir) == before
@@ -107,21 +112,26 @@ def resume_tokens(run_dir: Path, prefix=()) -> Command:
     return train(run_dir, "--allow-change", changes, **options, prefix=prefix)
 
 
-@pytest.mark.parametrize("release", ["43807c4", "66007733"])
+@pytest.mark.parametrize("release", ["43807c4", "66007733", "1bebcaf0"])
 def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(release, tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
     assert [total_at(step, run_dir) for step in (2, 4, 6)] == [expected_total(step) for step in (2, 4, 6)]
-    with resume_tokens(run_dir) as run:
+    with resume_tokens(run_dir, release) as run:
         assert run.result()["committed_step"] == 8
         assert [event["step"] for event in run.events("resume")] == [6]
     assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [2, 4, 6, 8]
     assert [total_at(step, run_dir) for step in (2, 8)] == [expected_total(step) for step in (2, 8)]
+    # 66007733 reads these notes, and gives up once it has looked past 10,000 entries that it cannot read.
+    noted = max(int(note.name[-9:]) for note in run_dir.glob("shards/.log-length-*"))
+    assert noted > checkpoint.open_log(run_dir).extent.length + 10_000
 
 
-def test_the_earlier_batches_of_a_released_run_are_audited(tmp_path):
-    run_dir = shutil.copytree(OLD_RUNS / "66007733", tmp_path / "run")
-    with resume_tokens(run_dir, prefix=("env", "ALTERED_BATCH=3")) as run:
-        assert "at least one of batch(0) to batch(5)" in run.refusal(exit_code=1)
+@pytest.mark.parametrize("release", ["66007733", "1bebcaf0"])
+def test_the_earlier_batches_of_a_released_run_are_audited(release, tmp_path):
+    run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
+    with resume_tokens(run_dir, release, prefix=("env", "ALTERED_BATCH=3")) as run:
+        which = "at least one of batch(0) to batch(5)" if release == "66007733" else "batch(3), which step 4"
+        assert which in run.refusal(exit_code=1)
 
 
 def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(tmp_path):

@@ -32,30 +32,30 @@ def test_a_model_that_computes_what_it_saves_is_trained_but_not_exported(tmp_pat
     from benchmarks.pytorch.sweep import Case
 
     import meshcut.torch
-    from meshcut.checkpoint.formats.huggingface import keep_model_folder, read_model_folder
+    from meshcut.checkpoint import descriptions
 
     case = Case("LlamaForCausalLM/p-tuning", tmp_path, torch.float32)
-    keep_model_folder(
-        storage_of(tmp_path), meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder()
-    )
+    folder = meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder()
+    descriptions.keep(storage_of(tmp_path), folder)
     with pytest.raises(meshcut.BadInput, match=r"(?s)prompt_embeddings is computed.*--only"):
-        read_model_folder(storage_of(tmp_path))
+        descriptions.read(storage_of(tmp_path), descriptions.name_of(folder))
 
 
 @needs_etcd
 @pytest.mark.processes
 def test_with_etcd_any_machine_can_read_what_an_export_needs(tmp_path):
-    from meshcut.checkpoint.formats.huggingface import keep_model_folder, read_model_folder
+    from meshcut.checkpoint import descriptions
     from meshcut.model_folder import ModelFolder
     from tests.checkpoint.etcd_cluster import TrialCluster
 
     with TrialCluster(tmp_path, size=1) as cluster:
         for seed in (0, 1, 0):
             folder = ModelFolder({}, {"tokenizer.json": np.random.default_rng(seed).bytes(3_000_000)})
-            keep_model_folder(storage_of(tmp_path / "leader", cluster.settings(0)), folder)
-            assert read_model_folder(storage_of(tmp_path / "other", cluster.settings(0))) == folder
+            name = descriptions.name_of(folder)
+            descriptions.keep(storage_of(tmp_path / "leader", cluster.settings(0)), folder)
+            assert descriptions.read(storage_of(tmp_path / "other", cluster.settings(0)), name) == folder
         with pytest.raises(meshcut.BadInput, match="describes a Hugging Face model"):
-            read_model_folder(storage_of(tmp_path / "other", cluster.settings(0, name="another")))
+            descriptions.read(storage_of(tmp_path / "other", cluster.settings(0, name="another")), name)
 
 
 def job_with(loss, batch):

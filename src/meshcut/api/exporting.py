@@ -1,12 +1,14 @@
 """`meshcut.export` writes out a committed step, as the command of the same name does."""
 
 import contextlib
+import warnings
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from meshcut import checkpoint
+from meshcut.checkpoint.descriptions import describe_commit
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
-from meshcut.checkpoint.formats.huggingface import export_huggingface, read_model_folder
+from meshcut.checkpoint.formats.huggingface import export_huggingface
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
 from meshcut.deploy.ssh.services import HostedRun
@@ -56,9 +58,11 @@ def export(
         if hosted := None if access.get("servers") else HostedRun.find(run_dir):
             access = stack.enter_context(hosted.reached())
         reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **access))
+        if doubt := reader.doubt_about_data():
+            warnings.warn(doubt, stacklevel=2)
         if huggingface:
-            folder = read_model_folder(checkpoint.find_storage(run_dir, access.get("etcd")))
-            destination.huggingface(reader, folder, dtype)
+            storage = checkpoint.find_storage(run_dir, access.get("etcd"))
+            destination.huggingface(reader, describe_commit(storage, reader.log, reader.run, reader.commit.step), dtype)
         else:
             (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
     return reader.commit.step

@@ -153,6 +153,8 @@ class Audit(msgspec.Struct, frozen=True, omit_defaults=True):
     first, because the steps since then may have had other data.
     """
     allocation: SlurmAllocation | None = None
+    failure: str = ""
+    """The change in the data that it has found. The commits after the first that is held may have trained on that."""
 
     @property
     def is_open(self) -> bool:
@@ -369,6 +371,8 @@ class Invocation(msgspec.Struct, frozen=True):
     weights: InitialWeights | None = None
     cap_bytes: int | None = None
     """The memory cap, which `replay` and `eval` keep to."""
+    model: str = ""
+    """The file that describes a PyTorch job's model, which is named for its hash (see descriptions.py)."""
 
 
 class Parent(NamedTuple):
@@ -422,6 +426,13 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
         decisive = self.program_hash, self.numerics, self.engine, self.plan_hash, self.schema, inputs
         scheduled = (plan.identity for plan in self.schedule)
         return hashlib.blake2b(msgspec.msgpack.encode((*decisive, *scheduled), order="sorted"), digest_size=16).digest()
+
+    def has_program_of(self, other: "Run") -> bool:
+        """Returns whether two records have one step. The same code may trace differently on another mesh or release."""
+        ours, theirs = ((each.invocation.code_hash, each.invocation.settings) for each in (self, other))
+        is_retraced = (self.schema.mesh, self.numerics) != (other.schema.mesh, other.numerics)
+        is_same = self.program_hash == other.program_hash or (is_retraced and ours == theirs)
+        return is_same and self.schema.types == other.schema.types
 
     def differences(self, new: "Run") -> dict[str, str]:
         """Returns what `new` changes, such as {"seed": "was 0, is now 1"}."""

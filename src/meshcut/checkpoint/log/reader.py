@@ -176,17 +176,52 @@ class LogReader:
         return None if self._head.run_at is None else self._run(self._head.run_at)
 
     @keeping_up
-    def run_of(self, step: int) -> Run | None:
-        """Returns the record under which a step was taken. A resume may have replaced it since."""
-        since = [entry.head for entry, commit in self._kept(self._skip_damaged) if commit.step >= step]
-        head = since[-1] if since else self._head
-        with contextlib.suppress(Damaged):
-            while head.run_at and head.run_at > (head.went_back_at or 0):
-                resumed = self._entry(head.run_at).head.latest
-                if resumed is None or resumed.step < step:
-                    break
+    def run_of_commit(self, save: Save) -> Run:
+        """Returns the record under which a save was committed. Later commands may have replaced it."""
+        head = self._head
+        if found := next((entry for entry, commit in self._kept(skip_damaged=True) if commit.save == save), None):
+            head = found.head
+        else:  # It is retired. A commit follows its record, and no record is written between two of one generation.
+            while head.run_at and self._entry(head.run_at).head.generation > save.generation:
                 head = self._head_before(head.run_at, skip_damaged=True)
-        return self.run if head.run_at is None else self._run(head.run_at)
+        if head.run_at is None:
+            raise self._damaged(found.index if found else 0, "names no run")
+        return self._run(head.run_at)
+
+    @keeping_up
+    def runs_between(self, start: int, step: int) -> list[Run]:
+        """Returns the records under which the steps after `start` were taken, up to `step`, with the latest first."""
+        found, until = [], step
+        for since, at in self._records():
+            if since < until:
+                found.append(self._run(at))
+                if (until := since) <= start:
+                    break
+        return found
+
+    def _records(self) -> Iterator[tuple[int, int]]:
+        """Yields each record's entry after the step from which the run went on with it, newest first."""
+        head = self._head
+        while (at := head.run_at) is not None:
+            changed_at = max(at, head.went_back_at or 0)
+            written = self._head_before(changed_at + 1, skip_damaged=True)
+            resumed = (written.proposed or written).latest
+            yield resumed.step if resumed else 0, at
+            head = self._head_before(changed_at, skip_damaged=True)
+
+    @keeping_up
+    def last_runs_until(self, last_format: int) -> list[Run]:
+        """Returns the records that the last command of a format, or of an earlier one, may have had."""
+        index = self._length
+        while (index := index - 1) >= 0:
+            with contextlib.suppress(Damaged):
+                entry = self._entry(index)
+                head, at = entry.head, entry.head.run_at
+                if entry.format <= last_format and (head.proposed or isinstance(entry.body, Commit | RunPart)):
+                    return [self._run(each.run_at) for each in (head, head.proposed) if each and each.run_at]
+                if at and self._entry(at).format > last_format:
+                    index = at
+        return []
 
     @property
     @keeping_up

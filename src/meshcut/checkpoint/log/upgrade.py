@@ -1,4 +1,4 @@
-"""Converts what earlier releases stored to today's format. No other module knows that there were earlier formats.
+"""Converts what earlier releases stored to today's format. All that is known of earlier formats is here.
 
 Entries are written once, so the conversion happens as they are read, and one log may hold entries of several formats.
 Nothing on disk changes, and shard files need no conversion. Each function here edits a record as plain dictionaries and
@@ -14,6 +14,16 @@ from typing import Any
 Record = dict[str, Any]
 Steps = Mapping[int, Sequence[Callable[[Record], None]]]
 """For each earlier format, the edits that bring a record to the next one."""
+
+SHARED_DESCRIPTION, LAST_FORMAT_WITH_SHARED_DESCRIPTION = "model.msgpack", 2
+"""Up to that format, a run had this one description of its model, and every command replaced it."""
+
+STOP_NOTE = ("length", 999_999_999)
+"""A note of the log's extent that this release leaves beside the shards, and itself ignores.
+
+The release of format 1 takes entries of a later format for damaged ones. With `--from-step` it would look past them,
+and delete their commits. It looks past only 10,000 entries, so a log that seems to have lost a billion stops it.
+"""
 
 
 def _describe_the_command(run: Record) -> None:
@@ -61,11 +71,17 @@ def _name_the_failure_domains(entry: Record) -> None:
             machine["domain"] = machine.pop("shares_disk_with", machine["name"])
 
 
+def _name_the_description(run: Record) -> None:
+    """A record did not say which description of the model was its own."""
+    run["invocation"]["model"] = SHARED_DESCRIPTION
+
+
 _ENTRY_STEPS: Steps = {
     1: [
         _type_the_data,
         _name_the_failure_domains,
     ],
+    2: [],
 }
 
 _RUN_STEPS: Steps = {
@@ -73,6 +89,9 @@ _RUN_STEPS: Steps = {
         _describe_the_command,
         _forget_the_hash_of_phrases,
         _list_the_sources_of_weights,
+    ],
+    2: [
+        _name_the_description,
     ],
 }
 

@@ -47,7 +47,7 @@ class Census:
 
     def ask_all(self, placement: Placement, request: ShowCopies, is_wanted: Callable[[], bool]) -> Iterator[Answer]:
         """Asks all machines at once, and yields their answers as they come, for as long as `is_wanted()`."""
-        answers: queue.SimpleQueue[Answer] = queue.SimpleQueue()
+        answers: queue.Queue[Answer] = queue.Queue()
         question = msgspec.Raw(msgspec.msgpack.encode(request))
         asyncio.run_coroutine_threadsafe(self._begin(placement, question, answers), self._loop)
         awaited = len(placement.machines)
@@ -58,7 +58,7 @@ class Census:
                 continue
             awaited -= 1
 
-    async def _begin(self, placement: Placement, question: msgspec.Raw, answers: queue.SimpleQueue[Answer]) -> None:
+    async def _begin(self, placement: Placement, question: msgspec.Raw, answers: queue.Queue[Answer]) -> None:
         async def ask(machine: Machine) -> None:
             answers.put((machine, await self._ask(machine, question)))
 

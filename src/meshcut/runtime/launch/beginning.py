@@ -54,7 +54,15 @@ def find_beginning(
                 f"The run in {training.run_dir} has commits of its own, and is {was}. "
                 "Give the fork a new --run-dir, or leave out --fork-from to resume this one."
             )
-        return Beginning(log.checkpoint(training.from_step), log.run, recorded)
+        saved = log.checkpoint(training.from_step)
+        if saved and training.from_step:
+            if training.steps < training.from_step:
+                raise BadInput(
+                    f"--steps is {training.steps}, and --from-step goes back to step {training.from_step}. "
+                    "Give the total, counted from step 0."
+                )
+            return Beginning(saved, log.run_of_commit(saved.commit.save), recorded)
+        return Beginning(saved, log.run, recorded)  # What has been allowed to change since the commit stays allowed.
     if recorded and (not asked or _names(asked, recorded)):  # The parent may have gone on since.
         origin = (asked or Origin(recorded.run_dir))._replace(step=recorded.save.step)
         if origin.held or _is_kept(recorded):
@@ -84,9 +92,13 @@ def _borrow(
     origin: Origin, training: Training, cluster: Cluster, pins: contextlib.ExitStack, is_new_fork: bool = False
 ) -> Beginning:
     run_dir, secret = locate(origin.run_dir), rpc.Secret.read(cluster.secret_file) if cluster.secret_file else None
-    if (saved := origin.held) is None:
+    if saved := origin.held:
+        run = checkpoint.open_log(run_dir, skip_damaged=True).run_of_commit(saved.commit.save)
+    else:
         reader = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret))
-        saved = reader.checkpoint
+        saved, run = reader.checkpoint, reader.run
+        if is_new_fork and "data" not in training.allow_changes:
+            reader.doubt_about_data()
         if is_new_fork and saved.current:
             reader.reach()  # Its workers would wait for ever for machines that nobody has been asked to start.
     if training.steps < (commit := saved.commit).step:
@@ -95,6 +107,6 @@ def _borrow(
             "Give the total, counted from the parent's step 0."
         )
     parent = Parent(run_dir, saved.run, commit.save, commit.data.places if commit.data else ())
-    if (run := checkpoint.open_log(run_dir, skip_damaged=True).run) and run.parent and not commit.data:
+    if run.parent and not commit.data:
         parent = parent._replace(places=run.parent.places)  # It is itself a fork, at its first commit.
     return Beginning(saved, training.like or run, parent, ParentCommit(run_dir, saved, origin.is_fork))

@@ -57,7 +57,8 @@ def take_up_audit(log: CommitLog, request: AuditRequest) -> AuditTask | None:
             held = tuple(
                 each for index, each in enumerate(found.held if found else ()) if not index or each[1].step in steps
             )
-            begun = Audit(log.generation, held=held, allocation=request.allocation)
+            failure = found.failure if found and held and held[0][1] != log.retained.latest else ""
+            begun = Audit(log.generation, held=held, allocation=request.allocation, failure=failure)
             if found and _was_requeued(found, request):
                 begun = replace(begun, checked=found.checked, chained=found.chained)
             log.record_audit(begun, holds_latest=True)

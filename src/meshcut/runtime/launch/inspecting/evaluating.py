@@ -36,6 +36,8 @@ def evaluate(subject: Subject, step: int | None, observe: Observer) -> EvalResul
     elif step != 0 or _has_step_0(subject):
         with subject.holding(step) as origin:
             return _evaluate_at(subject, origin, observe)
+    elif parent := subject.run_of(0).parent:
+        raise BadInput(f"This run is a fork of {parent.run_dir}@{parent.save.step}. Evaluate step 0 there.")
     return _evaluate_at(subject, None, observe)
 
 
@@ -43,11 +45,12 @@ def _evaluate_at(subject: Subject, origin: Origin | None, observe: Observer) -> 
     step = origin.step or 0 if origin else 0
     fields: dict[str, Any] = {"settings": subject.settings}
     if subject.run_dir:
-        fields = subject.as_it_ran(subject.run_of(step), origin)
+        run = subject.log.run_of_commit(origin.held.commit.save) if origin and origin.held else subject.run_of(0)
+        fields = subject.as_it_ran(run, origin)
     if subject.run_dir and subject.choices.get("compiler_options"):
         fields["allow_changes"] |= {"plan"}
-    with subject.scratch_run(observe, **fields, steps=step + 1, inspect=_only_evaluate) as run:
-        result = run.result
+    with subject.scratch_run(observe, **fields, steps=step + 1, inspect=_only_evaluate) as scratch:
+        result = scratch.result
         return EvalResult(step, result.evaluation or {}, result.mesh, result.plan_hash, result.peak_bytes)
 
 

@@ -8,6 +8,9 @@ from meshcut.checkpoint.formats.selection import Selection
 from meshcut.errors import BadInput
 from meshcut.runtime.telemetry.events import Event
 
+OTHER_PLAN_TOLERANCE = 0.05
+"""By how much of its largest value in the run a metric may differ under another plan, which rounds differently."""
+
 
 class Record:
     """The events of the steps that count. A step that is run again replaces itself and all later ones."""
@@ -19,6 +22,7 @@ class Record:
         """The leaf that gained a NaN in each step in which one did."""
         self.failed_check: tuple[int, str] | None = None
         """The step and the text of a check that has ended the run, unless it has taken a step since."""
+        self._largest: dict[str, float] = {}
         for event in events:
             match event["event"]:
                 case "step":
@@ -52,13 +56,27 @@ class Record:
             spoilt = [name for name in spoilt if not all(_has_nan(each.get(name)) for each in self.metrics.values())]
         return tuple(sorted(spoilt, key=lambda name: "loss" not in name))
 
-    def other_metric_in(self, replayed: "Record") -> tuple[int, str] | None:
+    def other_metric_in(self, replayed: "Record", is_exact: bool = True) -> tuple[int, str] | None:
         """Returns the first step in which a metric differs, and its name."""
         for step, metrics in replayed.metrics.items():
             recorded = self.metrics.get(step, {})
-            if name := next((name for name in metrics if recorded.get(name, metrics[name]) != metrics[name]), None):
-                return step, name
+            for name, value in metrics.items():
+                if recorded.get(name, value) != value and (is_exact or self._is_far(name, step, value)):
+                    return step, name
         return None
+
+    def _is_far(self, name: str, step: int, value: Any) -> bool:
+        """Returns whether a value differs from the record by more than rounding could explain."""
+        if name not in self._largest:
+            self._largest[name] = max(_size(each[name]) for each in self.metrics.values() if name in each)
+        return abs(_size(value) - _size(self.metrics[step][name])) > OTHER_PLAN_TOLERANCE * self._largest[name] + 1e-5
+
+
+def _size(value: Any) -> float:
+    """Returns the sum of the magnitudes of a metric's finite numbers."""
+    if isinstance(value, list):
+        return sum(map(_size, value))
+    return abs(value) if isinstance(value, int | float) else 0.0
 
 
 def _has_nan(value: Any) -> bool:

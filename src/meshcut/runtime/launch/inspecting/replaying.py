@@ -78,7 +78,8 @@ class Replay:
             self._record.digests |= {at: commit.digest for at, commit in self._commits.items()}
             if not self._saved:
                 step = min([step, *(at for at in self._record.nans if at > start)])
-            self._run = self._subject.run_of(step)
+            self._run, *self._earlier_runs = self._subject.log.runs_between(start, step)
+            self._refuse_if_changed(start, step)
             self._note(
                 f"Replaying {_steps(start, step)}, from {f'the commit of step {start}' if origin else '`init`'}."
             )
@@ -143,6 +144,24 @@ class Replay:
             raise BadInput(f"This run is a fork of {parent.run_dir}@{parent.save.step}. Replay step {step} there.")
         return parent and Origin(parent.run_dir, parent.save.step, is_fork=False)
 
+    def _refuse_if_changed(self, start: int, step: int) -> None:
+        """Refuses steps that no one job has taken, since a replay of them would compute what the run never did."""
+        run, chains = self._run, (each.data.chain for each in self._commits.values() if each.data)
+        if not all(each.has_program_of(run) for each in self._earlier_runs):
+            change = "another program"
+        elif not start and any(_first_state(each) != _first_state(run) for each in self._earlier_runs):
+            change = "another seed or other weights"
+        elif self._saved and any(start + 1 < chain.first <= step for chain in chains):
+            change = "other data"  # It need not have differed, and any other replay finds out by comparing bits.
+        else:
+            return
+        later = min((at for at in self._commits if at >= step), default=None)
+        raise BadInput(
+            f"The run was resumed with {change} within {_steps(start, step)}, at a commit that it has not kept. "
+            f"So step {step} cannot be computed again. Replay a step that follows a kept commit"
+            + ("." if later is None else f", such as step {later + 1}.")
+        )
+
     def _follows(self, commit: int, step: int) -> bool:
         """Returns whether a commit is the first that holds a step."""
         return commit == min((at for at in self._commits if at >= step), default=None)
@@ -163,12 +182,12 @@ class Replay:
     def _judge(self, scratch: ScratchRun, start: int, step: int) -> ReplayResult:
         result, replayed = scratch.result, Record(scratch.events)
         diagnosis, faults = self._find_nan(scratch, replayed, step)
-        leaves, differences = ([], []) if self._is_replanned else self._compare(scratch, replayed, step)
+        leaves, differences = self._compare(scratch, replayed, step)
         if differences and (versions := "; ".join(numerics_differences(self._run.numerics))):
             differences.append(f"The run's last bits cannot be reproduced here: {versions}.")
         elif differences and result.plan_hash != self._run.plan_hash:
             differences.append("This job is not the one that the run had then: its code or its settings differ.")
-        if differences and self._subject.run_of(start + 1).key != self._run.key:
+        if differences and any(each.key != self._run.key for each in self._earlier_runs):
             differences.append("The run was resumed with changes within these steps, at a commit that it has not kept.")
         if differences and any(each.data and each.data.chain.follows_given for each in self._commits.values()):
             differences.append("A caller of `meshcut.open` has given this run batches. The replay used the job's own.")
@@ -196,7 +215,7 @@ class Replay:
         """Returns the leaves that differ from the record, and a sentence for each kind of difference."""
         leaves, sentences = [], []
         digest, recorded = scratch.result.state_digest, self._record.digests.get(step)
-        if digest and recorded and digest != recorded:
+        if digest and recorded and digest != recorded and not self._is_replanned:
             where = "That commit is no longer kept, so its leaves cannot be compared."
             with contextlib.suppress(BadInput):
                 with self._subject.reading(step) as theirs, checkpoint.read_saved(scratch.run_dir) as ours:
@@ -204,7 +223,7 @@ class Replay:
                 more = f" and {len(leaves) - LEAVES_LISTED} more" * (len(leaves) > LEAVES_LISTED)
                 where = "These leaves differ: " + ", ".join(f'"{leaf}"' for leaf in leaves[:LEAVES_LISTED]) + f"{more}."
             sentences.append(f"The state of step {step} has the digest {digest}, and the run's has {recorded}. {where}")
-        if other := self._record.other_metric_in(replayed):
+        if other := self._record.other_metric_in(replayed, is_exact=not self._is_replanned):
             now, was = (each.metrics[other[0]][other[1]] for each in (replayed, self._record))
             sentences.append(
                 f'The first metric to differ is "{other[1]}" at step {other[0]}: {now!s:.60}, not {was!s:.60}.'
@@ -234,6 +253,10 @@ def _failed_check(events: list[Event], start: int) -> ReplayResult:
     message = f"A check fails at step {failed['step']}: {failed['text']}"
     figures = plan["about"]["mesh"], plan["plan_hash"], plan["peak_bytes"]
     return ReplayResult(False, start, failed["step"], message, None, (), None, *figures)
+
+
+def _first_state(run: checkpoint.Run) -> object:
+    return run.seed, run.invocation.weights and run.invocation.weights.arrays
 
 
 def _steps(start: int, last: int) -> str:

@@ -52,10 +52,8 @@ class Subject:
         return log
 
     def run_of(self, step: int) -> checkpoint.Run:
-        """Returns the run's settings, mesh and plan as they were at a step."""
-        run = self.log.run_of(step)
-        assert run
-        return run
+        """Returns the run's settings, mesh and plan as they were at a step. Those of step 0 are the first step's."""
+        return self.log.runs_between(max(step, 1) - 1, max(step, 1))[0]
 
     def cap_bytes(self, run: checkpoint.Run) -> int | None:
         """The memory cap: the one that was chosen, or else the run's."""
@@ -72,6 +70,7 @@ class Subject:
     def holding(self, step: int | None) -> Iterator[Origin]:
         """Yields a commit to begin at, by default the latest. It is not collected until the block ends."""
         with self.reading(step) as reader:
+            self.log.refresh()  # The commit may be newer than this command.
             yield Origin(str(self.run_dir), reader.commit.step, is_fork=False, held=reader.checkpoint)
 
     def as_it_ran(self, run: checkpoint.Run, origin: Origin | None) -> dict[str, Any]:

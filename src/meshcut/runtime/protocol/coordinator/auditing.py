@@ -45,6 +45,11 @@ class Auditing:
         """Whether some batches have yet to be made again."""
         return self._audit is not None and not self._audit.has_passed
 
+    @property
+    def must_end_run(self) -> bool:
+        """Whether it has failed, and the log knows, so that no export takes the commits since then for sound."""
+        return bool(self.failure) and not self._log_queue.has(s.RecordAudit)
+
     def begin(self, log: s.LogState) -> None:
         """Asks the log which audit to run, once any rollback is done. Call it before asking for a commit."""
         if self._request and not self._has_asked and not log.has_proposal:
@@ -86,7 +91,10 @@ class Auditing:
         had_passed = audit.has_passed
         audit.answer(answer.first, answer.batches, answer.seconds)
         if audit.changed:
-            self.failure = explain_change(describe_change(audit.changed), task.audit.steps_held[0])
+            self._task = replace(task, audit=replace(task.audit, failure=describe_change(audit.changed)))
+            if not self.failure:
+                self._log_queue.ask(s.RecordAudit(self._task.audit))
+            self.failure = explain_change(self._task.audit.failure, task.audit.steps_held[0])
         elif audit.has_passed and not had_passed:
             self._report(now)
         return True

@@ -1,0 +1,86 @@
+"""Keeps the descriptions of a run's Hugging Face model, from which `export --huggingface` writes a folder.
+
+A description holds the tokenizer, and is too large for the commit log. So it is a file that is named for its hash, and
+the run's record has that name. No command can then change what an earlier commit is exported with.
+"""
+
+import hashlib
+import re
+from pathlib import PurePosixPath
+
+import msgspec
+
+from meshcut.checkpoint.log import upgrade
+from meshcut.checkpoint.log.reader import LogReader
+from meshcut.checkpoint.records import Run
+from meshcut.checkpoint.storages import Storage
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.model_folder import ModelFolder
+
+_STORE_AGAIN = "Run `meshcut train` on it again with that job, which stores it."
+
+
+def name_of(folder: ModelFolder | None) -> str:
+    """Returns the name of a description's file, or "" for a job that has none."""
+    return _name(msgspec.msgpack.encode(folder)) if folder else ""
+
+
+def keep(storage: Storage, folder: ModelFolder) -> None:
+    """Stores a description. It may raise OSError or LogUnavailable."""
+    storage.write_file(_name(data := msgspec.msgpack.encode(folder)), data)
+
+
+def describe_commit(storage: Storage, log: LogReader, run: Run, step: int) -> ModelFolder:
+    """Returns the description for the commit of a step, which was made under the record `run`.
+
+    If that record has none that can be used, a later command's serves, provided that it ran the same program.
+    """
+    try:
+        folder = read(storage, run.invocation.model)
+        if run.invocation.model == upgrade.SHARED_DESCRIPTION:
+            _require_last_writer(storage, log, run, step)
+        return folder
+    except MeshcutError:
+        latest = log.run
+        if not latest or latest.invocation.model in ("", run.invocation.model) or not latest.has_program_of(run):
+            raise
+        return read(storage, latest.invocation.model)
+
+
+def read(storage: Storage, name: str) -> ModelFolder:
+    """Returns the description of this name, or raises if no folder can be written from it."""
+    run_dir = storage.run_dir
+    try:
+        if not re.fullmatch(r"model(-[0-9a-f]+)?\.msgpack", name):
+            raise FileNotFoundError
+        data = storage.read_file(name)
+        if name not in (_name(data), upgrade.SHARED_DESCRIPTION):
+            raise MeshcutError(f"{run_dir}/{name}, which describes the model, fails its checksum. {_STORE_AGAIN}")
+        folder = msgspec.msgpack.decode(data, type=ModelFolder)
+    except FileNotFoundError:
+        raise BadInput(
+            f"{run_dir} has no file that describes a Hugging Face model for this commit. Only a job from meshcut.torch "
+            f"has one. Export any other without --huggingface. Was it a PyTorch job? {_STORE_AGAIN}"
+        ) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise MeshcutError(f"Cannot read {run_dir}/{name}: {error}. {_STORE_AGAIN}") from None
+    if folder.problem:
+        raise BadInput(folder.problem)
+    for path in (*folder.weights, *folder.files):
+        if PurePosixPath(path).is_absolute() or ".." in PurePosixPath(path).parts:
+            raise MeshcutError(f"{run_dir}/{name} names {path}, which is outside the export. {_STORE_AGAIN}")
+    return folder
+
+
+def _require_last_writer(storage: Storage, log: LogReader, run: Run, step: int) -> None:
+    """Refuses the one file that every command of an earlier release replaced, if it may be another program's."""
+    if not all(each.has_program_of(run) for each in log.last_runs_until(upgrade.LAST_FORMAT_WITH_SHARED_DESCRIPTION)):
+        raise BadInput(
+            f"The release that committed step {step} kept only the latest command's config, and that command ran "
+            f"another program. Run `meshcut train` with the job of step {step}, a new --run-dir, --steps {step} and "
+            f"--fork-from {storage.run_dir}@{step}. That trains nothing, and you can export the fork."
+        )
+
+
+def _name(data: bytes) -> str:
+    return f"model-{hashlib.blake2b(data, digest_size=16).hexdigest()}.msgpack"
