@@ -87,7 +87,7 @@ def cast(tree, dtype):
     return jax.tree.map(lambda leaf: leaf.astype(dtype), tree)
 
 
-def build(mesh, model, tokens, batch_size="4", length="128", learning_rate="1e-4"):
+def build(mesh, model, tokens, batch_size="4", length="128", learning_rate="1e-4", token_dtype=None):
     config = read_config(model)
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(float(learning_rate), weight_decay=0.01))
 
@@ -109,5 +109,5 @@ def build(mesh, model, tokens, batch_size="4", length="128", learning_rate="1e-4
         master = optax.apply_updates(state["master"], updates)
         return {"params": cast(master, jnp.bfloat16), "master": master, "opt": opt}, {"loss": value}
 
-    batch = TokenFiles(tokens, int(batch_size), int(length))
+    batch = TokenFiles(tokens, int(batch_size), int(length), dtype=token_dtype)
     return meshcut.Job(mesh, init, batch, step, batch_rules={"": P("data")})

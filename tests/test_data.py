@@ -18,16 +18,16 @@ def test_the_shuffle_is_a_permutation(count, key):
 
 
 def test_each_pass_over_token_files_takes_every_sequence_once_in_a_new_order(tmp_path):
-    np.save(tmp_path / "a.npy", np.arange(0, 83))
+    np.arange(0, 83, dtype=np.uint16).tofile(tmp_path / "a.bin")
     np.arange(100, 103, dtype=np.uint16).tofile(tmp_path / "b.bin")
     np.arange(200, 241, dtype=np.uint16).tofile(tmp_path / "c.bin")
-    batch = data.TokenFiles(tmp_path / "*", batch_size=6, length=4)
+    batch = data.TokenFiles(tmp_path / "*", batch_size=6, length=4, dtype=np.uint16)
     inputs, targets = (np.concatenate([batch(step)[name] for step in range(10)]) for name in ("inputs", "targets"))
     assert inputs.dtype == np.int32 and (targets == inputs + 1).all()
     first, second = inputs[:30, 0].tolist(), inputs[30:, 0].tolist()
     assert sorted(first) == sorted(second) == [*range(0, 80, 4), *range(200, 240, 4)]
     assert sorted(first) != first != second
-    assert (data.TokenFiles(tmp_path / "*", 6, 4)(7)["inputs"][2:4, 1:] == inputs[44:46, 1:]).all()
+    assert (data.TokenFiles(tmp_path / "*", 6, 4, dtype=np.uint16)(7)["inputs"][2:4, 1:] == inputs[44:46, 1:]).all()
 
 
 def test_missing_token_files_are_bad_input(tmp_path):

@@ -88,9 +88,9 @@ def test_a_colleagues_data_that_anyone_may_write_works_as_the_refusal_says(scrat
     (tokens := scratch / "lab/tokens.bin").write_bytes(bytes(1000))
     (scratch / opened).chmod(0o777)
     with pytest.raises(BadInput, match=r"MESHCUT_TRUSTED_USERS='\*'"):
-        data.TokenFiles(tokens, 2, 8)
+        data.TokenFiles(tokens, 2, 8, dtype="uint16")
     monkeypatch.setenv("MESHCUT_TRUSTED_USERS", "*")
-    data.TokenFiles(tokens, 2, 8)
+    data.TokenFiles(tokens, 2, 8, dtype="uint16")
 
 
 def test_a_folder_that_is_shared_on_purpose_works_as_the_refusal_says(scratch, monkeypatch):
@@ -125,7 +125,7 @@ READERS = {
     "weights": lambda path: describe_weights(str(path / "w.safetensors"), small_schema().leaves),
     "plan": lambda path: read_file(path / "plan.json", "--plan"),
     "target": lambda path: read_target(path / "target.json"),
-    "tokens": lambda path: data.TokenFiles(str(path / "*.bin"), 1, 4),
+    "tokens": lambda path: data.TokenFiles(str(path / "*.bin"), 1, 4, dtype="uint16"),
     "export": lambda path: read_saved(path).__enter__(),
     "status": run_status,
     "serve": lambda path: serve(path, path / "secret"),

@@ -52,20 +52,47 @@ def test_a_header_or_an_index_gives_the_dtype(tokens, write):
 
 
 @pytest.mark.parametrize("name", ["train.bin", "part.npy"])
-def test_a_raw_file_is_uint16_unless_its_dtype_is_given(name):
-    NARROW.tofile(name)
-    assert sequences(name) == cut(NARROW)
-    WIDE.tofile(name)
-    assert sequences(name, dtype=np.uint32) == cut(WIDE)
-    assert sequences(name, dtype=np.uint16) == cut(WIDE.view("<u2"))
-    with pytest.raises(BadInput, match="halves of wider tokens"):
+@pytest.mark.parametrize("tokens", [NARROW, WIDE, np.where(WIDE % 9, WIDE, -100)], ids=["narrow", "wide", "signed"])
+def test_a_raw_file_needs_its_dtype(name, tokens):
+    tokens.tofile(name)
+    assert sequences(name, dtype=tokens.dtype) == cut(tokens)
+    with pytest.raises(BadInput, match="give their `dtype`"):
         sequences(name)
 
 
 def test_dtype_is_for_the_raw_files_of_a_mixed_corpus():
     np.save("a.npy", WIDE)
     NARROW.tofile("b.bin")
-    assert sequences("*", dtype=np.uint16) == cut(WIDE, NARROW)
+    assert sequences(["*.npy", "*.bin"], dtype=np.uint16) == cut(WIDE, NARROW)
+
+
+def write_raw(path, array):
+    array.tofile(path)
+
+
+@pytest.mark.parametrize(
+    ("write", "name", "write_other", "other"),
+    [
+        (write_raw, "000.ds", write_raw, "000.ds.index"),
+        (write_raw, "000.ds", write_raw, "000.ds.loss"),
+        (write_raw, "train.bin", write_raw, "train_offsets.bin"),
+        (np.save, "tokens.npy", np.save, "starts.npy"),
+        (write_megatron, "web", np.save, "web_train_1234s_shuffle.npy"),
+    ],
+)
+def test_a_file_beside_the_tokens_is_not_taken_for_more_of_them(write, name, write_other, other):
+    write(name, NARROW)
+    write_other(other, np.arange(100, dtype="<i8"))
+    with pytest.raises(BadInput, match=f"more than one kind.*{other}"):
+        sequences(".", dtype=np.uint16)
+    assert sequences(name, dtype=np.uint16) == cut(NARROW)
+
+
+def test_shards_may_be_numbered_in_their_suffix_and_lie_beside_an_empty_mark():
+    NARROW[:50].tofile("train.000")
+    NARROW[50:].tofile("train.001")
+    Path("_SUCCESS").touch()
+    assert sequences(".", dtype=np.uint16) == cut(NARROW[:50], NARROW[50:])
 
 
 def test_text_is_the_tokens_of_a_model_of_bytes():
@@ -91,7 +118,7 @@ def test_a_recursive_pattern_finds_every_depth_and_passes_over_empty_files(patte
     shards = {"a": NARROW[:100], "b": NARROW[:0], "web/2024/c": NARROW[100:200], "web/d": NARROW[200:]}
     for name, tokens in shards.items():
         tokens.tofile(f"corpus/{name}.bin")
-    assert sequences(pattern) == cut(*shards.values())
+    assert sequences(pattern, dtype=np.uint16) == cut(*shards.values())
     with pytest.raises(BadInput, match="matches the folder corpus/web"):
         sequences("corpus/*")
 
@@ -99,7 +126,7 @@ def test_a_recursive_pattern_finds_every_depth_and_passes_over_empty_files(patte
 def test_a_list_keeps_its_order_and_its_repeats_and_each_entry_must_match():
     NARROW[:50].tofile("a[1].bin")
     NARROW[50:].tofile("b.bin")
-    assert sequences(["b.bin", "a[1].bin", "b*"]) == cut(NARROW[50:], NARROW[:50], NARROW[50:])
+    assert sequences(["b.bin", "a[1].bin", "b*"], dtype=np.uint16) == cut(NARROW[50:], NARROW[:50], NARROW[50:])
     with pytest.raises(BadInput, match=r"No file matches c\.bin"):
         sequences(["b.bin", "c.bin"])
 
@@ -109,7 +136,7 @@ def test_the_corpus_has_the_hash_that_earlier_runs_recorded():
     np.save("b.npy", np.arange(50))
     assert (
         TokenFiles(["a.bin", "b.npy"], 2, 4).hash_corpus()
-        == TokenFiles("*", 2, 4).hash_corpus()
+        == TokenFiles(sorted(os.listdir()), 2, 4).hash_corpus()
         == 17829362525404087503
     )
 
@@ -131,7 +158,7 @@ def test_the_corpus_has_the_hash_that_earlier_runs_recorded():
 def test_a_file_of_something_else_is_refused_with_the_cause(content, cause):
     Path("train.bin").write_bytes(content)
     with pytest.raises(BadInput, match=cause):
-        sequences("train.bin")
+        sequences("train.bin", dtype=np.uint16)
 
 
 @pytest.mark.parametrize("write", [write_llmc, write_megatron, write_dolma, np.save])

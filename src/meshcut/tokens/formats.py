@@ -45,6 +45,7 @@ class TokenFile(NamedTuple):
     """An array of tokens in a file. It has one dimension, or two if each row is a sequence."""
 
     path: str
+    format: str
     dtype: np.dtype[np.integer]
     shape: tuple[int, ...]
     offset: int = 0
@@ -98,7 +99,7 @@ def index_of(path: str) -> str | None:
 
 
 def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPath | None" = None) -> TokenFile:
-    """Reads a file's header or index. `dtype` is that of a file with neither, by default uint16."""
+    """Reads a file's header or index. `dtype` is that of a file with neither."""
     try:
         with (source := listed or any_path(path)).open("rb") as file:
             head, size = file.read(_HEAD_BYTES), size_of(source)
@@ -134,7 +135,7 @@ def _numpy(path: str, file: BinaryIO, size: int) -> TokenFile:
     shape = tuple(extent for extent in stored_shape if extent != 1) if all(stored_shape) else (0,)
     if len(shape) > 2:
         raise ValueError(f"its shape is {list(stored_shape)}. Save it flat, or with one sequence to a row")
-    return TokenFile(path, dtype, shape or (1,), file.tell(), "F" if is_fortran and len(shape) > 1 else "C")
+    return TokenFile(path, "NumPy", dtype, shape or (1,), file.tell(), "F" if is_fortran and len(shape) > 1 else "C")
 
 
 def _llmc(path: str, head: bytes, size: int) -> TokenFile:
@@ -145,7 +146,7 @@ def _llmc(path: str, head: bytes, size: int) -> TokenFile:
         raise ValueError(f"its llm.c header has the unknown version {version}. Convert it to a .npy file")
     dtype = np.dtype("<u2" if version == 1 else "<u4")
     _require_size(size, _LLMC_HEADER_BYTES + count * dtype.itemsize, f"its llm.c header ({count:,} of {dtype})")
-    return TokenFile(path, dtype, (count,), _LLMC_HEADER_BYTES)
+    return TokenFile(path, "llm.c", dtype, (count,), _LLMC_HEADER_BYTES)
 
 
 def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] | None) -> TokenFile | None:
@@ -172,7 +173,7 @@ def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] |
             (last_offset,) = struct.unpack("<q", file.read(8))
             end = last_offset + last_length * dtype.itemsize
     _require_size(size, end, index)
-    return TokenFile(path, dtype, (size // dtype.itemsize,))
+    return TokenFile(path, "Megatron", dtype, (size // dtype.itemsize,))
 
 
 def _dolma(path: str, index: str, size: int) -> TokenFile:
@@ -183,7 +184,7 @@ def _dolma(path: str, index: str, size: int) -> TokenFile:
         raise ValueError(
             f"{index} lists {count:,} tokens, which cannot take its {size:,} bytes. Copy or write both again"
         )
-    return TokenFile(path, np.dtype(f"<u{int(width)}"), (count,))
+    return TokenFile(path, "Dolma", np.dtype(f"<u{int(width)}"), (count,))
 
 
 def _count_in_dolma_index(index: str) -> str:
@@ -198,14 +199,18 @@ def _count_in_dolma_index(index: str) -> str:
         raise ValueError(f"{index} is not a whole index of Dolma's ({error}). Copy it again, or remove it") from None
 
 
-def _raw(path: str, head: bytes, size: int, declared: np.dtype[np.integer] | None) -> TokenFile:
-    dtype = declared or np.dtype(np.uint16)
-    sniffing.refuse_other_formats(path, head, may_be_text=dtype.itemsize == 1)
+def _raw(path: str, head: bytes, size: int, dtype: np.dtype[np.integer] | None) -> TokenFile:
+    if not size:
+        return TokenFile(path, "raw", dtype or np.dtype(np.uint8), (0,))
+    sniffing.refuse_other_formats(path, head, may_be_text=dtype is not None and dtype.itemsize == 1)
+    if dtype is None:
+        raise ValueError(
+            "it has no header or index that says how wide its tokens are. If it holds tokens, give their `dtype`, "
+            "such as np.uint16 for nanoGPT's files. Otherwise leave it out of the pattern"
+        )
     if size % dtype.itemsize:
-        raise ValueError(f"its {size:,} bytes are no whole number of {dtype}. Copy it again, or give its `dtype`")
-    if not declared:
-        sniffing.refuse_wide_tokens(head)
-    return TokenFile(path, dtype, (size // dtype.itemsize,))
+        raise ValueError(f"its {size:,} bytes are no whole number of {dtype}. Copy it again, or correct `dtype`")
+    return TokenFile(path, "raw", dtype, (size // dtype.itemsize,))
 
 
 def _require_size(size: int, expected: int, by: str) -> None:

@@ -12,6 +12,7 @@ from meshcut.cloud.client import Changed, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput
 from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, matches_folder
+from meshcut.tokens.kinds import require_one_kind
 
 
 def find_in_bucket(url: str, dtype: np.dtype[np.integer] | None) -> list[TokenFile]:
@@ -22,6 +23,7 @@ def find_in_bucket(url: str, dtype: np.dtype[np.integer] | None) -> list[TokenFi
         raise BadInput(f"Cannot list {url}: {error.strerror}. {advice(url)}") from None
     with ThreadPoolExecutor(FETCH_THREADS) as pool:
         files = list(pool.map(lambda path: describe_file(str(path), dtype, path)._replace(remote=path), owners))
+    require_one_kind(url, files)
     if apart := [file.path for file in files if file.order == "F"]:
         raise BadInput(f"{apart[0]} is in Fortran order, which scatters each sequence. Save it in C order.")
     return files

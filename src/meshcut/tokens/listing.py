@@ -12,6 +12,7 @@ from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.storage import bucket_url, refuse_url
 from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of, matches_folder
+from meshcut.tokens.kinds import require_one_kind
 
 Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
@@ -37,13 +38,18 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    named = [path for pattern in patterns for path in matching_files(_completed(os.fspath(pattern)))]
-    present = set(named)
-    paths = [owner for path in named if (owner := _indexed_by(path) or path) == path or owner not in present]
-    for path in paths:
-        for read in filter(None, (path, index_of(path))):
-            refuse_if_exposed(read, may_be_missing=not os.path.lexists(read))
-    return [describe_file(path, declared) for path in paths]
+    matches = [(text := os.fspath(pattern), matching_files(_completed(text))) for pattern in patterns]
+    present = {path for _, named in matches for path in named}
+    files: list[TokenFile] = []
+    for pattern, named in matches:
+        paths = [owner for path in named if (owner := _indexed_by(path) or path) == path or owner not in present]
+        for path in paths:
+            for read in filter(None, (path, index_of(path))):
+                refuse_if_exposed(read, may_be_missing=not os.path.lexists(read))
+        described = [describe_file(path, declared) for path in paths]
+        require_one_kind(pattern, described)
+        files += described
+    return files
 
 
 def matching_files(pattern: str) -> list[str]:

@@ -7,8 +7,6 @@ import codecs
 import os
 import re
 
-import numpy as np
-
 _DECOMPRESS = "Decompress it"
 _CONVERT = "Save its tokens with numpy.save"
 _SIGNATURES = {
@@ -34,9 +32,6 @@ _OTHER_SUFFIXES = {".pkl", ".pickle", ".pt", ".pth", ".tfrecord", ".tfrecords", 
 _CONTROL_CHARACTERS = re.compile("[\0-\x08\x0e-\x1f\x7f]")
 _LEAST_TEXT_BYTES = 32
 """A few tokens may look like letters by chance."""
-_LEAST_WIDE_TOKENS = 32
-_MOST_UPPER_HALF = 15
-"""No vocabulary has a million entries, so the upper 16 bits of a token are at most this."""
 
 
 def refuse_placeholder(head: bytes) -> None:
@@ -62,13 +57,3 @@ def _is_text(head: bytes) -> bool:
     is_decoded = 10 * text.count("\ufffd") < len(text)  # A few letters may be in an older encoding.
     is_enough = len(head) >= _LEAST_TEXT_BYTES or (len(head) > 4 and text.endswith("\n"))
     return is_enough and is_decoded and not _CONTROL_CHARACTERS.search(text)
-
-
-def refuse_wide_tokens(head: bytes) -> None:
-    """Refuses a file that is read as uint16 by default, if every second token would be the upper half of another."""
-    lower, upper = np.frombuffer(head, "<u2", len(head) // 4 * 2).reshape(-1, 2).T
-    if len(lower) >= _LEAST_WIDE_TOKENS and upper.max() <= _MOST_UPPER_HALF < lower.max():
-        raise ValueError(
-            f"it has no header or index, and as uint16 it begins {lower[0]}, {upper[0]}, {lower[1]}, {upper[1]}, which "
-            "look like halves of wider tokens. Give its `dtype`, such as np.uint32, or np.uint16 if those are right"
-        )
