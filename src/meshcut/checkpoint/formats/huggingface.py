@@ -1,8 +1,11 @@
 """Exports a commit as a folder that Hugging Face's `from_pretrained` opens. It streams, as export.py does."""
 
+import itertools
 import json
 import math
-from collections.abc import Iterator, Mapping
+import re
+import shutil
+from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING
@@ -25,6 +28,7 @@ if TYPE_CHECKING:
 
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
+_SHARD_NUMBER = re.compile(r"(-v[0-9]+)?-[0-9]{5}-of-[0-9]{5}(?=\.safetensors$)")
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
 
@@ -57,19 +61,32 @@ def read_model_folder(storage: Storage) -> ModelFolder:
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
     """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
     files = list(folder_files(reader, folder, dtype))
+    aside = path.with_name(f".{path.name}.replaced")
     if not path.parent.is_dir() or (path.exists() and not is_replaceable(path, folder)):
         raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
     try:
         with draft_of(path) as draft:
+            _settle(path, aside)
             for name, content in files:
                 (draft / name).parent.mkdir(parents=True, exist_ok=True)
                 publish(Disk(), draft / name, content(), replace=True)
             Disk().sync_directory(draft)
-            if path.exists():
-                path.rename(draft.with_name("replaced"))
-            put_in_place(draft, path)
+            try:
+                if path.exists():
+                    path.rename(aside)
+                put_in_place(draft, path)
+            finally:
+                _settle(path, aside)
     except OSError as error:
         raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def _settle(path: Path, aside: Path) -> None:
+    """Deletes an earlier export that was moved aside if another has taken its place, and otherwise puts it back."""
+    if aside.is_dir() and path.exists():
+        shutil.rmtree(aside)
+    elif aside.is_dir():
+        aside.rename(path)
 
 
 def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
@@ -83,11 +100,16 @@ def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
 
 def is_replaceable(path: "Path | ObjectPath", folder: ModelFolder) -> bool:
     """Tells whether a directory is empty, or holds an earlier export and nothing else."""
-    files = [each for each in path.rglob("*") if not each.is_dir()]
-    weights = [each for each in files if each.suffix == ".safetensors"]
-    known = {*folder.files, *(f"{name}.index.json" for name in folder.weights)}
-    others = {each.relative_to(str(path)).as_posix() for each in files if each not in weights}
-    return path.is_dir() and others <= known and bool(weights or not files) and all(map(_is_exported, weights))
+    files = {each.relative_to(str(path)).as_posix(): each for each in path.rglob("*") if not each.is_dir()}
+    weights = {name: file for name, file in files.items() if _SHARD_NUMBER.sub("", name) in folder.weights}
+    known = {*weights, *folder.files, *(f"{name}.index.json" for name in folder.weights)}
+    is_export = bool(weights) and files.keys() <= known and all(map(_is_exported, weights.values()))
+    return path.is_dir() and (is_export or not files)
+
+
+def is_shard(name: str) -> bool:
+    """Tells whether a file is one that readers find only through an index."""
+    return bool(_SHARD_NUMBER.search(name))
 
 
 def _is_exported(path: "Path | ObjectPath") -> bool:
@@ -95,15 +117,17 @@ def _is_exported(path: "Path | ObjectPath") -> bool:
         return msgspec.json.encode(_METADATA)[:-1] in file.read(256)
 
 
-def folder_files(reader: Reader, folder: ModelFolder, dtype: str | None) -> Iterator[tuple[str, Content]]:
-    """Yields the name and the content of each file, or raises BadInput if the commit lacks a leaf."""
+def folder_files(
+    reader: Reader, folder: ModelFolder, dtype: str | None, taken: Collection[str] = ()
+) -> Iterator[tuple[str, Content]]:
+    """Yields each file's name and content, or raises BadInput if the commit lacks a leaf. Shards avoid `taken`."""
     _require_leaves(reader, folder)
     for name, content in folder.files.items():
         is_config = PurePosixPath(name).name == "config.json"
         yield name, _whole(_with_dtype(content, dtype) if dtype and is_config else content)
     for name, file in folder.weights.items():
         arrays = {key: _converted(array, dtype) for key, array in file.arrays.items()}
-        shards = _shards(name, WeightsFile(arrays, file.is_sharded))
+        shards = _shards(name, WeightsFile(arrays, file.is_sharded), taken)
         yield from ((shard, partial(_safetensors, reader, held)) for shard, held in shards.items())
         if file.is_sharded:
             places = {key: PurePosixPath(shard).name for shard, held in shards.items() for key in held}
@@ -132,7 +156,7 @@ def _bytes(array: FolderArray) -> int:
     return math.prod(array.shape) * np.dtype(array.dtype).itemsize
 
 
-def _shards(name: str, file: WeightsFile) -> dict[str, dict[str, FolderArray]]:
+def _shards(name: str, file: WeightsFile, taken: Collection[str]) -> dict[str, dict[str, FolderArray]]:
     """Divides a file's arrays, in their order, among files such as model-00001-of-00004.safetensors."""
     if not file.is_sharded:
         return {name: file.arrays}
@@ -144,7 +168,10 @@ def _shards(name: str, file: WeightsFile) -> dict[str, dict[str, FolderArray]]:
         shards[-1][key] = array
         size += _bytes(array)
     stem = name.removesuffix(".safetensors")
-    return {f"{stem}-{number:05}-of-{len(shards):05}.safetensors": each for number, each in enumerate(shards, 1)}
+    endings = [f"-{number:05}-of-{len(shards):05}.safetensors" for number in range(1, len(shards) + 1)]
+    stems = itertools.chain([stem], (f"{stem}-v{version}" for version in itertools.count(2)))
+    free = next(stem for stem in stems if not any(stem + ending in taken for ending in endings))
+    return {free + ending: arrays for ending, arrays in zip(endings, shards, strict=True)}
 
 
 def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray]) -> Iterator[Bytes]:

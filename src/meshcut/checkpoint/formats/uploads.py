@@ -4,7 +4,7 @@ import contextlib
 import functools
 import math
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from meshcut.checkpoint.drafts import private_folder
@@ -18,6 +18,9 @@ from meshcut.cloud.client import advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import ModelFolder
+
+_CONFIG = 3
+_LAST_FILES = {TREE_FILE: 2, "config.json": _CONFIG, "adapter_config.json": _CONFIG, "commit_success.txt": 4}
 
 
 class Upload:
@@ -39,15 +42,50 @@ class Upload:
             self._put("", safetensors_content(selection))
 
     def huggingface(self, reader: Reader, folder: ModelFolder, dtype: str | None) -> None:
-        """Writes a folder, which a bucket cannot do at once. So each model's config goes first and comes back last."""
-        files = dict(huggingface.folder_files(reader, folder, dtype))
+        """Writes a folder, which a bucket cannot do at once.
+
+        An earlier export stays whole until all the new weights have been read and verified. Shards go up beside it,
+        under names of their own. The files whose names are fixed, such as an adapter's, wait on this machine's disk.
+        """
+        files = dict(huggingface.folder_files(reader, folder, dtype, self._taken))
         with self._writing(max(8 * math.prod(leaf.shape) for leaf in reader.schema.leaves)):
             if not self._path.name or (self._path.exists() and not huggingface.is_replaceable(self._path, folder)):
                 raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
-            for name in sorted(self._taken, key=_turn, reverse=True):
+            with private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700) as scratch:
+                fixed = {name: scratch / str(at) for at, name in enumerate(files) if not huggingface.is_shard(name)}
+                for name, copy in fixed.items():
+                    with open(copy, "wb") as file:
+                        file.writelines(files[name]())
+                self._put_shards({name: content for name, content in files.items() if name not in fixed})
+                self._switch(fixed)
+            for name in self._taken:
+                if name not in files:
+                    self._bucket.delete(name)
+
+    def _put_shards(self, shards: Mapping[str, Content]) -> None:
+        """Uploads files that no index lists yet. Those that a kill or an outage leaves go with the next export."""
+        try:
+            for name, content in shards.items():
+                self._put(name, content)
+        except MeshcutError:
+            for name in shards:
                 self._bucket.delete(name)
-            for name in sorted(files, key=_turn):
-                self._put(name, files[name])
+            raise
+
+    def _holds(self, name: str, copy: Path) -> bool:
+        is_description = name in self._taken and not name.endswith(".safetensors")
+        return is_description and self._bucket.get(name)[0] == copy.read_bytes()
+
+    def _switch(self, fixed: Mapping[str, Path]) -> None:
+        """One changed file, such as the index, switches a folder at once. While several change, it has no config."""
+        changed = {name: copy for name, copy in fixed.items() if not self._holds(name, copy)}
+        if len(changed) > 1:
+            configs = {name: copy for name, copy in fixed.items() if _LAST_FILES.get(Path(name).name) == _CONFIG}
+            changed = {**changed, **configs}
+            for name in configs.keys() & self._taken:
+                self._bucket.delete(name)
+        for name in sorted(changed, key=_turn):
+            self._put(name, functools.partial(_content_of, changed[name]))
 
     def orbax(self, selection: Selection) -> None:
         """Has Orbax write to this machine's disk, and uploads that, with the files that mark it as whole last."""
@@ -79,8 +117,7 @@ def _is_run(folder: ObjectPath) -> bool:
 
 def _turn(name: str) -> int:
     """Orders a folder's files, so that those by which a reader knows it come after those that they describe."""
-    endings = ("commit_success.txt", "config.json", TREE_FILE, ".index.json")
-    return next((-at for at, ending in enumerate(endings) if name.endswith(ending)), -5 - name.endswith(".safetensors"))
+    return _LAST_FILES.get(Path(name).name, name.endswith(".index.json") - name.endswith(".safetensors"))
 
 
 def _content_of(path: Path) -> Iterable[bytes]:

@@ -1,0 +1,98 @@
+"""An earlier export stays whole until the one that replaces it is."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from meshcut import checkpoint
+from meshcut.checkpoint.formats import huggingface
+from meshcut.checkpoint.formats.uploads import Upload
+from meshcut.cloud.bucket import Bucket
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+from tests.checkpoint.support import save_step, small_schema, start_run
+
+ARRAY = FolderArray(leaf="params/w", leaf_shape=(9, 7), box=((0, 9), (0, 7)), shape=(9, 7), dtype="float32")
+OTHERS = {"generation_config.json": b"{}", "tokenizer_config.json": b"{}"}
+MODEL = ModelFolder({"model.safetensors": WeightsFile({"w": ARRAY})}, {"config.json": b"{}"} | OTHERS)
+ADAPTER = ModelFolder({"adapter_model.safetensors": WeightsFile({"w": ARRAY}, False)}, {"adapter_config.json": b"{}"})
+
+
+@pytest.fixture
+def run(tmp_path):
+    log = start_run(run_dir := tmp_path / "run", small_schema())
+    for step in 1, 2:
+        save_step(log, checkpoint.storage_of(run_dir).shards(), step)
+    return run_dir
+
+
+def export(run, step, out, folder=MODEL):
+    with checkpoint.read_saved(run, step) as reader:
+        if isinstance(out, Path):
+            huggingface.export_huggingface(reader, folder, out)
+        else:
+            Upload(out).huggingface(reader, folder, None)
+
+
+def contents(out):
+    if isinstance(out, Path):
+        return {file.name: file.read_bytes() for file in out.iterdir()}
+    return {name: Bucket(out).get(name)[0] for name in Bucket(out).walk()}
+
+
+def weights_of(files):
+    assert files.keys() >= MODEL.files.keys()
+    return files[json.loads(files["model.safetensors.index.json"])["weight_map"]["w"]]
+
+
+@pytest.fixture
+def states(bucket, monkeypatch):
+    """A list that gains the contents of the export's URL after each write and each deletion."""
+    seen = []
+
+    def watched(request):
+        return lambda *args: (request(*args), seen.append(contents(f"{bucket}/out")))[0]
+
+    for name in "put", "delete":
+        monkeypatch.setattr(Bucket, name, watched(getattr(Bucket, name)))
+    return seen
+
+
+def test_a_url_never_has_a_config_without_all_else_and_never_loses_a_whole_export(run, bucket, states):
+    export(run, 1, f"{bucket}/out")
+    assert ["config.json" in files for files in states] == [False] * 4 + [True]
+    earlier = weights_of(states.pop())
+    states.clear()
+    export(run, 2, f"{bucket}/out")
+    assert [weights_of(files) == earlier for files in states] == [True, False, False] and len(states[-1]) == 5
+
+
+@pytest.mark.parametrize("folder", [MODEL, ADAPTER], ids=["model", "adapter"])
+def test_an_export_that_meets_a_damaged_shard_leaves_the_earlier_one(run, bucket, folder):
+    export(run, 1, out := f"{bucket}/out", folder)
+    before = contents(out)
+    for shard in run.glob("shards/step-000000002*/rank-*"):
+        shard.write_bytes(bytes(shard.stat().st_size))
+    with pytest.raises(MeshcutError):
+        export(run, 2, out, folder)
+    assert contents(out) == before
+
+
+def test_an_interrupt_between_the_two_renames_leaves_the_earlier_export(run, tmp_path, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    export(run, 1, out := tmp_path / "out")
+    before = contents(out)
+    monkeypatch.setattr(huggingface, "put_in_place", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        export(run, 2, out)
+    assert contents(out) == before
+
+
+def test_a_users_copy_of_exported_weights_is_not_deleted(run, tmp_path):
+    export(run, 1, out := tmp_path / "out")
+    (out / "best.safetensors").write_bytes(weights_of(contents(out)))
+    with pytest.raises(BadInput, match="Cannot write a folder"):
+        export(run, 2, out)
