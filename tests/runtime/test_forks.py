@@ -64,9 +64,11 @@ def exported(job, name, step=None):
     return load_file(file)
 
 
-def prepare(job, name, steps=9, origin=None, allow=(), **settings):
+def prepare(job, name, steps=9, origin=None, allow=(), drop=(), **settings):
     origin = origin and Origin.parse(f"{job.parent}/{origin}")
-    training = Training(job, {"data": 2}, steps, job.parent / name, settings, origin=origin, allow_changes={*allow})
+    training = Training(
+        job, {"data": 2}, steps, job.parent / name, settings, origin=origin, allow_changes={*allow}, drop_leaves=drop
+    )
     return training, prepare_run(training, Cluster(), training.job_source, print)
 
 
@@ -144,13 +146,27 @@ def test_new_leaves_come_from_init_and_dropped_ones_are_listed(job):
         prepare(job, "parent", extra="average")
 
     # The fork's first command ends before it has saved anything, and the next one leaves the flags out.
-    training, prepared = prepare(job, "fork", origin="parent@3", allow=["state"], extra="average")
+    with pytest.raises(meshcut.BadInput, match=r"spare would be dropped.*average would start untrained"):
+        prepare(job, "fork", origin="parent@3", allow=["state"], extra="average")
+    training, prepared = prepare(job, "fork", origin="parent@3", allow=["state"], drop="spare", extra="average")
     record_run(training, Cluster(), prepared)
     forked = run(job, "fork", 6, "--set", "extra=average")
     np.testing.assert_equal(exported(job, "fork"), wanted)
     assert "from `init`: average; dropped: spare" in forked["errors"]
 
-    resumed = run(job, "parent", 6, "--set", "extra=average", "--from-step", 3, "--allow-change", "state")
+    resumed = run(
+        job,
+        "parent",
+        6,
+        "--set",
+        "extra=average",
+        "--from-step",
+        3,
+        "--allow-change",
+        "state",
+        "--drop-leaves",
+        "spare",
+    )
     assert resumed["state_digest"] == forked["state_digest"] and "spare" in exported(job, "parent", 3)
 
 
@@ -178,5 +194,5 @@ def test_a_fork_of_shards_that_no_machine_offers_ends_and_says_what_to_do(job):
 
 def test_the_first_steps_of_a_new_leaf_can_be_replayed(job):
     run(job, "run", 1)
-    run(job, "run", 2, "--set", "extra=average", "--allow-change", "state")
+    run(job, "run", 2, "--set", "extra=average", "--allow-change", "state", "--drop-leaves", "spare")
     assert meshcut.replay(job, job.parent / "run").passed

@@ -117,7 +117,7 @@ def test_a_fork_that_wraps_the_model_needs_the_parents_weights(tmp_path):
     job, parent = meshcut.torch.job({"data": 1}, wrapped, step, lambda _: X), tmp_path / "parent"
     fork = {"run_dir": tmp_path / "fork", "fork_from": parent, "allow_changes": {"state"}}
     meshcut.train(job_of(""), steps=3, run_dir=parent)
-    with pytest.raises(meshcut.BadInput, match=r"params/0\.bias looks like this job's params/base\.0\.bias"):
+    with pytest.raises(meshcut.BadInput, match=r"params/0\.bias.* would be dropped.*params/base\.0\.bias"):
         meshcut.train(job, steps=4, **fork)
     meshcut.export(parent, path := tmp_path / "w.safetensors", only="^params/", rename="^params/=params/base.")
     with meshcut.open(job, init_from=str(path), **fork) as run:

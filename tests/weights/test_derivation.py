@@ -234,9 +234,8 @@ def test_the_note_names_each_part_of_the_state_by_where_it_starts_from(tmp_path)
         return {"params": params, "ema": cast(params["layer1"], "f2"), "opt": jax.tree.map(jnp.zeros_like, params)}
 
     names = {f"layer{n}/{name}" for n in range(20) for name in "wb"} - {"layer7/w", "layer7/b", "layer9/b"}
-    file = saved(tmp_path / "model.safetensors", dict.fromkeys(names, values(1)) | {"extra": values(2)})
+    file = saved(tmp_path / "model.safetensors", dict.fromkeys(names, values(1)))
     assert start_of(holding(init), f"params={file}").note == (
         f"37 of the state's 82 leaves start from params={file}. Computed from them: ema (2 leaves). "
-        "Left to `init`: params/layer7 (2 leaves), params/layer9/b, opt (40 leaves). "
-        "Not in the state, and ignored: params/extra."
+        "Left to `init`: params/layer7 (2 leaves), params/layer9/b, opt (40 leaves)."
     )

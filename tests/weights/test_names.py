@@ -60,19 +60,74 @@ def test_a_renaming_that_makes_no_sense_is_refused(rename):
 
 
 def test_an_unused_array_that_fits_a_random_leaf_is_refused_until_it_is_renamed_or_ignored():
-    job, file = random_job("up", "down"), saved("w.safetensors", {"up": A, "down_proj": B, "other": values(3)})
+    job, file = random_job("up", "down"), saved("w.safetensors", {"up": A, "down_proj": B})
     with pytest.raises(BadInput, match=r"down_proj of .* the shape of down, .* --rename '\^down_proj\$=down'"):
         start_of(job, file)
     assert_same(first_state(job, file, "^down_proj$=down"), {"up": A, "down": B})
     assert_same(first_state(job, file, ignore="_proj"), jax.jit(job.init)(jax.random.key(0)) | {"up": A})
 
 
-def test_an_unused_array_is_refused_for_a_constant_weight_but_not_for_an_optimizers_leaf():
+def test_an_unused_array_is_offered_to_a_constant_weight_but_not_to_an_optimizers_leaf():
     file = saved("w.safetensors", {"w": A, "ln.weight": values(6), "head": B})
     job = holding(lambda key: {"params": {"w": jnp.zeros((4, 6)), "scale": jnp.ones(6)}, "mu": jnp.zeros((4, 6))})
     with pytest.raises(BadInput, match=r"ln\.weight of .* params/scale"):
         start_of(job, f"params={file}")
-    assert "ignored: params/head" in start_of(job, f"params={file}", r"ln\.weight=scale").note
+    with pytest.raises(BadInput, match=r"head of .* would start without it"):
+        start_of(job, f"params={file}", r"ln\.weight=scale")
+
+
+@pytest.mark.parametrize(
+    ("name", "array"),
+    [("model.0.q.bias", values(6)), ("model.0.q_norm.weight", values(3)), ("model.1.q.weight", B), ("head.w", B)],
+)
+def test_a_model_that_lacks_a_stored_array_is_refused_until_that_is_ignored(name, array):
+    job, file = random_job("model.0.q.weight"), saved("w.safetensors", {"model.0.q.weight": A, name: array})
+    with pytest.raises(BadInput, match=f"{name} of .* is the name of no leaf"):
+        start_of(job, file)
+    assert_same(first_state(job, file, ignore=name), {"model.0.q.weight": A})
+
+
+@pytest.mark.parametrize(
+    ("name", "array"), [("model.attention.bias", np.tri(5)), ("head.w", A), ("vision.patches", values(7, 7))]
+)
+def test_a_mask_a_copy_or_another_models_array_may_go_unused_only_if_every_weight_is_loaded(name, array):
+    file = saved("w.safetensors", {"model.w": A, name: array})
+    assert_same(first_state(random_job("model.w"), file), {"model.w": A})
+    assert f"Not in the state, and ignored: {name}." in start_of(random_job("model.w"), file).note
+    with pytest.raises(BadInput, match=f"{name} of .* is the name of no leaf"):
+        start_of(random_job("model.w", "new"), file)
+
+
+@pytest.mark.parametrize("ignore", [(), "weight_|SCB"])
+@pytest.mark.parametrize(
+    ("stored", "wanted", "scale"),
+    [("float8_e4m3fn", "f4", "weight_scale"), ("float8_e4m3fn", "f4", "weight_scale_inv"), ("i1", "i1", "SCB")],
+)
+def test_quantized_codes_load_only_with_their_scales(stored, wanted, scale, ignore):
+    arrays = {"up.weight": A.astype(stored), f"up.{scale}": values(1)}
+    file, codes = saved("w.safetensors", arrays), {"up.weight": np.zeros(A.shape, wanted)}
+    with pytest.raises(BadInput, match=f"quantized.*up.{scale}"):
+        start_of(holding(lambda key: codes), file, ignore=ignore)
+    assert_same(first_state(holding(lambda key: codes | {f"up.{scale}": jnp.ones(1)}), file), arrays)
+
+
+def test_a_whole_model_wins_over_the_shards_beside_it_as_in_transformers(tmp_path):
+    shard = saved("model-00001-of-00001.safetensors", {"a": B})
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": {"a": shard}}))
+    saved("model.safetensors", {"a": A})
+    assert_same(first_state(random_job("a"), "."), {"a": A})
+    saved("adapter_model.safetensors", {"a.lora": B})
+    with pytest.raises(BadInput, match="both a model and an adapter"):
+        start_of(random_job("a"), ".")
+
+
+@pytest.mark.parametrize("derive", [np.transpose, np.tanh, lambda w: w > 0, lambda w: np.abs(w).max() / 127])
+def test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused(derive):
+    file = saved("w.safetensors", {"w": A})
+    with pytest.raises(BadInput, match="nothing shows whether other follows"):
+        start_of(holding(lambda key: {"w": B, "other": derive(B)}), file)
+    state = {"w": B, "mu": np.zeros_like(B), "rate": np.float32(3e-4)}
+    assert_same(first_state(holding(lambda key: state), file), state | {"w": A})
 
 
 def test_an_array_of_another_shape_can_be_left_out():
@@ -140,7 +195,7 @@ def test_an_array_of_an_unknown_type_matters_only_if_it_is_used(tmp_path):
     (file := tmp_path / "w.safetensors").write_bytes(
         LENGTH.pack(len(header)) + header.encode() + A.tobytes() + bytes(12)
     )
-    assert_same(first_state(random_job("a"), file), {"a": A})
+    assert_same(first_state(random_job("a"), file, ignore="packed"), {"a": A})
     with pytest.raises(BadInput, match=r"packed is unknown F4\[4, 6\]"):
         start_of(random_job("a", "packed"), file)
 

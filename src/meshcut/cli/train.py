@@ -90,6 +90,9 @@ def train(
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
     ] = "",
+    drop_leaves: Annotated[
+        list[str] | None, _saving("Leaves that a change of state may replace by new ones.", metavar="REGEX")
+    ] = None,
     tensorboard: Annotated[Path | None, _watching("Write metrics here for TensorBoard.", metavar="DIR")] = None,
     wandb: Annotated[str | None, _watching("Send them to Weights & Biases.", metavar="[TEAM/]PROJECT")] = None,
     metrics_port: Annotated[str | None, _watching("Let Prometheus scrape the run.", metavar="[HOST:]PORT")] = None,
@@ -149,6 +152,7 @@ def train(
         from_step=from_step,
         origin=None if fork_from is None else Origin.parse(fork_from),
         allow_changes=frozenset(filter(None, allow_change.split(","))),
+        drop_leaves=tuple(drop_leaves or ()),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),
         min_workers=_interval("--min-workers", min_workers, "all", "workers"),

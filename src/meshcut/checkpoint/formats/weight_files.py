@@ -71,7 +71,7 @@ class Listing(NamedTuple):
 
 
 def find_layout(path: AnyPath) -> Layout:
-    """Returns the files to read. A folder that has an index holds just what that lists."""
+    """Returns the files to read. A folder with an index holds just what that lists, or its model.safetensors."""
     if not path.exists():
         raise BadInput(f"There are no weights at {path}. They must be at that path on every machine.")
     path = path.absolute()
@@ -80,6 +80,10 @@ def find_layout(path: AnyPath) -> Layout:
     files = _visible(path, "*.safetensors")
     plain = [file for file in files if not _is_variant(file)]
     if indexes := _visible(path, "*.safetensors.index.json"):
+        if path / "adapter_model.safetensors" in files:
+            raise BadInput(f"{path} holds both a model and an adapter. Name the model's index, or the adapter's file.")
+        if (whole := path / "model.safetensors") in files and _is_unlisted(whole, indexes):  # As Transformers does.
+            return Layout([whole], {}, [file.name for file in files if file != whole])
         return _by_indexes([index for index in indexes if not _is_variant(index)], files)
     if (indexes := _visible(path, "*.safetensors.index.*.json")) and not (path / "model.safetensors").exists():
         return _by_indexes(indexes, files)
@@ -116,13 +120,21 @@ def _decode(path: AnyPath, kind: type[T]) -> T:
     return msgspec.json.decode(with_retries(path.read_bytes).decode("utf-8-sig"), type=kind)
 
 
+def _read_index(index: AnyPath) -> dict[str, str]:
+    try:
+        return _decode(index, _Index).weight_map
+    except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise BadInput(f"Cannot read the index {index}: {error}. Download it again.") from None
+
+
+def _is_unlisted(file: AnyPath, indexes: Sequence[AnyPath]) -> bool:
+    return all(file.name not in _read_index(index).values() for index in indexes)
+
+
 def _by_indexes(indexes: Sequence[AnyPath], others: Sequence[AnyPath]) -> Layout:
     indexed: dict[str, AnyPath] = {}
     for index in indexes:
-        try:
-            listed = _decode(index, _Index).weight_map
-        except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
-            raise BadInput(f"Cannot read the index {index}: {error}. Download it again.") from None
+        listed = _read_index(index)
         if repeated := listed.keys() & indexed.keys():
             raise BadInput(f"More than one index of {index.parent} lists {min(repeated)}. Name just one index.")
         indexed |= {name: index.parent / file for name, file in listed.items()}

@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterator
 from functools import cached_property
 
+import numpy as np
+
 from meshcut.frontend.derivation.copies import Copies, parts_of
 from meshcut.frontend.derivation.forms import Forms, are_equal
 from meshcut.frontend.derivation.init_graph import InitGraph
@@ -64,6 +66,22 @@ class Derivation:
                 if name not in self.sources and self._may_be_made_from(name, original):
                     yield name, original
 
+    def unseen(self) -> Iterator[tuple[str, str]]:
+        """Yields each leaf that NumPy may have computed from a loaded one, with that one."""
+        tables = (
+            name for name, value in self._loaded.items() if "float" in value.dtype.name and self._has_table(value)
+        )
+        if original := next((name for name in tables if not self._lineage.is_random(self._loaded[name])), None):
+            for name, value in self._others.items():
+                form = self._forms[value]
+                is_statistic = not form.is_computed and not all(map(_is_round, form.constants))
+                if name not in self.sources and (is_statistic or self._has_table(value)):
+                    yield name, original
+
+    def _has_table(self, value: Value) -> bool:
+        """Returns whether a value is made from a constant that is more than a filling."""
+        return any(part.constant is not None and self._forms[part].is_telling for part in self._ancestors(value))
+
     def _may_be_made_from(self, name: str, original: str) -> bool:
         """Returns whether a leaf is made from an array that a loaded one is made from, or from an equal scalar.
 
@@ -113,3 +131,9 @@ class Derivation:
         used = {*results, *(operand for op in ops for operand in op.operands)}
         reads = [inputs[label] for label in graph.reads if inputs[label] in used]
         return Region([*(inputs[name] for name in graph.leaves), *graph.region.params, *reads], ops, results).copy()
+
+
+def _is_round(constant: np.ndarray) -> bool:
+    """Returns whether a constant begins with a number that a person might have typed, as a learning rate is."""
+    first = constant.flat[0]
+    return "float" not in constant.dtype.name or bool(constant.dtype.type(float(f"{float(first):.4g}")) == first)

@@ -3,8 +3,7 @@
 Whatever would leave a run training on other values than the user meant is refused here, before anything is compiled.
 """
 
-import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -13,21 +12,23 @@ import numpy as np
 from msgspec import UNSET
 
 from meshcut import checkpoint, compiler
+from meshcut.checkpoint.formats.accounting import refuse_unscaled_codes, refuse_unused
 from meshcut.checkpoint.formats.weight_files import some
 from meshcut.checkpoint.formats.weight_names import name_in_state, outline
 from meshcut.checkpoint.formats.weights import WeightChoice
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput
+from meshcut.files import any_path
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import going_on_from, saved_leaves
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
-from meshcut.runtime.launch.state_change import moved_leaves
+from meshcut.runtime.launch.state_change import refuse_unnamed_drops
 from meshcut.sharding import boxes
 from meshcut.target import Target
-from meshcut.weights import Weights, parse_sources, with_absolute_paths
+from meshcut.weights import Weights, parse_patterns, parse_sources, with_absolute_paths
 
 
 class Start(NamedTuple):
@@ -51,27 +52,38 @@ class Start(NamedTuple):
         return self.choice.describe(with_absolute_paths(self.given))
 
 
-def choose_start(job: Job, given: tuple[Weights, ...], options: compiler.Options) -> Start | None:
-    """Pairs the job's leaves with the weights that it declares or that are `given`, which take precedence.
+def choose_start(
+    job: Job,
+    given: tuple[Weights, ...],
+    options: compiler.Options,
+    remembered: tuple[Weights, ...] = (),
+    committed: Collection[str] = (),
+) -> Start | None:
+    """Pairs the job's leaves with the weights that are `given`, then with those `remembered`, then with its own.
 
-    It reads only headers. It returns None if there are no weights.
+    It reads only headers. It returns None if there are no weights. The `committed` leaves will come from a commit, so
+    it does not matter what `init` makes of them.
     """
     declared = parse_sources(job.init_from)
-    if not (given or declared or job.init_reading):
+    if not (given or remembered or declared or job.init_reading):
         return None
     graph = _init_of(job, options)
-    if not (given or declared or graph.reads):
+    if not (given or remembered or declared or graph.reads):
         return None
     choice = WeightChoice({name: stored_type(value.type) for name, value in graph.values.items()})
-    for sources in (given, declared, _reads_of(graph)):
+    choice.add(given)
+    narrowed = tuple(source for source in map(choice.narrowed, remembered) if source.leaves)
+    for sources in (narrowed, declared, _reads_of(graph)):
         choice.add(sources)
+    given = given + narrowed if given else remembered  # Sources that are recorded together must agree.
     if job.init_reading and (given or declared) and not saved_leaves():
         _refuse_if_wrongly_shared(job, graph, choice, options)
+    refuse_unscaled_codes(choice)
     while True:
         derivation = Derivation(graph, choice.arrays)
-        _refuse_if_unclear(derivation, choice)
-        _refuse_if_misnamed(graph, derivation, choice)
-        _refuse_if_stale(derivation, choice)
+        _refuse_if_unclear(derivation, choice, committed)
+        refuse_unused(choice, [name for name in _unloaded_weights(graph, derivation, choice) if name not in committed])
+        _refuse_if_stale(derivation, choice, committed)
         if not (finer := derivation.finer_copies()):
             break
         choice.arrays |= {name: choice.arrays[original] for name, original in finer.items()}
@@ -85,24 +97,34 @@ def initial_weights(
 ) -> tuple[checkpoint.InitialWeights | None, list[str]]:
     """Returns the weights that step 0 of a run starts from, and notes for the user.
 
-    Until there is a commit, the run remembers its flags. After that the weights are not read, and may be gone, unless
-    the state gains leaves: those come from `init` and its weights.
+    The run remembers its flags, and uses them whenever `init` runs: until there is a commit, and when the state gains
+    leaves. At other times the weights are not read, and may be gone.
     """
-    run, saved, given = beginning.run, beginning.checkpoint, training.weights
+    run, saved = beginning.run, beginning.checkpoint
     recorded = run.invocation.weights if run else None
     awaits_init = not (saved and run and run.schema.by_name.keys() <= saved.schema.by_name.keys())
     if run and not awaits_init and ("state" not in training.allow_changes or _has_leaves_of(run, job, options)):
         return recorded, []
-    remembered = recorded.sources if recorded and given is UNSET and awaits_init else ()
-    start = choose_start(job, remembered if given is UNSET else given, options)
+    given = () if training.weights is UNSET else training.weights
+    remembered: tuple[Weights, ...] = ()
+    if recorded and (training.weights is UNSET or (given and saved)):
+        remembered = tuple(source for source in recorded.sources if source not in with_absolute_paths(given))
+    committed = saved.schema.by_name.keys() if saved else set[str]()
+    flags = " ".join(f"--init-from {source}" for source in remembered)
+    gone = tuple(source for source in remembered if saved and not any_path(source.path, is_new=True).exists())
+    start = choose_start(job, given, options, tuple(source for source in remembered if source not in gone), committed)
     is_replay = training.origin and not training.origin.is_fork  # It repeats what the run has already done.
     if saved and "state" in training.allow_changes and not is_replay:
-        _refuse_if_moved(saved.schema, _init_of(job, options), start)
-    if not start:
+        _refuse_if_moved(training, committed, _init_of(job, options), start, given)
+    found = start.describe() if start else None
+    if recorded and gone:
+        _refuse_if_needed(gone, _init_of(job, options), recorded, found, committed)
+        found = found or WeightChoice({}).describe(())
+        return msgspec.structs.replace(found, sources=found.sources + gone), []  # `--from-step 0` still needs them.
+    if not (start and found):
         return None, []
-    found, flags = start.describe(), " ".join(f"--init-from {source}" for source in remembered)
     # The paths may be the log's. Whoever could forge those could not forge the checksums of a file they cannot read.
-    if recorded and remembered and found.arrays != recorded.arrays:
+    if recorded and remembered and not _gives_the_same(start, found, recorded, given, is_same_state=not saved):
         raise BadInput(
             f"{flags} does not give the weights that the run was started with. "
             "To start from those all the same, give --init-from again."
@@ -114,6 +136,47 @@ def initial_weights(
         *([f"The run goes on with {flags}, as before."] if remembered else []),
         *([] if saved else [start.note]),
     ]
+
+
+def _gives_the_same(
+    start: Start,
+    found: checkpoint.InitialWeights,
+    recorded: checkpoint.InitialWeights,
+    given: tuple[Weights, ...],
+    is_same_state: bool,
+) -> bool:
+    """Returns whether each remembered path that is read gives some recorded array, and no leaf another than before."""
+    if is_same_state:
+        return found.arrays == recorded.arrays
+    before = set(recorded.arrays.values())
+    for path in {source.path for source in start.given if source not in given}:
+        chosen = start.choice.arrays.items()
+        arrays = {
+            leaf: found.arrays[leaf] for leaf, (source, *_) in chosen if source.path == path and source not in given
+        }
+        is_changed = any(recorded.arrays.get(leaf, array) != array for leaf, array in arrays.items())
+        if is_changed or (arrays and before.isdisjoint(arrays.values())):
+            return False
+    return True
+
+
+def _refuse_if_needed(
+    gone: Sequence[Weights],
+    graph: InitGraph,
+    recorded: checkpoint.InitialWeights,
+    found: checkpoint.InitialWeights | None,
+    committed: Collection[str],
+) -> None:
+    """Refuses a new leaf that follows from one which weights that are gone may have given."""
+    loaded = found.arrays if found else {}
+    lost = [name for name in graph.leaves if (name in committed or name in recorded.arrays) and name not in loaded]
+    follows = [*lost, *Derivation(graph, lost).sources]
+    if needing := [name for name in follows if name not in committed and name not in loaded]:
+        raise BadInput(
+            f"The new {some(needing)} would follow from the weights that the run was started with, and there are no "
+            f"weights at {gone[0].path}. Put them back, load the new leaves with --init-from, or give --init-from none "
+            "to make them from `init` alone."
+        )
 
 
 def _has_leaves_of(run: checkpoint.Run, job: Job, options: compiler.Options) -> bool:
@@ -157,31 +220,25 @@ def _refuse_if_wrongly_shared(job: Job, graph: InitGraph, choice: WeightChoice, 
         )
 
 
-def _refuse_if_moved(saved: checkpoint.Schema, graph: InitGraph, start: Start | None) -> None:
-    """Refuses to drop trained weights that the job still has under other names, unless `--init-from` gives them.
+def _refuse_if_moved(
+    training: Training, committed: Collection[str], graph: InitGraph, start: Start | None, given: tuple[Weights, ...]
+) -> None:
+    """Refuses to drop leaves that the job may still have under other names, unless `--init-from` gives those.
 
-    Leaves that start as zeros do not count, since another optimizer's moments may be named much like the last one's.
+    Weights that it gives under new names get a new optimizer, so zeros in other parts of the state then do not count.
     """
-    arrays = start.choice.arrays if start else {}
-    given: set[str] = set()
-    if start and start.given:
-        given = start.replaced - {name for name, each in arrays.items() if each.source not in start.given}
-    dropped = {name: tuple(leaf.shape) for name, leaf in saved.by_name.items() if name not in graph.leaves}
-    added = {name: x.shape for name, x in graph.leaves.items() if x.rank and name not in saved.by_name}
-    derivation = Derivation(graph, arrays)
-    for old, new in moved_leaves(dropped, added):
-        if new not in given and (new in arrays or not derivation.is_zero(new)):
-            raise BadInput(
-                f"The commit's {old} looks like this job's {new}, as when a model is wrapped for LoRA. Its trained "
-                "values would be dropped, and the job would go on from untrained ones. Export the run with "
-                "--huggingface, and start a new run that gives `from_pretrained` that folder. Or export only its "
-                "weights, with --rename to the new names, and add --init-from here. To reset the leaf on purpose, "
-                "give it an unrelated name."
-            )
+    flagged = [name for name, array in start.choice.arrays.items() if array.source in given] if start else []
+    derivation = Derivation(graph, flagged)
+    supplied = {*committed, *flagged, *derivation.sources}
+    if parts := {_part_of(name) for name in flagged if name not in committed}:
+        supplied |= {name for name in graph.leaves if _part_of(name) not in parts and derivation.is_zero(name)}
+    dropped = [name for name in committed if name not in graph.leaves]
+    untrained = [name for name in graph.leaves if name not in supplied]
+    refuse_unnamed_drops(dropped, untrained, parse_patterns(training.drop_leaves))
 
 
-def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
-    rivals = {tuple(names): name for name, names in derivation.rivals()}
+def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice, committed: Collection[str]) -> None:
+    rivals = {tuple(names): name for name, names in derivation.rivals() if name not in committed}
     for (first, *rest), name in rivals.items():
         if other := next((each for each in rest if not choice.arrays[each].agrees_with(choice.arrays[first])), None):
             raise BadInput(
@@ -189,7 +246,7 @@ def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
                 f"different values. Make each of them with a call of its own, or load {name} too, with another "
                 "--init-from PREFIX=PATH."
             )
-    for name, original in derivation.doubtful():
+    for name, original in (pair for pair in derivation.doubtful() if pair[0] not in committed):
         raise BadInput(
             f"`init` gives {name} the same constant as {original}, which is loaded, and nothing shows whether {name} "
             f"is meant as a copy of it. If it is, draw {original} at random in `init`, or load {name} too, with "
@@ -197,22 +254,27 @@ def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice) -> None:
         )
 
 
-def _refuse_if_stale(derivation: Derivation, choice: WeightChoice) -> None:
-    for name, original in derivation.stale():
+def _refuse_if_stale(derivation: Derivation, choice: WeightChoice, committed: Collection[str]) -> None:
+    for name, original in (pair for pair in derivation.stale() if pair[0] not in committed):
         raise BadInput(
             f"`init` makes {original} and {name} from the same numbers. {original} is loaded from "
             f"{choice.arrays[original].source.path}, and {name} cannot be worked out from it, so the two would "
             f"disagree. Compute {name} from {original} in `init`, or load it too, with another --init-from PREFIX=PATH."
         )
+    for name, original in (pair for pair in derivation.unseen() if pair[0] not in committed):
+        raise BadInput(
+            f"`init` makes both {original}, which is loaded, and {name} outside JAX, as with NumPy. So nothing shows "
+            f"whether {name} follows from it. Make {original} with jax.random, and compute what follows from it with "
+            f"jax.numpy. Or load {name} too."
+        )
 
 
-def _refuse_if_misnamed(graph: InitGraph, derivation: Derivation, choice: WeightChoice) -> None:
-    """Refuses an unused array that would fit a weight which is left to `init`.
+def _unloaded_weights(graph: InitGraph, derivation: Derivation, choice: WeightChoice) -> list[str]:
+    """Returns the weights that are left to `init`.
 
     A weight is a leaf that is random, or that lies in a part of the state which is otherwise loaded, as a norm's scale
     does. At the top of a flat state, where the optimizer's leaves lie too, zeros do not count.
     """
-    unused = choice.unused()
     parts = {_part_of(name) for name in choice.arrays}
     kept = [name for name in graph.leaves if name not in choice.arrays and name not in derivation.sources]
     constants = [
@@ -220,24 +282,7 @@ def _refuse_if_misnamed(graph: InitGraph, derivation: Derivation, choice: Weight
         for name in kept
         if graph.leaves[name].rank and _part_of(name) in parts and (_part_of(name) or not derivation.is_zero(name))
     ]
-    by_shape: dict[tuple[int, ...], list[str]] = {}
-    for name in dict.fromkeys([*(name for name in derivation.random() if name not in derivation.sources), *constants]):
-        by_shape.setdefault(graph.leaves[name].shape, []).append(name)
-    fitting = {
-        index: leaves
-        for index, each in enumerate(unused)
-        if (leaves := [name for name in by_shape.get(each.array.shape, ()) if each.fits(graph.leaves[name].type)])
-    }
-    if not fitting:
-        return
-    first, leaves = unused[min(fitting)], fitting[min(fitting)]
-    others = [unused[index].name for index in list(fitting)[1:]]
-    pattern, target = f"^{re.escape(first.name)}$", leaves[0].removeprefix(f"{first.source.prefix}/")
-    raise BadInput(
-        f"{first} is the name of no leaf, but it has the shape of {some(leaves)}, which would start from `init`. "
-        + (f"Other unused arrays fit such leaves too: {some(others)}. " if others else "")
-        + f"If that is its leaf, add --rename '{pattern}={target}'. If it is not, add --ignore-weights '{pattern}'."
-    )
+    return list(dict.fromkeys([*(name for name in derivation.random() if name not in derivation.sources), *constants]))
 
 
 def _part_of(name: str) -> str:

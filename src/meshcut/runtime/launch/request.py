@@ -108,6 +108,8 @@ class Training:
     # accidental change would then go unnoticed. Name only what you have changed on purpose (journal/switches.md).
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
+    drop_leaves: Patterns = ()
+    """Regular expressions for the commit's leaves that a change of state may drop, although it adds others."""
     # A timeline shows which worker or collective holds up a step. It is off because its size grows with the workers and
     # their collectives; its cost in time was not measured. Turn it on when steps are slower than predicted
     # (journal/cluster.md has a use of it).

@@ -1,12 +1,13 @@
 """Compares a job's leaves with those of the commit that it is to go on from."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from meshcut.checkpoint import Schema
 from meshcut.checkpoint.formats.weight_files import some
 from meshcut.checkpoint.formats.weight_names import outline
+from meshcut.errors import BadInput
 
 
 class StateChange(NamedTuple):
@@ -38,20 +39,19 @@ class StateChange(NamedTuple):
         return "; ".join(str(part) for part in parts if part)
 
 
-def moved_leaves(
-    dropped: Mapping[str, tuple[int, ...]], added: Mapping[str, tuple[int, ...]]
-) -> Iterator[tuple[str, str]]:
-    """Yields the old and new names of leaves that look wrapped or unwrapped, given each leaf's shape.
+def _depth(name: str) -> tuple[bool, int]:
+    """Orders names so that weights come before an optimizer's leaves, as far as names can tell."""
+    return not name.startswith("params"), name.count("/")
 
-    Such a pair has one shape, and one name is the other with more parts, as "params/base.q.layer.w" is of "params/q.w".
-    """
-    parts = {name: re.split(r"[/.]", name) for name in (*dropped, *added)}
 
-    def is_within(short: str, long: str) -> bool:
-        remaining = iter(parts[long])
-        return all(part in remaining for part in parts[short])
-
-    for new, shape in added.items():
-        for old in dropped:
-            if dropped[old] == shape and (is_within(old, new) or is_within(new, old)):
-                yield old, new
+def refuse_unnamed_drops(dropped: Sequence[str], untrained: Sequence[str], patterns: Sequence[str]) -> None:
+    """Refuses to drop a leaf that the user has not named, if a new leaf that starts afresh may be the same one."""
+    unnamed = [name for name in dropped if not any(re.search(pattern, name) for pattern in patterns)]
+    if unnamed and untrained:
+        unnamed, untrained = sorted(unnamed, key=_depth), sorted(untrained, key=_depth)
+        raise BadInput(
+            f"The commit's {some(unnamed)} would be dropped, and this job's {some(untrained)} would start untrained. "
+            "If leaves were renamed, as when a model is wrapped for LoRA, export them with --rename to the new names, "
+            "and add --init-from here. Or export with --huggingface, and give that folder to a new run's "
+            f"`from_pretrained`. To drop them on purpose, name them, as with --drop-leaves '^{re.escape(unnamed[0])}$'."
+        )

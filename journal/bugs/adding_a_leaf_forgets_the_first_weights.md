@@ -1,0 +1,13 @@
+# A run forgot its first weights when it gained a leaf
+
+**Found by** an independent test of commits.
+
+**How it showed.** A new `reference = params` was random, and a later `--from-step 0` trained from random weights.
+
+**Cause.** The recorded sources were used only before the first commit, and a change of state replaced them.
+
+**Fix.** They are used whenever `init` runs, after any that the command gives, and stay in the record. If their files have changed, the command is refused. If they are gone, it is refused only if a new leaf follows from them, since the manual lets users delete them.
+
+**Test.** tests/weights/test_new_leaves.py.
+
+**Cost.** A change of state reads the first weights once more.

@@ -1,0 +1,13 @@
+# FP8 weights were loaded without their scales
+
+**Found by** an independent test of ordinary files.
+
+**How it showed.** The largest weight was 448, and should have been 0.078. The command named the unused scale in a note, and exited with 0.
+
+**Cause.** An unused array was refused only if it had the shape of an unloaded weight. So a job also lost a bias, a norm or a whole layer that it lacked.
+
+**Fix.** Quantized codes are refused unless a scale beside them is loaded too. Any other unused array is refused until it is ignored by name (checkpoint/formats/accounting.py). Refusing every one would have broken `weights_hub_nested_state.py` and `weights_newer_dtype_unused.py`, since GPT-2's file holds its causal masks. So three kinds that are known to be harmless pass, if all of the job's weights are loaded. Applying the scales would be a feature, with a layout for each quantizer.
+
+**Test.** `test_quantized_codes_load_only_with_their_scales` and `test_a_model_that_lacks_a_stored_array_is_refused_until_that_is_ignored`.
+
+**Cost.** Loading a part of a file may need `--ignore-weights`.

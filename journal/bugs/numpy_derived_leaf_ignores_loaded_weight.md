@@ -1,0 +1,13 @@
+# A leaf that NumPy derived from a loaded weight kept its random value
+
+**Found by** a review of the known limits.
+
+**How it showed.** `head = embed.T`, with `embed` drawn by NumPy, stayed the transpose of the random array.
+
+**Cause.** The graph of `init` has only NumPy's results, as unrelated constants.
+
+**Fix.** If a loaded leaf is such a constant, every other leaf that is made from a constant is refused, unless that is a filling of one round number. Looking for particular relations, such as a transpose, would have ended only that case. A statistic that happens to be round, or is an integer, still passes.
+
+**Test.** `test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused`.
+
+**Cost.** A job that draws its loaded weights with NumPy, and has an unrelated table too, must draw them with JAX.

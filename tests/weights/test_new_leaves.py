@@ -1,0 +1,56 @@
+"""A leaf that a run gains later follows from the weights that the run was started with."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import meshcut
+from tests.weights.support import saved
+
+pytestmark = pytest.mark.processes
+
+
+@pytest.fixture
+def train(tmp_path):
+    """Returns a function that trains with some further leaves, and returns the first number of each leaf."""
+
+    def train(steps, *more, **flags):
+        def init(key):
+            params = jax.random.normal(key, (4,))
+            return {"params": params} | {name: params if name == "reference" else jnp.zeros(4) for name in more}
+
+        step = lambda state, x: (state | {"params": state["params"] + x}, {})
+        job = meshcut.Job({"x": 1}, init, lambda _: np.float32(1), step)
+        meshcut.train(job, steps=steps, run_dir=tmp_path / "run", allow_changes={"state"}, observers=[], **flags)
+        meshcut.export(tmp_path / "run", out := tmp_path / "out.safetensors")
+        return {name: array[0] for name, array in load_file(out).items()}
+
+    return train
+
+
+@pytest.fixture
+def pretrained(tmp_path, train):
+    file = saved(tmp_path / "pretrained.safetensors", {"params": np.full(4, 100, "f4")})
+    assert train(1, init_from=file) == {"params": 101}
+    return file
+
+
+@pytest.mark.parametrize("loads_more", [False, True])
+def test_the_first_weights_are_remembered_through_a_change_of_leaves(tmp_path, train, pretrained, loads_more):
+    flags = {"init_from": saved(tmp_path / "mu.safetensors", {"mu": np.ones(4, "f4")})} if loads_more else {}
+    assert train(2, "reference", "mu", **flags) == {"params": 102, "reference": 100, "mu": loads_more}
+    assert train(1, "reference", "mu", from_step=0) == {"params": 101, "reference": 100, "mu": loads_more}
+
+
+def test_first_weights_that_have_changed_or_gone_refuse_only_a_leaf_that_needs_them(train, pretrained):
+    saved(pretrained, {"params": np.full(4, 7, "f4")})
+    with pytest.raises(meshcut.BadInput, match="does not give the weights that the run was started with"):
+        train(2, "reference")
+    pretrained.unlink()
+    with pytest.raises(meshcut.BadInput, match="The new reference would follow from the weights"):
+        train(2, "reference")
+    assert train(2, "mu") == {"params": 102, "mu": 0}
+    with pytest.raises(meshcut.BadInput, match="no weights at"):
+        train(1, "mu", from_step=0)
