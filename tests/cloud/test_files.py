@@ -47,7 +47,8 @@ def test_an_export_is_the_same_in_a_bucket(run, bucket, proxy, tmp_path):
     for out in (tmp_path, f"{bucket}/out", f"{bucket}/out"):
         meshcut.export(run, f"{out}/w.safetensors")
         meshcut.export(run, f"{out}/model", huggingface=True)
-    assert [path for method, path, _ in proxy.requests if method == "PUT" and "/out/" in path][-1].endswith(".json")
+    written = [path.rpartition("/")[2] for method, path, _ in proxy.requests if method == "PUT" and "/model/" in path]
+    assert written == ["model.safetensors", "config.json", "model.safetensors"]
     assert objects(f"{bucket}/out") == contents(tmp_path) and len(contents(tmp_path)) == 3
 
 
@@ -107,9 +108,9 @@ def corpus(bucket, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (folder := tmp_path / "corpus/all").mkdir(parents=True)
     tokens = np.random.default_rng(0).integers(300, 50_000, (6, 101 * 600), np.uint16)
-    tokens[0].tofile(folder / "raw.bin")
-    np.save(folder / "flat.npy", tokens[1])
-    np.save(folder / "rows.npy", tokens[2].reshape(-1, 101).astype(np.int64))
+    tokens[0].tofile(folder.parent / "raw.bin")
+    np.save(folder.parent / "flat.npy", tokens[1])
+    np.save(folder.parent / "rows.npy", tokens[2].reshape(-1, 101).astype(np.int64))
     write_llmc(folder / "llmc.bin", tokens[3])
     write_megatron(folder / "megatron", tokens[4])
     write_dolma(folder / "dolma", tokens[5])
@@ -121,17 +122,23 @@ def batches(source, steps=2):
     return [np.asarray(rows).tolist() for step in range(steps) for rows in source(step).values()]
 
 
-@pytest.mark.parametrize("pattern", ["all", "all/*.npy", "**/*.bin", "a*/m*", "all/megatron", "all/raw.bin"])
+@pytest.mark.parametrize("pattern", ["all", "f*.npy", "rows.npy", "all/**/*.bin", "a*/m*", "all/megatron", "raw.bin"])
 def test_tokens_are_the_same_in_a_bucket(corpus, bucket, pattern):
-    expected = batches(TokenFiles(f"{corpus}/{pattern}", 64, 100))
-    assert batches(TokenFiles(f"{bucket}/{pattern}", 64, 100)) == expected
+    dtype = np.uint16 if pattern == "raw.bin" else None
+    expected = batches(TokenFiles(f"{corpus}/{pattern}", 64, 100, dtype=dtype))
+    assert batches(TokenFiles(f"{bucket}/{pattern}", 64, 100, dtype=dtype)) == expected
+
+
+def test_files_of_several_kinds_are_refused_in_a_bucket(corpus, bucket):
+    with pytest.raises(BadInput, match="more than one kind"):
+        TokenFiles(f"{bucket}/*.npy", 64, 100)
 
 
 @pytest.mark.parametrize("pattern", ["all", "all/*", "a*/m*"])
 def test_a_folder_among_the_tokens_is_refused_as_on_a_disk(corpus, bucket, pattern):
     for name, refusal in (".cache", None), ("more", "matches the folder .*/all/more[.]"):
         (folder := corpus / "all" / name / "deep").mkdir(parents=True)
-        (folder / "raw.bin").write_bytes((corpus / "all/raw.bin").read_bytes())
+        (folder / "raw.bin").write_bytes((corpus / "raw.bin").read_bytes())
         upload(corpus, bucket)
         for place in corpus, bucket:
             with pytest.raises(BadInput, match=refusal) if refusal else contextlib.nullcontext():
@@ -153,14 +160,15 @@ def test_the_cache_spares_requests_and_is_never_trusted_or_too_large(corpus, buc
 
 
 def test_tokens_that_are_replaced_are_never_mixed_with_the_old(corpus, bucket):
-    cached, uncached = (TokenFiles(f"{bucket}/all/{name}", 600, 100) for name in ("raw.bin", "llmc.bin"))
+    names = "raw.bin", "all/llmc.bin"
+    cached, uncached = (TokenFiles(f"{bucket}/{name}", 600, 100, dtype=np.uint16) for name in names)
     before = batches(cached)
-    for name in ("raw.bin", "llmc.bin"):
-        (path := corpus / "all" / name).write_bytes(path.read_bytes()[:2000].ljust(path.stat().st_size, b"\1"))
+    for name in names:
+        (path := corpus / name).write_bytes(path.read_bytes()[:2000].ljust(path.stat().st_size, b"\1"))
     upload(corpus, bucket)
     assert batches(cached) == before
     with pytest.raises(BadInput, match=r"llmc.bin: the object has been replaced"):
         batches(uncached)
-    again = TokenFiles(f"{bucket}/all/raw.bin", 600, 100)
+    again = TokenFiles(f"{bucket}/raw.bin", 600, 100, dtype=np.uint16)
     assert again.hash_corpus() != cached.hash_corpus()
-    assert batches(again) == batches(TokenFiles(corpus / "all/raw.bin", 600, 100))
+    assert batches(again) == batches(TokenFiles(corpus / "raw.bin", 600, 100, dtype=np.uint16))

@@ -21,7 +21,9 @@ def train(tmp_path):
             params = jax.random.normal(key, (4,))
             return {"params": params} | {name: params if name == "reference" else jnp.zeros(4) for name in more}
 
-        step = lambda state, x: (state | {"params": state["params"] + x}, {})
+        def step(state, x):
+            return (state | {"params": state["params"] + x}, {})
+
         job = meshcut.Job({"x": 1}, init, lambda _: np.float32(1), step)
         meshcut.train(job, steps=steps, run_dir=tmp_path / "run", allow_changes={"state"}, observers=[], **flags)
         meshcut.export(tmp_path / "run", out := tmp_path / "out.safetensors")
