@@ -15,7 +15,7 @@ from typing import Literal
 BUCKET = "lab"
 KEY_ID, SECRET_KEY = "dummy-access-key", "dummy-secret-key"
 
-Fault = Literal["down", "silent", "throttle", "slow", "lose", "cut", "ignore conditions", "read only"]
+Fault = Literal["down", "silent", "throttle", "slow", "lose", "cut", "ignore conditions", "read only", "no route"]
 
 
 def variables(endpoint: str) -> dict[str, str]:
@@ -70,6 +70,7 @@ class FaultyProxy(http.server.ThreadingHTTPServer):
     cut                  only half of the answer's body arrives
     ignore conditions    a write that fails its condition is reported as done
     read only            the answer is 403 AccessDenied
+    no route             the answer is 404 with no code, as from a gateway whose store is down
     """
 
     daemon_threads = True
@@ -80,6 +81,9 @@ class FaultyProxy(http.server.ThreadingHTTPServer):
         self.upstream_port = server_port
         self.fault: Callable[[str, str], Fault | None] = lambda method, path: None
         self.delay_s = 1.0
+        self.on_bytes: Callable[[], object] = bool
+        """It is called for each 64 KiB of a request's body, and so can slow an upload down."""
+        self.more_headers: list[tuple[str, str]] = []
         self.requests: list[tuple[str, str, Fault | None]] = []
         self.endpoint = "http://{}:{}".format(*self.server_address)
 
@@ -110,7 +114,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         proxy, length = self.server, int(self.headers.get("content-length", 0))
-        body = self.rfile.read(length)
+        parts = []
+        for at in range(0, length, 1 << 16):
+            parts.append(self.rfile.read(min(length - at, 1 << 16)))
+            proxy.on_bytes()
+        body = b"".join(parts)
         fault = proxy.fault(self.command, self.path) if len(body) == length else "down"
         proxy.requests.append((self.command, self.path, fault))
         self.close_connection = fault in ("down", "silent", "lose", "cut")
@@ -120,6 +128,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             status, code = (503, "SlowDown") if fault == "throttle" else (403, "AccessDenied")
             error = f"<Error><Code>{code}</Code><Message>{self.headers}</Message></Error>".encode()
             self.answer(status, [("content-length", str(len(error)))], error * (self.command != "HEAD"))
+        elif fault == "no route":
+            self.answer(404, [("content-length", "0")], b"")
         elif fault not in ("down", "silent"):
             self.forward(body, fault)
 
@@ -139,7 +149,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 
     def answer(self, status: int, headers: list[tuple[str, str]], body: bytes) -> None:
         self.send_response_only(status)
-        for name, value in headers:
+        for name, value in (*headers, *self.server.more_headers):
             self.send_header(name, value)
         self.end_headers()
         is_chunked = ("Transfer-Encoding", "chunked") in headers and self.command != "HEAD"

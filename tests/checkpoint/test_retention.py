@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from meshcut.checkpoint import Disk, LogUnavailable, Save, open_log, read_saved
+from meshcut.checkpoint import Disk, Save, open_log, read_saved
 from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS, thin
 from meshcut.errors import BadInput
 from tests.checkpoint.support import assert_holds_step, small_schema, write_step
@@ -113,7 +113,6 @@ def test_a_disk_that_holds_four_saves_is_enough_for_the_default(tmp_path):
         assert run.result()["committed_step"] == 3000 and not run.events("save_failed")
 
 
-@pytest.mark.xfail(reason="a known issue: that takes an entry in the log", raises=LogUnavailable, strict=True)
 def test_an_older_commit_is_given_up_on_a_disk_with_no_free_block(tmp_path, monkeypatch):
     saving = Saving(tmp_path)
     assert len(saving.commit(range(1, 11), older=OLDER_COMMITS)) == RECENT_COMMITS + OLDER_COMMITS

@@ -191,11 +191,22 @@ def test_a_save_waits_only_for_a_commit_that_can_help_and_not_as_work_on_the_sto
         assert calls[0] == first_call and "wait" not in calls[1:]
 
 
-def test_another_try_at_a_save_writes_the_same_bytes(run, monkeypatch):
+def test_another_try_at_a_save_does_without_a_base_whose_only_copy_is_lost(run):
     run.commit()
     run.train()
     first = run.write()
     run.file(1).unlink()
+    assert [each.reused for each in run.write()] == [(), first[1].reused] and run.damage == [1]
+
+
+@pytest.mark.parametrize("has_other_copies", [True, False])
+def test_another_try_at_a_save_writes_the_same_bytes(run, monkeypatch, has_other_copies):
+    run.shards.is_shared = not has_other_copies
+    run.commit()
+    run.train()
+    first = run.write()
+    if has_other_copies:
+        run.file(1).unlink()
     with monkeypatch.context() as patch, pytest.raises(SaveFailed):
         patch.setattr(run.shards.store, "put", lambda *_: open(run.dir))  # noqa: SIM115
         run.write()

@@ -17,6 +17,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint.storages import leases
 from meshcut.cloud import bucket as buckets
 from meshcut.cloud.bucket import Bucket, Patience
+from meshcut.cloud.client import Outage
 from meshcut.doctor.machine import examine_bucket
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
@@ -320,3 +321,52 @@ def test_an_endpoint_at_which_the_client_panics_is_bad_input(port, monkeypatch):
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
     with pytest.raises(BadInput, match=r"cannot form a request.*AWS_ENDPOINT_URL"):
         checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+
+
+@pytest.mark.parametrize(
+    "read", [Bucket.get, Bucket.size, lambda *at: Bucket.read_into(*at, 0, memoryview(bytearray(1)))]
+)
+def test_an_object_is_missing_only_if_the_store_itself_says_so(bucket, proxy, read):
+    (store := Bucket(bucket, Patience(0))).write("there", b"1")
+    for fault in (lambda *_: "no route", lambda _, path: None if "list-type" in path else "no route"):
+        proxy.fault = fault
+        with pytest.raises(Outage, match="404"):
+            read(store, "there")
+    for _ in range(2):  # First a listing proves it, and then the store's code.
+        with pytest.raises(FileNotFoundError):
+            read(store, "absent")
+        proxy.fail(None)
+
+
+def test_a_reader_whose_pin_has_expired_is_told_that_its_step_was_retired(bucket, monkeypatch):
+    assert leases.PIN_LIFE_S > buckets.READER_PATIENCE_S + buckets.TIMEOUT_S
+    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    save_step(log, shards, 1)
+    monkeypatch.setattr(leases, "PIN_LIFE_S", -1)
+    with pytest.raises(checkpoint.Unreachable, match="was retired"), checkpoint.read_saved(bucket) as reader:
+        save_step(log, shards, 2, keep=1)
+        reader.verify()
+
+
+def test_a_pin_that_is_refused_at_first_is_taken_later(bucket, proxy):
+    proxy.fail("read only")
+    with contextlib.closing(checkpoint.storage_of(bucket).pin()) as pin:
+        assert not pin.holds
+        proxy.fail(None)
+        eventually(lambda: pin.holds)
+
+
+def test_an_upload_shows_progress_within_one_part(bucket, proxy):
+    store, reports = checkpoint.storage_of(bucket).shards().store, []
+    store.on_progress = lambda: reports.append(None)
+    proxy.on_bytes = lambda: len(reports) < 3 and time.sleep(0.1)
+    store.put("a", [bytes(7 << 20)])
+    assert len(reports) >= 3
+
+
+def test_a_prefix_that_a_lifecycle_rule_expires_is_refused(bucket, proxy):
+    (storage := checkpoint.storage_of(bucket)).refuse_if_expiring()
+    proxy.more_headers = [("x-amz-expiration", 'expiry-date="Fri, 21 Dec 2035 00:00:00 GMT", rule-id="tidy"')]
+    with pytest.raises(BadInput, match=r"lifecycle rule.*21 Dec 2035"):
+        storage.refuse_if_expiring()
+    assert examine_bucket(bucket).verdict == "failed" and not Bucket(bucket).walk()

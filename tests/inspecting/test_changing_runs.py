@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+from safetensors.numpy import load_file
 
 import meshcut
 from meshcut import checkpoint
@@ -69,6 +70,25 @@ def test_saved_values_of_an_edited_job_do_not_pass_for_the_runs(subject, tmp_pat
     assert meshcut.replay(subject.job, **options).passed
     subject.job.write_text(job.replace("w + int", "w + 2 * int"))
     assert not meshcut.replay(subject.job, **options).passed
+
+
+SCHEDULED = """
+import jax.numpy as jnp, numpy as np, meshcut
+from jax.ad_checkpoint import checkpoint_name
+
+def build(mesh):
+    step = lambda w, x: (w + checkpoint_name(w + x, "hidden").sum(), {})
+    batch = meshcut.data.Schedule({0: lambda n: np.ones(2, "f4"), 3: lambda n: np.ones(4, "f4")})
+    return meshcut.Job(mesh, lambda key: jnp.zeros(()), batch, step)
+"""
+
+
+def test_values_are_saved_in_the_shapes_of_their_own_step(subject, tmp_path):
+    subject.job.write_text(SCHEDULED)
+    train(subject, 5, keep=1, keep_every=2)
+    for step, expected in (2, [3] * 2), (4, [27] * 4), (5, [135] * 4):
+        meshcut.replay(subject.job, run_dir=subject.run_dir, step=step, save=["hidden"], out=tmp_path / "out")
+        assert load_file(tmp_path / "out")["hidden"].tolist() == expected
 
 
 def test_a_fork_has_no_step_0_to_evaluate(subject, tmp_path):

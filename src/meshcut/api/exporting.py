@@ -58,7 +58,7 @@ def export(
         if hosted := None if access.get("servers") else HostedRun.find(run_dir):
             access = stack.enter_context(hosted.reached())
         reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **access))
-        if doubt := reader.doubt_about_data():
+        for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
             warnings.warn(doubt, stacklevel=2)
         if huggingface:
             storage = checkpoint.find_storage(run_dir, access.get("etcd"))

@@ -7,6 +7,7 @@ import itertools
 import mmap
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,9 @@ from meshcut.checkpoint.retries import with_retries
 
 Bytes = bytes | bytearray | memoryview
 T = TypeVar("T")
+
+APPEND_BYTES = 1 << 21
+"""The most that one call writes. A disk counts as stuck for as long as a call has not returned."""
 
 
 class Disk:
@@ -107,6 +111,23 @@ class Disk:
             os.close(file)
 
 
+class ReservedDisk(Disk):
+    """A `Disk` that writes one file into the blocks of another, so that no other writer can take them in between."""
+
+    def __init__(self, reserve: Path) -> None:
+        self._reserve = reserve
+
+    def create(self, path: Path) -> int:
+        os.rename(self._reserve, path)
+        if os.stat(path).st_nlink > 1:  # A copy of the run that was made with hard links has the same blocks.
+            raise FileNotFoundError
+        return os.open(path, os.O_WRONLY | os.O_NOFOLLOW)
+
+    def sync(self, file: int) -> None:
+        os.ftruncate(file, os.lseek(file, 0, os.SEEK_CUR))
+        super().sync(file)
+
+
 @dataclass
 class _Draft:
     """A file that an `UncachedDisk` is writing."""
@@ -114,6 +135,7 @@ class _Draft:
     buffer: memoryview
     filled: int = 0
     written: int = 0
+    synced: int = 0
 
 
 class UncachedDisk(Disk):
@@ -125,11 +147,15 @@ class UncachedDisk(Disk):
 
     BUFFER_BYTES = 1 << 19
     CACHED_BYTES = 1 << 25
+    LEAST_UNSYNCED_BYTES, MOST_UNSYNCED_BYTES, SYNC_S = 1 << 21, 1 << 28, 2.0
+    """A sync shows no progress until it returns. So a file is synced in parts, each of which takes about this long."""
 
     def __init__(self, is_read_again: bool = False) -> None:
         self._cached_bytes = self.CACHED_BYTES if is_read_again else 0
         self._drafts: dict[int, _Draft] = {}
         self._idle_buffers: list[memoryview] = []
+        self._quickest_sync_s = float("inf")
+        self._unsynced_bytes: float = self.LEAST_UNSYNCED_BYTES
 
     def create(self, path: Path) -> int:
         file = super().create(path)
@@ -145,6 +171,16 @@ class UncachedDisk(Disk):
             rest, draft.filled = rest[count:], draft.filled + count
             if draft.filled == self.BUFFER_BYTES:
                 self._drain(file)
+        if (unsynced := draft.written - draft.synced) >= self._unsynced_bytes:
+            began_at, draft.synced = time.monotonic(), draft.written
+            super().sync(file)
+            self._fit_parts(unsynced, time.monotonic() - began_at)
+
+    def _fit_parts(self, synced_bytes: int, took_s: float) -> None:
+        """Sizes the next part. On some disks every sync is slow, however little it has to write."""
+        self._quickest_sync_s = min(self._quickest_sync_s, took_s)
+        fitting = synced_bytes * min((self.SYNC_S + self._quickest_sync_s) / max(took_s, 1e-6), 16)
+        self._unsynced_bytes = min(max(fitting, self.LEAST_UNSYNCED_BYTES), self.MOST_UNSYNCED_BYTES)
 
     def sync(self, file: int) -> None:
         """Writes what is left in the buffer, and makes the file's contents durable."""
@@ -246,7 +282,8 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
         file = disk.create(draft)
         try:
             for chunk in chunks:
-                disk.append(file, chunk)
+                for at in range(0, len(chunk), APPEND_BYTES):
+                    disk.append(file, memoryview(chunk)[at : at + APPEND_BYTES])
             disk.sync(file)
         finally:
             disk.close(file)

@@ -2,6 +2,12 @@
 
 from meshcut.errors import MeshcutError
 
+USE_AN_EARLIER_STEP = (
+    "Or name an earlier step, which `meshcut status` lists: `export --step N` and `train --fork-from DIR@N` leave "
+    "the run as it is."
+)
+"""Advice for a commit that cannot be read. It may yet come back, and `--from-step` would give it up for good."""
+
 
 class Damaged(MeshcutError):
     """Data that was confirmed as saved is missing, or differs from what was written. Retrying will not help."""

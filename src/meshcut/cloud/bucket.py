@@ -3,17 +3,19 @@
 import contextlib
 import errno
 import random
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from obstore.exceptions import BaseError
 from obstore.store import ObjectStore
 
-from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, advice, client, translate
+from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, Unfound, advice, client, translate
 from meshcut.errors import BadInput
+from meshcut.threads import in_background
 
 Bytes = bytes | bytearray | memoryview
 T = TypeVar("T")
@@ -26,6 +28,7 @@ START_PATIENCE_S = 25.0
 READER_PATIENCE_S = 600.0
 """How long an export, or a reader of weights or tokens, waits for a store that it has reached before."""
 LONGEST_BACKOFF_S = 2.0
+PROGRESS_EVERY_S = 0.5
 FIRST_RANGE_BYTES = 1 << 16
 SKIPPED_BYTES = 1 << 20
 """A reader drops up to this much of a download to get to what it wants, which is quicker than a new request."""
@@ -104,7 +107,7 @@ class _Download:
         self._chunks = iter(answer.stream(min_chunk_size=1))
         self._held = memoryview(b"")
 
-    def read_into(self, offset: int, buffer: memoryview) -> int:
+    def read_into(self, offset: int, buffer: memoryview, on_progress: Callable[[], object]) -> int:
         stop: int = min(offset + len(buffer), self.end)
         while self.offset < stop:
             if not (held := self._held or memoryview(next(self._chunks, b""))):
@@ -113,6 +116,7 @@ class _Download:
             if (at := self.offset - offset) >= 0:
                 buffer[at : at + count] = held[:count]
             self._held, self.offset, self.consumed = held[count:], self.offset + count, self.consumed + count
+            on_progress()
         return stop - offset
 
 
@@ -125,6 +129,10 @@ class Bucket:
         self.parts = Parts()
         self.on_progress: Callable[[], object] = lambda: None
         """It is called whenever an upload or a read has got further."""
+        self.is_sending: Callable[[], bool] = bool
+        """Tells whether an upload has got further within its parts since the last call."""
+        self._advances = 0
+        """It grows whenever a transfer on any thread has got further."""
         scheme, _, rest = url.partition("://")
         name, _, self._prefix = rest.partition("/")
         self._root = f"{scheme}://{name}"
@@ -157,7 +165,7 @@ class Bucket:
             version = _found(answer.meta).version
             return bytes(answer.bytes()), version
 
-        return self._ask(request)
+        return self._ask_about(name, request)
 
     def write(self, name: str, data: bytes) -> None:
         """Creates or replaces an object."""
@@ -198,26 +206,45 @@ class Bucket:
             first.append(piece)
             size += len(piece)
         if size < parts.size:
-            Bucket(self.url, Patience(0)).write(name, b"".join(first))
+            self._await([in_background(lambda: Bucket(self.url, Patience(0)).write(name, b"".join(first)), "put")])
             return
         failures: list[BaseException] = []
+        is_abandoned = threading.Event()
 
         def sent(helper: ThreadPoolExecutor) -> Iterator[memoryview]:
             try:  # The content may make requests itself, which obstore forbids on a thread that is inside one.
                 while (piece := first.pop(0) if first else helper.submit(next, pieces, None).result()) is not None:
                     for at in range(0, len(piece), parts.size):
                         yield piece[at : at + parts.size]
-                        self.on_progress()
+                        self._advances += 1
+                        if is_abandoned.is_set():
+                            raise InterruptedError
             except Exception as failure:
                 failures.append(failure)
                 raise
 
-        try:
+        def upload() -> None:
             with _translating(self.url), ThreadPoolExecutor(1) as helper:
                 store = client(self._root, UPLOAD_TIMEOUT_S)
                 store.put(self._key(name), sent(helper), chunk_size=parts.size, max_concurrency=parts.at_once)
+
+        uploading = in_background(upload, "put")
+        try:
+            self._await([uploading])
         except OSError as error:
             raise (failures[0] if failures else error) from None
+        finally:
+            is_abandoned.set()  # After Ctrl-C, the content's source is about to be closed.
+            wait([uploading], TIMEOUT_S)
+
+    def _await(self, transfers: list[Future[T]]) -> list[T]:
+        """Returns the results of other threads' transfers, and reports their progress as the calling thread's."""
+        advances = self._advances
+        while wait(transfers, PROGRESS_EVERY_S).not_done:
+            if self.is_sending() or advances != self._advances:
+                advances = self._advances
+                self.on_progress()
+        return [transfer.result() for transfer in transfers]
 
     def read_into(self, name: str, offset: int, buffer: memoryview, version: Version | None = None) -> int:
         """Fills the buffer from `offset` on, unless the object ends first, and returns the number of bytes read.
@@ -228,8 +255,8 @@ class Bucket:
             return self._read_in_order(name, offset, buffer, version)
         share = -(-len(buffer) // threads)
         with ThreadPoolExecutor(threads) as pool:
-            starts = range(0, len(buffer), share)
-            counts = pool.map(lambda at: self._read_in_order(name, offset + at, buffer[at:][:share], version), starts)
+            starts, read = range(0, len(buffer), share), self._read_in_order
+            counts = self._await([pool.submit(read, name, offset + at, buffer[at:][:share], version) for at in starts])
         self.on_progress()
         return sum(counts)
 
@@ -247,22 +274,39 @@ class Bucket:
                 options |= {"if_match": version.e_tag} if version else {}
                 download = _Download(store.get(self._key(name), options=options), consumed)
             try:
-                more = download.read_into(at, buffer[count:])
+                more = download.read_into(at, buffer[count:], self._advance)
             finally:  # The next attempt goes on from there.
                 count += max(download.offset - at, 0)
             self._downloads = {name: download}
             return more > 0
 
         with contextlib.suppress(PastTheEnd):
-            while count < len(buffer) and self._ask(read_some):
-                self.on_progress()
+            while count < len(buffer) and self._ask_about(name, read_some):
+                pass
         return count
+
+    def _advance(self) -> None:
+        self._advances += 1
+        self.on_progress()
 
     # Names.
 
     def find(self, name: str) -> Found:
         """Returns what the store knows of an object."""
-        return _found(self._ask(lambda store: store.head(self._key(name))))
+
+        def request(store: ObjectStore) -> Any:
+            try:
+                return store.head(self._key(name))
+            except FileNotFoundError:  # The answer to HEAD has no body, and so no code.
+                return store.get(self._key(name)).meta
+
+        return _found(self._ask_about(name, request))
+
+    def expiry(self, name: str) -> str | None:
+        """Returns the day on which a lifecycle rule will delete an object, if the store tells."""
+        from meshcut.cloud.expiry import expiry_of  # Workers do without a second HTTP client.
+
+        return None if self._root.startswith("az:") else expiry_of(client(self._root, TIMEOUT_S), self._key(name))
 
     def size(self, name: str) -> int:
         return self.find(name).size
@@ -310,6 +354,23 @@ class Bucket:
         def attempt() -> T:
             with _translating(self.url):
                 return request(client(self._root, timeout_s))
+
+        return self.patience.outlast(attempt)
+
+    def _ask_about(self, name: str, request: Callable[[ObjectStore], T]) -> T:
+        """Reads an object. It is missing only if the store's own code says so, or a listing succeeds without it."""
+
+        def attempt() -> T:
+            store, key = client(self._root, TIMEOUT_S), self._key(name)
+            try:
+                with _translating(self.url):
+                    return request(store)
+            except Unfound:
+                with _translating(self.url):
+                    listed = store.list_with_delimiter(key.rpartition("/")[0])["objects"]
+                if any(each["path"] == key for each in listed):
+                    raise
+                raise FileNotFoundError(errno.ENOENT, "there is no such object", self.url) from None
 
         return self.patience.outlast(attempt)
 

@@ -34,12 +34,17 @@ _FORMS = (
 )
 """The variables that go into a request as they are, each with its form and that in words. obstore panics at others."""
 _NO_BUCKET = ("NoSuchBucket", "ContainerNotFound")
+_NO_OBJECT = ("NoSuchKey", "BlobNotFound")
 _PASSING = ("RequestTimeout", "IncompleteBody", "InvalidPart", "NoSuchUpload", "XAmzContentSHA256Mismatch")
 """Stores blame these on the client, although it is the network that causes them."""
 
 
 class Outage(OSError):
     """The store has not answered, or is overloaded. The request may have been carried out, and may be repeated."""
+
+
+class Unfound(Outage):
+    """The answer is 404, without a store's code for a missing object. A gateway whose store is down answers so too."""
 
 
 class Refusal(OSError):
@@ -96,8 +101,10 @@ def translate(error: Exception) -> OSError:
         return FileExistsError(errno.EEXIST, "the object exists")
     if isinstance(error, exceptions.PreconditionError):
         return Changed(errno.ESTALE, "the object has been replaced")
-    if isinstance(error, FileNotFoundError) and code not in (*_NO_BUCKET, *_PASSING):
+    if isinstance(error, FileNotFoundError) and code in _NO_OBJECT:
         return FileNotFoundError(errno.ENOENT, "there is no such object")
+    if (isinstance(error, FileNotFoundError) or status == 404) and code not in (*_NO_BUCKET, *_PASSING):
+        return Unfound(errno.EBUSY, "the store or its gateway answers 404")
     if status == 416:
         return PastTheEnd(errno.ERANGE, answer)
     if status == 507 or "Quota" in code:

@@ -31,13 +31,14 @@ def examine(target: Target, engine: str, uses_gpus: bool) -> Iterator[Finding]:
 
 
 def examine_bucket(url: str) -> Finding:
-    """Returns whether the store lets just one of several writers create an object, as the commit log needs."""
-    from meshcut.checkpoint.storages.bucket import check_creation  # These need an extra.
+    """Returns whether the store lets just one of several writers create an object, and will then keep it."""
+    from meshcut.checkpoint.storages.bucket import bucket_storage, check_creation  # These need an extra.
     from meshcut.cloud.bucket import Bucket
 
     try:
         with (bucket := Bucket(url)).first_contact():
             check_creation(bucket / "leases", RACES, RIVALS)
+        bucket_storage(url).refuse_if_expiring()
     except BadInput as error:
         return Finding("bucket", "failed", str(error))
     return Finding("bucket", "ok", f"it refused every second creation, in {RACES} races among {RIVALS} writers")

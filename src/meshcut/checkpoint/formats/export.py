@@ -16,8 +16,6 @@ from meshcut.sharding import boxes
 Content = Callable[[], Iterable[Bytes]]
 """Gives the bytes of a file from its beginning, each time that it is called."""
 
-FOLDER_FILE = "model.msgpack"
-"""The file in a run's directory that describes its Hugging Face folder."""
 RUN_FILES = {
     "log",
     "shards",
@@ -27,7 +25,6 @@ RUN_FILES = {
     "events.summary",
     "events.mirrored",
     "etcd.json",
-    FOLDER_FILE,
 }
 
 

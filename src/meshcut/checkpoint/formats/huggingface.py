@@ -15,10 +15,9 @@ import numpy as np
 
 from meshcut.checkpoint import safetensors_header
 from meshcut.checkpoint.disk import Bytes, Disk, publish
-from meshcut.checkpoint.formats.export import FOLDER_FILE, Content, draft_of, put_in_place
+from meshcut.checkpoint.formats.export import Content, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.storages import Storage
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 from meshcut.sharding import boxes
@@ -30,32 +29,6 @@ SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
 _SHARD_NUMBER = re.compile(r"(-v[0-9]+)?-[0-9]{5}-of-[0-9]{5}(?=\.safetensors$)")
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
-
-
-def keep_model_folder(storage: Storage, folder: ModelFolder) -> None:
-    """Stores the description of a run's folder in its directory."""
-    storage.write_file(FOLDER_FILE, msgspec.msgpack.encode(folder))
-
-
-def read_model_folder(storage: Storage) -> ModelFolder:
-    """Returns what `keep_model_folder` stored."""
-    run_dir = storage.run_dir
-    advice = "For a PyTorch job, run `meshcut train` on it again, which writes that file."
-    try:
-        folder = msgspec.msgpack.decode(storage.read_file(FOLDER_FILE), type=ModelFolder)
-    except FileNotFoundError:
-        raise BadInput(
-            f"{run_dir} has no {FOLDER_FILE}, which describes a Hugging Face model. Only a job from meshcut.torch has "
-            f"one, in the directory of `meshcut train`. Export any other without --huggingface. {advice}"
-        ) from None
-    except (OSError, msgspec.DecodeError) as error:
-        raise MeshcutError(f"Cannot read {run_dir}/{FOLDER_FILE}: {error}. {advice}") from None
-    if folder.problem:
-        raise BadInput(folder.problem)
-    for name in (*folder.weights, *folder.files):
-        if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
-            raise MeshcutError(f"{run_dir}/{FOLDER_FILE} names {name}, which is outside the export. {advice}")
-    return folder
 
 
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
@@ -93,7 +66,7 @@ def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
     for array in (array for file in folder.weights.values() for array in file.arrays.values()):
         if (leaf := reader.schema.by_name.get(array.leaf)) is None or leaf.shape != array.leaf_shape:
             raise BadInput(
-                f"Step {reader.commit.step} has no {array.leaf}{list(array.leaf_shape)}, as the run's latest job does. "
+                f"Step {reader.commit.step} has no {array.leaf}{list(array.leaf_shape)}, as its model does. "
                 "Export a later step, or leave out --huggingface."
             )
 

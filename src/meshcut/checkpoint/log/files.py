@@ -1,15 +1,19 @@
 """Stores the commit log's entries as files, on a file system that all machines share."""
 
+import contextlib
 import errno
+import os
 import re
 from collections.abc import Callable
 from pathlib import Path
 
-from meshcut.checkpoint.disk import Disk, publish, read_whole, sync_ancestors
+from meshcut.checkpoint.disk import Disk, ReservedDisk, publish, read_whole, sync_ancestors
 from meshcut.checkpoint.failures import LogUnavailable
 
 ENTRIES_PER_DIRECTORY = 1000
 """Entries are grouped so that finding the last takes two short listings, however long the log is."""
+RESERVES, RESERVE_BYTES = 2, 1 << 16
+"""The files beside the log that hold room for entries: for a commit, and then for giving up an older one."""
 
 
 def entry_name(index: int) -> str:
@@ -36,6 +40,7 @@ class FileLog:
         self._root = root
         self._disk = disk
         self._prepared: Path | None = None
+        self._reserves = [root.with_name(f"{root.name}.reserve-{number}") for number in range(RESERVES)]
 
     def create(self, index: int, data: bytes) -> bool:
         """Durably creates the entry if it is absent, and returns whether it did."""
@@ -43,13 +48,32 @@ class FileLog:
         try:
             if path.parent != self._prepared:
                 self._prepare(index)
-            publish(self._disk, path, [data], replace=False)
+            self._publish(path, data)
         except FileExistsError:
             self._sync(path.parent)  # It may be ours, if NFS repeated the request.
             return False
         except OSError as error:
             raise self._unavailable(error) from None
         return True
+
+    def reserve(self) -> None:
+        """Sets room aside for the entries that a full disk needs, if there is any. No disk compresses random bytes."""
+        for path in self._reserves:
+            with contextlib.suppress(OSError):
+                try:
+                    self._disk.size(path)
+                except FileNotFoundError:
+                    publish(self._disk, path, [os.urandom(RESERVE_BYTES)], replace=True)
+
+    def _publish(self, path: Path, data: bytes) -> None:
+        try:
+            publish(self._disk, path, [data], replace=False)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                for reserve in self._reserves:
+                    with contextlib.suppress(FileNotFoundError):
+                        return publish(ReservedDisk(reserve), path, [data], replace=False)
+            raise
 
     def read(self, index: int) -> bytes | None:
         """Returns the entry, or None if it does not exist."""

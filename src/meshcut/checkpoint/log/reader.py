@@ -9,7 +9,7 @@ from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint.failures import Compacted, Damaged
+from meshcut.checkpoint.failures import USE_AN_EARLIER_STEP, Compacted, Damaged
 from meshcut.checkpoint.log import compaction, entries, heads
 from meshcut.checkpoint.log.entries import Body, Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
 from meshcut.checkpoint.records import (
@@ -109,10 +109,14 @@ class LogReader:
         elif seen:
             self.require(seen)
 
+    def refreshed(self) -> Self:
+        """Returns a view, for reading only, of the log as it is now."""
+        (newer := copy.copy(self)).refresh()
+        return newer
+
     def _catch_up(self) -> bool:
         """Refreshes the log, unless another generation has begun. Returns whether it has."""
-        newer = copy.copy(self)
-        newer.refresh()
+        newer = self.refreshed()
         if newer.generation != self.generation or newer._length == self._length:
             return False
         newer._head = functools.reduce(lambda head, edit: edit(head), self._edits, newer._head)
@@ -476,7 +480,7 @@ class LogReader:
     def _damaged(self, index: int, problem: str) -> Damaged:
         return Damaged(
             f"The commit log is damaged: entry {index}, {self._entry_store.place(index)}, {problem}. Restore it "
-            "from a backup, or name an earlier step: `meshcut status` lists those that are intact."
+            f"from a backup. {USE_AN_EARLIER_STEP}"
         )
 
     def _remember(self, entry: Entry) -> Entry:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.checkpoint.failures import BadCopy, Damaged, Unreachable, UnreadableCopy
+from meshcut.checkpoint.failures import USE_AN_EARLIER_STEP, BadCopy, Damaged, Unreachable, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Save
 from meshcut.checkpoint.retries import RETRY_DELAYS_S
 from meshcut.checkpoint.schema import LeafLike, Piece, SavedLeaf
@@ -186,8 +186,7 @@ def _any_unreadable(faults: dict[str, Exception]) -> bool:
 def explain_damage(step: int, problems: Sequence[str]) -> str:
     """Returns the message for a commit that has lost shards, given a line on each."""
     lines = "".join(f"  {problem}\n" for problem in problems)
-    advice = "Restore those files from a backup, or name an earlier step: `meshcut status` lists them."
-    return f"The commit of step {step} is damaged:\n{lines}{advice}"
+    return f"The commit of step {step} is damaged:\n{lines}Restore those files from a backup. {USE_AN_EARLIER_STEP}"
 
 
 def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Unreachable:
@@ -206,6 +205,6 @@ def _error_for(step: int, lost: dict[int, dict[str, Exception]]) -> Damaged | Un
         return Damaged(explain_damage(step, [line.strip() for line in lines]))
     return Unreachable(
         f"No good copy of these shards of step {step} can be reached:\n{''.join(lines)}"
-        "Bring those machines or disks back and try again, or name an earlier step: `meshcut status` lists them. "
-        "After a run on local disks has ended, `meshcut serve` offers a machine's shards."
+        "They may be intact. Bring those machines or disks back and try again. After a run on local disks has ended, "
+        f"`meshcut serve` offers a machine's shards. {USE_AN_EARLIER_STEP}"
     )

@@ -96,7 +96,10 @@ class ShardWriter:
         if sum(array.nbytes for _, array in pieces) < MIN_BYTES:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
-        if save != self._last_save:  # Another try must write the same bytes, since either's report may be committed.
+        # Another try writes the same bytes if it can, since a copy or an upload of the first may yet land.
+        if save == self._last_save and self._shards.patiently(self._has_lost_a_base):
+            self._bases, self._unchanged = [], set()
+        elif save != self._last_save:
             files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
             self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
             self._last_save, self._own = save, None
@@ -107,6 +110,20 @@ class ShardWriter:
                 save, checksum, written, self._shards.patiently(self._shards.local_copy(save, self.rank).version)
             )
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
+
+    def _has_lost_a_base(self) -> bool:
+        """Returns whether the last try can never be committed. On local disks, the agent would fetch the base again."""
+        for base in self._bases if self._shards.is_shared else ():
+            copy = self._shards.local_copy(base.save, self.rank)
+            try:
+                ShardFile(copy, base.checksum).verify()
+            except UnreadableCopy:
+                if not self._shards.is_remote:  # It may be a bad sector, and no write to a directory lands late.
+                    return True
+            except BadCopy as fault:
+                self._on_damage(base.save, f"{copy.place} {fault}")
+                return True
+        return False
 
     def _candidates(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> list[_File]:
         """Returns the files that may be used, newest first. It waits for the last save only if that could help."""

@@ -21,6 +21,7 @@ from meshcut.checkpoint.storages.interface import Pin, Say, Storage
 from meshcut.checkpoint.storages.leases import Leases
 from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket
 from meshcut.errors import BadInput
+from meshcut.storage import HOW_TO_REHEARSE
 
 
 class BucketLog:
@@ -78,6 +79,18 @@ class BucketStorage(Storage):
     def check(self, is_rehearsal: bool) -> None:
         with self._bucket.first_contact():
             self._bucket.names()
+
+    def refuse_if_expiring(self) -> None:
+        name = f"shards/.trial-{secrets.token_hex(8)}"
+        with self._bucket.first_contact():
+            self._bucket.write(name, b"trial")
+            day = self._bucket.expiry(name)
+            self._bucket.delete(name)
+        if day:
+            raise BadInput(
+                f"A lifecycle rule of the bucket would delete on {day} what is committed in {self.run_dir} today. Keep "
+                f"the run under a prefix that no such rule covers, or change the rule. For a trial, {HOW_TO_REHEARSE}."
+            )
 
     def awaited(self, say: Say) -> AbstractContextManager[None]:
         def tell(why: str) -> None:

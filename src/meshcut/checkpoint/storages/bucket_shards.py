@@ -19,6 +19,7 @@ from meshcut.checkpoint.records import Save
 from meshcut.checkpoint.schema import Schema
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.checkpoint.storages.leases import Leases
+from meshcut.checkpoint.storages.upload_progress import watch_uploads
 from meshcut.cloud.bucket import Bucket, Parts
 from meshcut.cloud.client import Outage
 
@@ -36,6 +37,7 @@ class BucketShards(Shards):
         self.ownership = Ownership(run.url, self.store, entries)
         self.is_pinned = leases.is_pinned
         self.store.on_progress = lambda: disk.read_through(lambda: None)
+        self.store.is_sending = watch_uploads()
 
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray], *more: Any) -> Any:
         write = functools.partial(super().write, schema, save, rank, blocks, *more)

@@ -13,10 +13,11 @@ import msgspec
 from meshcut.checkpoint import locks
 from meshcut.checkpoint.disk import Disk, publish
 from meshcut.checkpoint.etcd_settings import Etcd, copied_from, remember_etcd, remembered_name
-from meshcut.checkpoint.failures import LogUnavailable, WrongDirectory
+from meshcut.checkpoint.failures import Damaged, LogUnavailable, WrongDirectory
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
+from meshcut.checkpoint.receipts import describe_lost_commit, read_receipt
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Run, Save
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.checkpoint.storages.interface import Pin, Say, Storage
 from meshcut.errors import BadInput
@@ -101,6 +102,23 @@ class LocalDisks(_Directory):
         from meshcut.checkpoint.etcd.history import EtcdHistory  # It needs an extra, which most runs do without.
 
         return CommitLog(EtcdHistory(self.etcd), etcd_name=self.etcd.name, run_id=run_id).commits_to_keep()
+
+    def open_log(self, *, skip_damaged: bool = False, disk: Disk | None = None) -> CommitLog:
+        try:
+            return super().open_log(skip_damaged=skip_damaged, disk=disk)
+        except Damaged as error:
+            if lost := self.lost_commit(None):
+                raise Damaged(f"{error}\n{describe_lost_commit(self.run_dir, lost[0].commit.step)}") from None
+            raise
+
+    def lost_commit(self, step: int | None) -> tuple[Checkpoint, Run] | None:
+        if not (found := read_receipt(shards := self.shards())):
+            return None
+        (receipt, run), noted = found, shards.log_extent()
+        is_latest = receipt.extent.committed >= noted.committed  # If not, another machine has led since.
+        if not (is_latest if step is None else step == receipt.checkpoint.commit.step):
+            return None
+        return (receipt.checkpoint, run) if receipt.extent.exceeds(self.open_log_as_it_is().extent) else None
 
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
         try:

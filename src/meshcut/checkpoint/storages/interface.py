@@ -11,7 +11,7 @@ from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.checkpoint.locks import in_use
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Run, Save
 from meshcut.checkpoint.shards.shards import Shards
 
 Say = Callable[[str], None]
@@ -95,6 +95,14 @@ class Storage(abc.ABC):
             )
         return log
 
+    def open_log_as_it_is(self) -> CommitLog:
+        """Opens the commit log without comparing it with the shards."""
+        return self._log(self.shards(), set(), skip_damaged=True)
+
+    def lost_commit(self, step: int | None) -> tuple[Checkpoint, Run] | None:
+        """Returns a step's commit, by default the latest, if the log has lost it and this machine has its receipt."""
+        return None
+
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
         """Returns what the shards show of the log: their saves, its extent, and the identifier of its run."""
         try:
@@ -126,6 +134,9 @@ class Storage(abc.ABC):
     @abc.abstractmethod
     def check(self, is_rehearsal: bool) -> None:
         """Raises BadInput if it is wrongly described, or would not keep what is committed. It only reads."""
+
+    def refuse_if_expiring(self) -> None:  # noqa: B027
+        """Raises BadInput if the storage says that it will delete the run. It leaves nothing behind."""
 
     def awaited(self, say: Say) -> AbstractContextManager[None]:
         """Waits until the log can be reached. Within the block, an outage is then waited out with no limit."""

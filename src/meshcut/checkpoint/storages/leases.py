@@ -22,13 +22,13 @@ import psutil
 
 from meshcut.checkpoint.locks import in_use
 from meshcut.checkpoint.records import Save
-from meshcut.cloud.bucket import Bucket, Found, Patience
+from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Found, Patience
 
 RENEW_EVERY_S = 2.0
 WATCH_S = 6.0
 """A command's lease is dead if it is not renewed while it is watched for this long."""
-PIN_LIFE_S = 300.0
-"""A pin is dead if it was last renewed this long before the newest lease was."""
+PIN_LIFE_S = READER_PATIENCE_S + 120.0
+"""A pin is dead if it was last renewed this long before the newest lease was. By then its reader has given up."""
 RELEASE_PATIENCE_S = 3.0
 
 
@@ -62,10 +62,12 @@ class Lease:
         self._thread = threading.Thread(target=self._keep, name="renew-lease", daemon=True)
 
     def take(self) -> None:
-        """Writes the lease for the first time, or raises OSError."""
-        self._folder.write(self.name, msgspec.json.encode(self._holder))
-        self.holds = True
-        self._thread.start()
+        """Writes the lease for the first time, or raises OSError and goes on trying until it is closed."""
+        try:
+            self._folder.write(self.name, msgspec.json.encode(self._holder))
+            self.holds = True
+        finally:
+            self._thread.start()
 
     def narrow(self, saves: Iterable[Save]) -> None:
         self._holder.saves = tuple(saves)
@@ -81,6 +83,7 @@ class Lease:
             self._holder.renewals += 1
             with contextlib.suppress(OSError):
                 folder.write(self.name, msgspec.json.encode(self._holder))
+                self.holds = True
         with contextlib.suppress(OSError):
             folder.delete(self.name)
 

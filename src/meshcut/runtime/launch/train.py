@@ -24,7 +24,7 @@ import msgspec
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
-from meshcut.checkpoint import remembered_etcd
+from meshcut.checkpoint import last_seen, remembered_etcd
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
@@ -129,7 +129,9 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
 
     check_engine(training.engine)
     cluster.check_storage(training.run_dir)
-    cluster.storage(training.run_dir).refuse_if_live()
+    (storage := cluster.storage(training.run_dir)).refuse_if_live()
+    if not cluster.rehearsal:
+        storage.refuse_if_expiring()
     _check_etcd_name(training, cluster, claims=False)
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
@@ -190,6 +192,8 @@ def launch(
         training = dataclasses.replace(training, engine=prepared.run.engine)
         own_agent.close()
         agent = start_own_agent()
+    if not cluster.rehearsal:
+        storage.refuse_if_expiring()
     _check_etcd_name(training, cluster, claims=True)
     stack.enter_context(storage.lock(shared=cluster.has_standbys))
     os.ftruncate(admitted.fd, 1)
@@ -380,6 +384,8 @@ def _record(
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     (storage := cluster.storage(training.run_dir)).claim(log.identity)
     keep_export_description(storage, prepared, reporter.note)
+    if training.from_step is None and (loss := last_seen.describe_loss(training.run_dir, log)):
+        reporter.note(loss)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)

@@ -10,17 +10,21 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from meshcut.checkpoint import (
+    Checkpoint,
     CommitLog,
     Damaged,
     Fenced,
     Identity,
     LogExtent,
     LogUnavailable,
+    Run,
     Save,
     SaveFailed,
     WrongDirectory,
+    last_seen,
 )
 from meshcut.checkpoint.log.retention import least_room
+from meshcut.checkpoint.receipts import ReceiptWriter
 from meshcut.checkpoint.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
@@ -30,7 +34,9 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.log_requests import answer, check_copies
 from meshcut.threads import in_background
 
-NOTE_PATIENCE_S = 1.0
+NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
+TRIES_OF_A_BASE = 10
+"""A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
 
 
 class LogKeeper:
@@ -46,6 +52,10 @@ class LogKeeper:
         self._log_thread = ThreadPoolExecutor(1)
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._noting: asyncio.Future[None] | None = None
+        self._remembering: asyncio.Future[None] | None = None
+        self._receipts = ReceiptWriter(self._shards)
+        self._last_commit: tuple[Checkpoint, Run] | None = None
+        self._unreadable_bases = 0
 
     @property
     def identity(self) -> Identity | None:
@@ -57,6 +67,7 @@ class LogKeeper:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         if isinstance(result, s.Committed):
             await self._note(result.log.retained.extent)
+            await self._remember(result.log)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.AuditRecorded | s.RoomMade):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         return result
@@ -91,8 +102,15 @@ class LogKeeper:
             rank, reason = missing
             return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}")
         for base in request.bases:
-            if missing := self._shards.find_missing(base.save, base.by_rank):
-                return s.ShardMissing(*missing)
+            try:
+                if missing := self._shards.find_missing(base.save, base.by_rank):
+                    return s.ShardMissing(*missing)
+            except LogUnavailable as error:  # The storage works, since it has just shown the new shards.
+                self._unreadable_bases += 1
+                if self._unreadable_bases % TRIES_OF_A_BASE:
+                    raise
+                return s.ShardMissing(min(base.shards), str(error))
+        self._unreadable_bases = 0
         return None
 
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
@@ -116,6 +134,8 @@ class LogKeeper:
                 request = msgspec.structs.replace(request, room=room)
             asked_at, result = time.time(), self._answer(log, request)
             self._shards.owner = log.identity
+            if isinstance(result, s.Committed) and not self._storage.is_shared:
+                self._last_commit = log.last_written
             if isinstance(result, s.GenerationBegun | s.Committed):
                 return msgspec.structs.replace(result, log=self._dated(log, result.log, asked_at))
             return result
@@ -144,6 +164,21 @@ class LogKeeper:
 
         A run whose log is in etcd does not need this disk, and so does not wait for one that is stuck.
         """
+        last_commit = self._last_commit
+
+        def note() -> None:
+            self._shards.note_log_extent(extent)
+            if last_commit:
+                self._receipts.write(*last_commit, extent)
+
         if self._noting is None or self._noting.done():
-            self._noting = asyncio.wrap_future(in_background(lambda: self._shards.note_log_extent(extent), "note"))
+            self._noting = asyncio.wrap_future(in_background(note, "note"))
             await asyncio.wait([self._noting], timeout=None if self._storage.is_shared else NOTE_PATIENCE_S)
+
+    async def _remember(self, log: s.LogState) -> None:
+        """Notes a commit in the user's cache, unless that is stuck."""
+        if self._remembering is None or self._remembering.done():
+            seen = self._setup.welcome.identity.run, log.step or 0, log.retained.extent.committed
+            remember = functools.partial(last_seen.remember, self._storage.run_dir, *seen)
+            self._remembering = asyncio.wrap_future(in_background(remember, "remember"))
+            await asyncio.wait([self._remembering], timeout=CACHE_PATIENCE_S)

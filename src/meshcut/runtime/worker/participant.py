@@ -101,7 +101,8 @@ class Participant:
         generation, rank = join.lease.generation, join.rank
         if isinstance(error, checkpoint.Unreachable):
             # On a shared file system it is this machine that cannot read. With local disks it is some other one.
-            return Fault(Cause.MACHINE, str(error), None if join.start.placement and join.start.checkpoint else rank)
+            suspect = None if join.start.placement and join.start.checkpoint else rank
+            return Fault(Cause.MACHINE, str(error), suspect, awaits_shards=suspect is None)
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from meshcut import checkpoint
-from meshcut.backends.executable import Leaf
+from meshcut.backends.executable import SAVED_PREFIX, Leaf
 from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.disk import Disk
 from meshcut.rpc import Secret
@@ -76,7 +76,7 @@ class StateLoader:
             self._state = device.call("derive", [*self._state, device.put(key_data), *reads])
 
     def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
-        if not self._schema.by_name.keys() <= latest.schema.by_name.keys():
+        if not self._schema.by_name.keys() <= _restored_leaves(latest):
             return self._adopt(generation, rank, latest, self._shards)
         if not self._snapshot.holds(rank, latest.commit.save):
             with self._reading(generation):
@@ -86,7 +86,8 @@ class StateLoader:
     def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""
         schema, blocks = self._schema, self._snapshot.blocks
-        kept = {index: leaf for index, leaf in enumerate(schema.leaves) if leaf.name in saved.schema.by_name}
+        names = _restored_leaves(saved)
+        kept = {index: leaf for index, leaf in enumerate(schema.leaves) if leaf.name in names}
         self._state = [None] * len(blocks)
         if len(kept) < len(blocks):
             self._initialise(generation, rank)
@@ -104,3 +105,8 @@ class StateLoader:
         self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
         with self._agent_link.blocking_io():
             yield
+
+
+def _restored_leaves(saved: checkpoint.Checkpoint) -> set[str]:
+    """No step reads the values that a replay saves, and their shapes may have changed with the batch's."""
+    return {name for name in saved.schema.by_name if not name.startswith(SAVED_PREFIX)}

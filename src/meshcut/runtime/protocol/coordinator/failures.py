@@ -77,6 +77,8 @@ class Failures:
             yield End(diagnosis)
         else:
             self.not_before = now + self._retries.backoff_s(fault.cause)
+            if fault.awaits_shards:
+                self._effects.append(s.Record("waiting", {"reason": fault.reason}))
             if fault.cause is Cause.ERROR or self._retries.count(fault.cause) > 2:
                 self.save_before = step - 1
             if self._membership.suspect(fault, is_recurring=self._retries.count(fault.cause) > 1):

@@ -68,7 +68,7 @@ class RetryPolicy:
 
     def add(self, now: float, fault: Fault, step: int) -> str | None:
         """Counts a failure. Returns the message with which the run should end, or None if it should try again."""
-        if not self._counts:
+        if not self._counts or fault.awaits_shards:
             self._first_at = now
         count = self._counts[fault.cause] = self.count(fault.cause) + 1
         if fault.cause in ALLOWED:

@@ -239,6 +239,14 @@ class Training:
             self.corruption.be_wary(report.step)
             yield Abort(Fault(Cause.DIVERGENCE, differing.reason, differing.suspect, report.step))
             return
+        if state.lost_shard:
+            self._record("save_failed", step=report.step, reason=state.lost_shard)
+            state.save_error = state.lost_shard
+            state.settle(now, report.step, is_committed=False)
+            if state.window.save_soon() > report.step:
+                self._commits.discard_failed_save(state)
+            yield Tell.ALL
+            return
         if not report.error:
             self.interval.cost_s = report.cost_s
             self._commits.write(state, report, len(config.rank_order))

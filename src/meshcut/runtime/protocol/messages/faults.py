@@ -41,8 +41,10 @@ class Fault(msgspec.Struct, frozen=True):
     """The step of the worker that found the fault. It may be ahead of what the coordinator has heard."""
     found_by: int | None = None
     """The rank of that worker. If a link has failed, it is at the other end, and may be to blame as well."""
+    awaits_shards: bool = False
+    """Whether the machines that may have a shard's only copies are away. They are waited for with no limit."""
 
 
 def root_cause(known: Fault | None, new: Fault) -> Fault:
     """Returns whichever of two faults better explains an abort. The known one wins a tie."""
-    return new if known is None or new.cause > known.cause else known
+    return new if known is None or (new.cause, new.awaits_shards) > (known.cause, known.awaits_shards) else known

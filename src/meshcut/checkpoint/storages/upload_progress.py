@@ -1,0 +1,34 @@
+"""Tells whether an upload is getting further. obstore does not say, and holds up to 64 MB of one at a time."""
+
+import contextlib
+import os
+import re
+from collections.abc import Callable
+
+from meshcut.rpc import tcp
+
+
+def watch_uploads() -> Callable[[], bool]:
+    """Returns a function that tells whether a store has acknowledged any of the bytes that waited at its last call.
+
+    Small requests never wait to be sent, so those that are repeated during an outage do not count.
+    """
+    waiting: dict[int, int] = {}
+
+    def is_sending() -> bool:
+        nonlocal waiting
+        found, ports = {}, _store_ports()
+        for sock in tcp.own_connections():
+            with contextlib.suppress(OSError):
+                if sock.getpeername()[1] in ports:
+                    found[tcp.inode(sock)] = tcp.tcp_info(sock)
+        before, waiting = waiting, {key: info.acked_bytes for key, info in found.items() if info.unsent_bytes}
+        return any(info.acked_bytes > before.get(key, info.acked_bytes) for key, info in found.items())
+
+    return is_sending
+
+
+def _store_ports() -> set[int]:
+    """Returns the ports at which a store or its proxy may listen. A worker's other connections carry its steps."""
+    urls = (value for name, value in os.environ.items() if re.search("ENDPOINT|BASE_URL|PROXY", name.upper()))
+    return {80, 443, *(int(port) for url in urls for port in re.findall(r":(\d+)(?:/|$)", url))}

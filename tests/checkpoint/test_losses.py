@@ -1,0 +1,123 @@
+"""Storage that is slow, away, or has gone back is not taken for damage, and is not passed over in silence."""
+
+import itertools
+import os
+import shutil
+
+import pytest
+
+import meshcut
+from meshcut import checkpoint
+from meshcut.checkpoint import disk
+from meshcut.checkpoint.etcd import client
+from meshcut.runtime.os.disk_watch import DiskTimer
+from meshcut.runtime.protocol.coordinator.retry_policy import OUTAGE_S, RetryPolicy
+from meshcut.runtime.protocol.messages import Cause, Fault
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import save_step, small_schema, start_run
+from tests.runtime.commands import train
+from tests.support.needs import needs_etcd
+
+JOB = """
+import jax, jax.numpy as jnp, numpy as np, meshcut
+
+def build(mesh):
+    init = lambda key: {"frozen": jax.random.normal(key, (100_000,)), "count": jnp.zeros(())}
+    step = lambda state, x: (state | {"count": state["count"] + x}, {})
+    return meshcut.Job(mesh, init, lambda n: np.float32(1), step)
+"""
+
+PURGE = """
+import pathlib
+from meshcut.checkpoint.shards.shards import Shards
+
+def put(self, save, *more, put=Shards.put):
+    put(self, save, *more)
+    if save.step == {step}:
+        for path in self.run_dir.glob("shards/step-000000002.*/*"):
+            path.unlink()
+
+Shards.put = put
+"""
+
+
+@pytest.fixture
+def job(tmp_path):
+    (path := tmp_path / "job.py").write_text(JOB)
+    return path
+
+
+def count_in(run_dir):
+    with checkpoint.read_saved(run_dir) as reader:
+        reader.verify()
+        return reader.read_whole("count")
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("step", [6, 12])
+def test_a_base_that_is_lost_during_a_save_costs_only_that_save(job, tmp_path, step):
+    (tmp_path / "sitecustomize.py").write_text(PURGE.format(step=step))
+    options = {"job": job, "mesh": "data=1", "steps": 12, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(tmp_path / "run", "--commit-every", 2, **options) as run:
+        assert run.result()["committed_step"] == 12
+        assert run.events("save_failed") and run.events("damaged") and not run.events("failure")
+    assert count_in(tmp_path / "run") == 12
+
+
+def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path):
+    save_step(start_run(run_dir := tmp_path / "run", small_schema()), checkpoint.Shards(run_dir), 1)
+    with pytest.raises(checkpoint.Unreachable, match="directory back"), checkpoint.read_saved(run_dir) as reader:
+        run_dir.rename(tmp_path / "away")
+        reader.verify()
+
+
+def test_a_large_array_is_written_and_synced_in_parts_on_a_slow_disk(tmp_path, monkeypatch):
+    synced = [0]  # The disk takes a second for each MiB, all of it in `fsync`.
+    monkeypatch.setattr(disk.Disk, "sync", lambda _, file: synced.append(os.fstat(file).st_size >> 20))
+    monkeypatch.setattr(disk, "time", type("Clock", (), {"monotonic": lambda: synced[-1]}), raising=False)
+    timer = DiskTimer(disk.UncachedDisk())
+    disk.publish(timer.disk, tmp_path / "shard", [data := os.urandom(40 << 20)], replace=True)
+    assert max(after - before for before, after in itertools.pairwise(synced)) <= 5
+    assert timer.calls_finished > 20 and (tmp_path / "shard").read_bytes() == data
+
+
+def test_the_machines_with_a_shards_only_copies_are_waited_for_with_no_limit():
+    policy, away = RetryPolicy(), Fault(Cause.MACHINE, "no copy can be reached", awaits_shards=True)
+    assert not any(policy.add(now, away, 1) for now in range(0, 3 * int(OUTAGE_S), 5))
+    assert not policy.add(3 * OUTAGE_S, Fault(Cause.LINK, "a link fails as they come back"), 1)
+
+
+@pytest.mark.processes
+def test_a_directory_that_is_put_back_from_a_backup_is_noticed(job, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+
+    def notes_of_training(steps):
+        meshcut.train(job, mesh={"data": 1}, steps=steps, run_dir=tmp_path / "run", observers=[(events := []).append])
+        return " ".join(event["text"] for event in events if event["event"] == "note")
+
+    notes_of_training(2)
+    shutil.copytree(tmp_path / "run", tmp_path / "backup")
+    assert "backup" not in notes_of_training(4)
+    shutil.rmtree(tmp_path / "run")
+    (tmp_path / "backup").rename(tmp_path / "run")
+    with pytest.warns(UserWarning, match="has committed step 4"):
+        meshcut.export(tmp_path / "run", tmp_path / "out.safetensors")
+    assert "has committed step 4" in notes_of_training(3)
+
+
+@needs_etcd
+@pytest.mark.processes
+def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path):
+    run_dir, options = tmp_path / "run", {"job": job, "mesh": "data=1"}
+    with TrialCluster(tmp_path, size=1) as cluster:
+        flags = *cluster.settings(0).flags.split(), "--copies", 1, "--secret-file", tmp_path / "secret"
+        with train(run_dir, *flags, "--commit-every", 2, steps=8, **options) as run:
+            run.result()
+        client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))
+        with pytest.warns(UserWarning, match="etcd has lost the commit of step 8"):
+            assert meshcut.export(run_dir, tmp_path / "out.safetensors") == 8
+        with train(run_dir, *flags, steps=10, **options) as run:
+            assert f"--fork-from {run_dir}@8" in run.refusal(exit_code=1)
+        with train(tmp_path / "fork", "--fork-from", f"{run_dir}@8", steps=10, **options) as run:
+            run.result()
+    assert count_in(tmp_path / "fork") == 10
