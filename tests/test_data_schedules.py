@@ -51,11 +51,29 @@ def test_a_corpus_goes_on_where_it_stopped_before_another_had_its_turn():
     assert [each for each in taken(Schedule({0: one, 2: other, 5: one}), 7) if each < 100] == list(range(8))
 
 
+@pytest.mark.parametrize("form", ["source", "function", "schedule"])
+def test_a_later_corpus_begins_at_its_first_example(form):
+    one, small, large = (
+        Examples([{"inputs": at + n} for n in range(50)], size) for at, size in ((0, 2), (100, 2), (100, 3))
+    )
+    later = {
+        "source": {3: small, 5: large},
+        "function": {3: lambda n: small(n), 5: lambda n: large(n)},
+        "schedule": {3: Schedule({0: small, 5: large})},
+    }[form]
+    assert taken(Schedule({0: one, **later}), 7) == [*range(6), *range(100, 110)]
+
+
+def test_a_stage_that_shifts_its_calls_skips_those_batches():
+    source = Examples([{"inputs": n} for n in range(50)], 1)
+    assert taken(Schedule({0: source, 2: lambda n: source(n + 10), 4: source}), 6) == [0, 1, 12, 13, 14, 15]
+
+
 def test_the_places_that_a_commit_records_change_no_batch(files):
     schedule = Schedule({first: TokenFiles(files, size, 8) for first, size in {0: 2, 3: 5, 6: 2}.items()})
-    with places.placing(()) as block:
+    with places.placing(places.Placing(places.HandOver())) as block:
         tokens = taken(schedule, 9)
-    with places.placing(places.offsets_of(places.furthest(block.reached))):
+    with places.placing(places.Placing(places.offsets_of(places.Record().after(block.reached)))):
         assert taken(schedule, 9) == tokens
 
 

@@ -5,9 +5,7 @@ A machine loads only its own rows of a batch, so nobody else could tell that the
 
 import abc
 import contextlib
-import copy
 import dataclasses
-import functools
 import os
 import threading
 import time
@@ -19,12 +17,12 @@ import jax
 import numpy as np
 import xxhash
 
-from meshcut import places
 from meshcut.errors import BadInput
 from meshcut.files import any_path
 from meshcut.ir.keys import to_stored
 from meshcut.permissions import make_own_directory
 from meshcut.storage import bucket_url, cache_folder
+from meshcut.turns import Placed
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -40,64 +38,26 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 """Each open block of `recording_sources`, with its thread."""
 
 
-class Source(abc.ABC):
+class Source(Placed):
     """The base class of Meshcut's own `batch` functions."""
 
     is_sequential = False
     """Whether it can reach a batch only by making those before it."""
-    batch_size: int
-    _working_state: tuple[str, ...] = ()
+    _working_state: tuple[str, ...] = ("_hand_over",)
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
-    _follows: "tuple[Source, int] | None" = None
-    """In a schedule, the source whose place it takes, and the call from which it does."""
-    _stop_of_earlier = 0
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):
             sources.append(self)
 
-    def key(self) -> places.Key:
-        """Returns what tells the source from the job's others, and from itself with another batch size."""
-        return (self._order + (self._follows[1] if self._follows else 0)) % 2**64, self.batch_size
-
-    def lineage(self) -> object:
-        """Returns what two sources have in common if one can go on where the other has stopped."""
-        return self._order
-
-    def among(self, relatives: list[Self]) -> Self:
-        """Returns a source like this that takes its examples in an order which all of these can share."""
+    def among(self, others: list["Source"]) -> Self:
+        """Returns a source like this whose order can be shared by all those of a schedule that have its corpus."""
         return self
 
-    def following(self, earlier: "Source", stop: int, first: int) -> Self:
-        """Returns a copy whose call `first` begins where the call `stop` of an earlier source would have."""
-        follower = copy.copy(self)
-        follower._follows, follower._stop_of_earlier = (earlier, first), stop
-        Source.__init__(follower)
-        return follower
-
-    @property
-    def example_size(self) -> int:
-        """How much of its order an example takes up."""
-        return 1
-
-    def _place(self) -> places.Place:
-        own = places.Place(*self.key())
-        if self._follows:
-            earlier, first = self._follows
-            taken = earlier._place().position(self._stop_of_earlier) * earlier.example_size
-            own = places.Place(*own.key, 0, -(-taken // self.example_size) - first * self.batch_size, first)
-        return places.in_force(own)
-
-    @functools.cached_property
-    def _order(self) -> int:
-        return self.hash_order()
-
     def _first_example(self, step: int) -> int:
-        """Returns the number of the example with which a call begins (see places.py)."""
+        """Returns the number of the example with which a call begins."""
         self._note_call()
-        if self._follows:
-            return places.reach(self._place(), step)
-        return places.position_of(step, self.batch_size, lambda: self._order)
+        return self.place_call(step)
 
     def _note_call(self) -> None:
         """Records a source that was made earlier, as a notebook's is. Other threads may be serving other jobs."""
@@ -108,10 +68,6 @@ class Source(abc.ABC):
     @abc.abstractmethod
     def hash_corpus(self) -> int:
         """Returns a hash of the data that all of its batches are drawn from."""
-
-    @abc.abstractmethod
-    def hash_order(self) -> int:
-        """Returns a hash that two sources share if they take the same examples in the same order."""
 
 
 @contextlib.contextmanager
@@ -188,6 +144,13 @@ def hash_dataset(dataset: Any) -> int:
             for position in range(0, count, 1 if is_in_memory else max(count // SAMPLED_RECORDS, 1)):
                 _add_record(hasher, root[position])
     return hasher.intdigest()
+
+
+def hash_roots(dataset: Any) -> tuple[int, ...]:
+    """Returns, for a Grain dataset, a quick hash of what lies behind its transformations."""
+    roots = [root for root in _roots(dataset) if root is not dataset and hasattr(root, "__len__") and len(root)]
+    samples = [[len(root), root[0], root[len(root) // 2], root[len(root) - 1]] for root in roots]
+    return (hash_dataset(samples),) if samples else ()
 
 
 def is_from_grain(dataset: Any) -> bool:

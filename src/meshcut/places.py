@@ -1,126 +1,177 @@
-"""Keeps a data source's place in its corpus when a run goes on with another batch size.
+"""Records how far a run has come in each of its corpora.
 
 Call k of a source begins at example k * batch_size. If a run has made 4 calls for 4 examples and goes on with 8, call 4
-would begin at example 32 and skip 16. So each commit records how far each source has come, and the source that takes
-over gets an offset, here of -16 from call 4 on. It counts the source's own calls, since a job may make two in a step.
+would begin at example 32 and skip 16. So each commit records each source's *place*, here 16. A command that may change
+the data makes a `HandOver` of those places (job/hand_over.py), here with an offset of -16 from call 4 on. That stays in
+force until the next change, and every batch is made under it.
 """
 
 import contextlib
-from collections.abc import Callable, Collection, Iterable, Iterator
+import functools
+import threading
+from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
-MOST_PLACES = 64
-"""Only this many sources keep their places, so that commits stay small even if every batch makes a source."""
+MOST_PLACES = 4096
+"""A commit has room for this many. Only a job that keeps making new sources needs more, and its oldest are dropped."""
 
 Key = tuple[int, int]
-"""A hash of the order in which a source takes its examples, and its batch size."""
+"""Tells a source from the job's others: a hash of its order and its stage in a schedule, and its batch size."""
 
 
-class Place(msgspec.Struct, frozen=True, omit_defaults=True):
+class Order(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a corpus and the order in which it is taken, whatever the size and the length of the batches."""
+
+    hash: int
+    kin: tuple[int, ...] = ()
+    """Hashes of which it keeps at least one when it is edited, extended or cut differently."""
+    block: int = 1
+    """How many tokens stay together."""
+
+
+class Place(msgspec.Struct, frozen=True, array_like=True):
     """How far one source has come."""
+
+    key: Key
+    order: Order
+    position: int
+    """The next example, or for files of tokens the next token."""
+    calls: int
+    """One more than the highest number that training has called it with."""
+    is_threaded: bool = False
+    """Whether another thread made that call, which may have been for a later batch."""
+
+
+class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Where one source's calls begin."""
 
     order: int
     batch_size: int
     calls: int = 0
-    """One more than the highest number that training has called it with."""
+    """Before format 3 a commit held nothing but offsets, each with its `Place.calls`."""
     offset: int = 0
     offset_from: int = 0
     """The first call to which the offset applies."""
+
+    @staticmethod
+    def of(key: Key, call: int, example: int) -> "Offset":
+        """Returns the offset with which this call begins at this example."""
+        return Offset(*key, 0, example - call * key[1], call)
 
     @property
     def key(self) -> Key:
         return self.order, self.batch_size
 
-    @property
-    def is_taken(self) -> bool:
-        """Whether training has called the source. One that was only handed a place may be the job's for evaluation."""
-        return self.calls > self.offset_from
-
     def position(self, call: int) -> int:
         """Returns the number of the first example of a call."""
         return call * self.batch_size + (self.offset if call >= self.offset_from else 0)
 
-    def resized(self, batch_size: int) -> "Place":
-        """Returns the place of a source that goes on from here with another batch size."""
-        offset = self.position(self.calls) - self.calls * batch_size
-        return Place(self.order, batch_size, self.calls, offset, offset_from=self.calls)
+
+class HandOver(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
+    """All that decides a run's batches, other than its job. Unlike the places, it stays the same as the run goes on."""
+
+    step: int = 0
+    """The commit after which the data last changed."""
+    left: tuple[Place, ...] = ()
+    """The place in every order that the run had used by then. Any source of that order takes it over."""
+    offsets: tuple[Offset, ...] = ()
+    """Those of the sources that were in use then, since only the job knows the number of each one's next call."""
+
+    @functools.cached_property
+    def by_key(self) -> dict[Key, Offset]:
+        return {each.key: each for each in self.offsets}
 
 
-Places = tuple[Place, ...]
+class Record(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a commit holds."""
+
+    reached: tuple[Place, ...] = ()
+    """The place of each source that has been called since the hand-over."""
+    hand_over: HandOver = HandOver()
+    is_whole: bool = True
+    """Whether no place has ever been dropped."""
+
+    def after(self, reached: Iterable[Place]) -> "Record":
+        """Returns the record after one more batch."""
+        places = furthest([*self.reached, *reached])
+        return Record(places[-MOST_PLACES:], self.hand_over, self.is_whole and len(places) <= MOST_PLACES)
 
 
-def furthest(places: Iterable[Place]) -> Places:
-    """Returns one place for each source, which is its furthest."""
-    found: dict[Key, Place] = {}
+Places = Record | tuple[Offset, ...]
+_MOST_IN_FORMAT_2 = 64
+
+
+def record_of(places: Places) -> Record:
+    """Returns the record that a commit of any format stands for."""
+    if isinstance(places, Record):
+        return places
+    return Record((), HandOver(offsets=places), len(places) < _MOST_IN_FORMAT_2)
+
+
+def offsets_of(places: Places) -> HandOver:
+    """Returns the hand-over that is in force."""
+    return record_of(places).hand_over
+
+
+def furthest(places: Iterable[Place]) -> tuple[Place, ...]:
+    """Returns the furthest place of each source. Those that came last stay last."""
+    found: dict[tuple[Key, int], Place] = {}
     for place in places:
-        found[place.key] = max(place, found.get(place.key, place), key=lambda each: each.calls)
-    return tuple(found.values())[:MOST_PLACES]
+        known = found.pop(name := (place.key, place.order.hash), place)
+        found[name] = place if place.calls >= known.calls else known
+    return tuple(found.values())
 
 
-def handed_over(recorded: Places, present: set[Key], called: Collection[Key] = ()) -> Places:
-    """Gives the place of each source that training no longer uses to those that differ only in their batch size.
-
-    `present` are all of the job's sources, and `called` those of its first batch. If one of those is new, it replaces
-    an old one even if the job still has that, as for its evaluation.
-    """
-    orders_taken = {place.order for place in recorded if place.is_taken}
-    places = [place for place in recorded if not place.is_taken and place.order in orders_taken]
-    recorded = tuple(place for place in recorded if place not in places)
-    old = {place.key for place in recorded}
-    new, orders_gone = sorted(present - old), {order for order, _ in old - present}
-    replacing = {key[0] for key in called if key not in old} - orders_gone
-    present = {key for key in present if key in called or key[0] not in replacing}
-    for place in recorded:
-        sizes = [] if place.key in present else [size for order, size in new if order == place.order]
-        places += [place.resized(size) for size in sizes] or [place]
-    return furthest(places)
-
-
-def offsets_of(places: Places) -> Places:
-    """Returns just what decides the sources' batches. Unlike the places, it stays the same as a run goes on."""
-    return tuple(replace(place, calls=0) for place in places if place.offset)
-
-
-@dataclass
+@dataclass(eq=False)
 class Placing:
-    """The offsets under which a batch is being made, and the places that its calls have reached."""
+    """The hand-over under which a training batch is being made, and the places that its calls have reached."""
 
-    offsets: Places
+    hand_over: HandOver
+    calls: list[tuple[Any, int]] | None = None
+    """If the batch is made only to learn what it calls, each turn and number (see turns.py)."""
     reached: list[Place] = field(default_factory=list)
+    samples: dict[object, Any] = field(default_factory=dict)
+    """What sequential sources then give, in place of reading on."""
+    thread: int = field(default_factory=threading.get_ident)
 
 
-current: ContextVar[Placing | None] = ContextVar("placing", default=None)
+_own: ContextVar[Placing | None] = ContextVar("placing")
+"""It is not set on the threads that a job starts."""
+_shared: list[Placing] = []
 
 
 @contextlib.contextmanager
-def placing(offsets: Places) -> Iterator[Placing]:
-    """Runs a block in which this thread makes one of a run's training batches."""
-    token = current.set(block := Placing(offsets))
+def placing(block: Placing) -> Iterator[Placing]:
+    """Runs a block in which this thread, and any that the job starts, make one of a run's training batches."""
+    token = _own.set(block)
+    _shared.append(block)
     try:
         yield block
     finally:
-        current.reset(token)
+        _shared.remove(block)
+        _own.reset(token)
 
 
-def position_of(call: int, batch_size: int, hash_order: Callable[[], int]) -> int:
-    """Returns the example at which a source's call begins. Outside a run, no offset applies."""
-    if current.get() is None:
-        return call * batch_size
-    return reach(in_force(Place(hash_order(), batch_size)), call)
+@contextlib.contextmanager
+def not_a_jobs_thread() -> Iterator[None]:
+    """Runs a block in which this thread takes part in no other's batch, as when it makes one to evaluate on."""
+    token = _own.set(current())
+    try:
+        yield
+    finally:
+        _own.reset(token)
 
 
-def in_force(own: Place) -> Place:
-    """Returns the place that the run has handed to a source, or else the source's own."""
-    block = current.get()
-    return next((each for each in (block.offsets if block else ()) if each.key == own.key), own)
+def current() -> Placing | None:
+    """Returns this thread's own block."""
+    return _own.get(None)
 
 
-def reach(place: Place, call: int) -> int:
-    """Notes that a call is being made from a place, and returns the example at which it begins."""
-    if block := current.get():
-        block.reached.append(replace(place, calls=int(call) + 1))
-    return place.position(call)
+def open_to_this_thread() -> list[Placing] | None:
+    """Returns the blocks that this thread may be working for, or None if it cannot be one of a job's."""
+    is_known = _own.get(False) is not False or threading.current_thread() is threading.main_thread()
+    return None if is_known else list({block.thread: block for block in list(_shared)}.values())

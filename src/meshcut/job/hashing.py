@@ -33,7 +33,7 @@ from meshcut.job.hashes import (
     totals_of,
 )
 from meshcut.job.user_code import user_code
-from meshcut.places import Places, placing
+from meshcut.places import Places, Placing, offsets_of, placing
 from meshcut.sharding.weighted_sums import weighted_sum
 
 MOST_SEPARATE_ARRAYS = 16
@@ -112,9 +112,9 @@ def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str
     return record.find_change_in_last(batch_totals(job, chain.last, record.places))
 
 
-def batch_totals(job: Any, step: int, offsets: Places = ()) -> Totals:
+def batch_totals(job: Any, step: int, places: Places = ()) -> Totals:
     """Makes all of a step's batch, and returns its hashes."""
-    with user_code(f"running batch({step - 1})", remedy=""), placing(offsets):
+    with user_code(f"running batch({step - 1})", remedy=""), placing(Placing(offsets_of(places))):
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():

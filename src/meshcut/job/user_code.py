@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.own_code import installed_path, is_model_file
+from meshcut.places import not_a_jobs_thread
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
@@ -19,7 +20,8 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
     """
     try:
-        yield
+        with not_a_jobs_thread():
+            yield
     except MeshcutError:
         raise
     except (Exception, SystemExit) as error:

@@ -35,7 +35,7 @@ class Request(msgspec.Struct):
 
     function: str
     step: int
-    offsets: places.Places | None = None
+    offsets: places.HandOver | None = None
     """Those of the block of `placing` in which the batch is asked for, if there is one."""
 
 
@@ -45,7 +45,7 @@ class Reply(msgspec.Struct):
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
-    reached: places.Places = ()
+    reached: tuple[places.Place, ...] = ()
 
 
 class RemoteJob:
@@ -71,8 +71,8 @@ class RemoteJob:
         return self._ask(Request("corpora", 0)).corpora
 
     def _fetch(self, request: Request) -> dict[str, np.ndarray]:
-        block = places.current.get()
-        reply = self._ask(msgspec.structs.replace(request, offsets=block.offsets if block else None))
+        block = places.current()
+        reply = self._ask(msgspec.structs.replace(request, offsets=block.hand_over if block else None))
         if block:
             block.reached += reply.reached
         arrays = reply.arrays
@@ -127,7 +127,7 @@ def _make(job: Job, request: Request) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     if request.function.startswith(SET_PREFIX):
         make = partial(job.batch_of_set, request.function.removeprefix(SET_PREFIX))
-    placing = contextlib.nullcontext() if request.offsets is None else places.placing(request.offsets)
+    placing = contextlib.nullcontext() if request.offsets is None else places.placing(places.Placing(request.offsets))
     try:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}

@@ -7,6 +7,7 @@ command's may round differently. So a difference that it finds counts only if a 
 """
 
 import contextlib
+import functools
 import os
 import subprocess
 from collections.abc import Callable, Sequence
@@ -20,11 +21,12 @@ from meshcut.backends.registry import worker_environment
 from meshcut.checkpoint.records import SlurmAllocation
 from meshcut.corpus import Source, recording_sources
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job import Job, hashing
+from meshcut.job import Job, hand_over, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.frozen import JobCode
+from meshcut.job.hashes import CORPUS, Totals, leaves_in, totals_of
 from meshcut.job.user_code import user_code
-from meshcut.places import Places, handed_over
+from meshcut.places import Places, Record, record_of
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input import rehash
 from meshcut.runtime.launch.beginning import Beginning
@@ -55,12 +57,15 @@ class DataCheck:
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
-        self._job, self._sources, self._called = job, [*sources, *called], called
-        self._recorded_hash = log.run.invocation.data_hash if log.run else ""
+        self._job, self._sources, self._has_file = job, [*sources, *called], bool(training.job_file)
+        recorded = beginning.run if training.from_step else log.run
+        self._recorded_hash = recorded.invocation.data_hash if recorded else ""
         self._start = beginning.checkpoint
         record = self._start.commit.data if self._start else None
         self._is_new_fork = beginning.borrowed is not None and beginning.borrowed.is_copied
         self.places: Places = record.places if record else beginning.parent.places if beginning.parent else ()
+        self.notes: list[str] = []
+        """Where each source goes on, if the data may have changed."""
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         self.audit = AuditRequest(
@@ -100,12 +105,35 @@ class DataCheck:
         return change
 
     def _begin_new_chain(self) -> None:
-        """Lets the run go on with other batches. A source that has another batch size takes the old one's place."""
+        """Lets the run go on with other batches. Each of the job's sources takes over the place in its corpus."""
         self.commit_of_other_data = self._start.commit.save if self._start else None
-        if self.places:
-            with user_code("reading the corpus", remedy=""):
-                present, called = ({source.key() for source in each} for each in (self._sources, self._called))
-            self.places = handed_over(self.places, present, called)
+        record, data = record_of(self.places), self._start.commit.data if self._start else None
+        if not self._start or not self._start.commit.step or (record == Record() and not self._sources):
+            return
+        lacks_places = self.places == () and (data is None or data.corpus is not None)
+        facts = self._is_as_before, self._may_have_same_corpus, lacks_places
+        with user_code("reading the corpus", remedy=""):
+            commit = hand_over.Commit(self._start.commit.step, record, *facts)
+            self.places, self.notes = hand_over.hand_over(self._job, commit, self._has_file)
+
+    def _is_as_before(self) -> bool:
+        if not (self._start and (record := self._start.commit.data)):
+            return not (self.audit.is_waived or self._is_new_fork)
+        with contextlib.suppress(BadInput):
+            return hashing.compare_ends(self._job, self._sources, record) is None
+        return False
+
+    def _may_have_same_corpus(self) -> bool:
+        """A commit has only one hash of all its corpora, so a job with several may share any of them."""
+        if not (self._start and (record := self._start.commit.data)):
+            return True
+        is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
+        has_same_start = bool(record.first_row) and record.first_row == leaves_in(self._identity, "first_row")
+        return is_mixture or record.corpus == self._identity.get(CORPUS) or (has_same_start and not self.places)
+
+    @functools.cached_property
+    def _identity(self) -> Totals:
+        return totals_of(hashing.identify(self._job, self._sources))
 
 
 def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callable[[], object]) -> None:

@@ -31,7 +31,7 @@ from meshcut.job.hashes import (
     hash_of_batch,
     totals_of,
 )
-from meshcut.places import Places, furthest
+from meshcut.places import Place, Places, Record, record_of
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
@@ -46,7 +46,7 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     own: Parts
     checked: Parts = {}
     """The rows that it has loaded only to check another machine's."""
-    places: Places = ()
+    places: tuple[Place, ...] = ()
     """How far the sources that the batch has called have come."""
     is_given: bool = False
     """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
@@ -72,15 +72,15 @@ class BatchHistory:
     """
 
     def __init__(self, places: Places = ()) -> None:
-        self._first_places = places
+        self._first_places = record_of(places)
         self._totals: dict[int, Totals] = {}
         self._identity: Totals = {}
-        self._chains: dict[int, tuple[Chain, Places]] = {}
+        self._chains: dict[int, tuple[Chain, Record]] = {}
 
     def begin_at(self, committed: DataRecord) -> None:
         """Goes on from the commit that a generation starts with, and takes the data's identity unless it is known."""
         self._identity = self._identity or committed.identity
-        self._chains[committed.chain.last] = committed.chain, committed.places
+        self._chains[committed.chain.last] = committed.chain, record_of(committed.places)
 
     def admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         """Compares every agent's hashes of a step, and remembers them unless it returns a dispute."""
@@ -103,7 +103,7 @@ class BatchHistory:
         reached = (place for hashes in by_agent.values() for place in hashes.places)
         is_given = any(hashes.is_given for hashes in by_agent.values())
         chain = Chain.after_given(step) if is_given else chain.then(hash_of_batch(totals))
-        self._chains[step] = chain, furthest([*places, *reached])
+        self._chains[step] = chain, places.after(reached)
         return None
 
     def chain_at(self, step: int) -> Chain | None:

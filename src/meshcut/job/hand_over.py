@@ -1,0 +1,212 @@
+"""Hands the places that a commit records (see places.py) to the sources of a job whose data may have changed.
+
+A source is called with a number of the job's choosing, such as `n // 2` in a mixture by turns. So the command makes the
+job's last batches before the commit, and the one after it, to learn which call comes next. That call gets the place.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+import jax
+from msgspec.structs import replace
+
+from meshcut import turns
+from meshcut.data import Rows
+from meshcut.errors import BadInput
+from meshcut.job.definition import Job
+from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Record
+from meshcut.turns import PROBED_BATCHES, Calls, Name, Probed, Turn, probe
+
+MOST_NOTES = 8
+NOT_RECORDED = (
+    "The commit of step {step} does not record the place of the job's {source}, so it cannot go on with the next "
+    "example. An earlier release wrote the commit, or the job has thousands of sources. First take one step with the "
+    "data as it was. For a corpus that is new, number its calls yourself: source(n - {step})."
+)
+OUT_OF_SIGHT = (
+    "The job's `batch` {does}, so the examples that the run has trained on are not known, and other data cannot go on "
+    "from there. Call the sources when their batch is asked for, and take one step so before you change the data. Or "
+    "add the change to a meshcut.data.Schedule."
+)
+AHEAD = OUT_OF_SIGHT.format(does="keeps batches, or makes them ahead on another thread")
+
+
+class Commit(NamedTuple):
+    """What is known of the commit that a command goes on from."""
+
+    step: int
+    record: Record
+    is_as_before: Callable[[], bool]
+    """Whether the job gives the commit's batches."""
+    may_have_same_corpus: Callable[[], bool] = lambda: True
+    lacks_places: bool = False
+    """Whether its release recorded none."""
+
+
+class HandedOver(NamedTuple):
+    """The record to go on with, and what to tell the user."""
+
+    record: Record
+    notes: list[str]
+
+
+def hand_over(job: Job, commit: Commit, is_built_again: bool = True) -> HandedOver:
+    """Returns where the job's sources go on. It raises BadInput if one cannot go on with its next example.
+
+    `is_built_again` says that the run's batches will come from another build of the job than this one.
+    """
+    survey = _Survey(job, commit, is_built_again)
+    try:
+        record = survey.hand_over()
+    except BadInput:
+        if not commit.is_as_before():
+            raise
+        record = survey.unchanged()
+    notes = list(survey.describe(record.hand_over))
+    if len(notes) > MOST_NOTES:
+        notes[MOST_NOTES - 1 :] = [f"{len(notes) - MOST_NOTES + 1} more sources go on in the same way."]
+    return HandedOver(record, notes)
+
+
+class _Survey:
+    """The calls that a job's batches make around a commit."""
+
+    def __init__(self, job: Job, commit: Commit, is_built_again: bool) -> None:
+        self._commit, self._job, self._is_built_again = commit, job, is_built_again
+        step, old = commit.step, commit.record.hand_over
+
+        def with_a_row(number: int) -> None:
+            for leaf in jax.tree.leaves(job.batch(number)):
+                _ = leaf[:1] if isinstance(leaf, Rows) else None
+
+        self._past = probe(job.batch, range(step)[-PROBED_BATCHES:], old)
+        self._next, self._again = probe(job.batch, [step], old), probe(job.batch, [step], old)
+        self._own_positions = turns.with_own_positions(job.batch, old)
+        later = [number for number in job.shape_changes if number > step]
+        in_use = {order for _, order in self._past | self._next}
+        self._coming = dict(self._next)
+        """The first calls of the next batches, but for those that are to follow another turn of the same order."""
+        for name, calls in probe(job.batch, (step + 1 + each for each in turns.FIRST_BATCHES), old).items():
+            if name[1] not in in_use and calls.turn.begins <= step:
+                self._coming[name] = calls
+                in_use.add(name[1])
+        self._all = probe(with_a_row, [step, *later], old) | self._past | self._coming
+        self._next_call = {name: calls.stop for name, calls in self._past.items()}
+        for name, calls in self._coming.items():
+            self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
+
+    def unchanged(self) -> Record:
+        """Returns the commit's record, with any place that it lacks taken from the job, which is as it was."""
+        record = self._commit.record
+        known = {(place.key, place.order.hash) for place in record.reached}
+        lacking = [calls for name, calls in self._past.items() if name not in known]
+        for calls in self._all.values():
+            calls.turn.offset(record.hand_over)  # A later stage may still be unable to go on.
+        return record.after(each.turn.place(each.turn.offset(record.hand_over), each.stop) for each in lacking)
+
+    def hand_over(self) -> Record:
+        """Returns the record with which each source goes on with its next example."""
+        commit, old = self._commit, self._commit.record.hand_over
+        self._require_plain_calls()
+        base = self._places_left()
+        offsets: dict[Key, Offset] = {}
+        new: list[Calls] = []
+        for name, call in self._next_call.items():
+            turn, place = self._all[name].turn, self._place_for(name, base)
+            if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
+                continue
+            if place and place.is_threaded and place.calls != call:
+                raise BadInput(AHEAD)
+            self._require_recorded(turn, call, place, base)
+            new += [self._all[name]] if call and not place else []
+            offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
+            if offsets.setdefault(turn.key, offset).offset != offset.offset:
+                raise BadInput(
+                    "Two of the job's sources have the same length, batch size and first example, and have come to "
+                    "different places. Give one of them another batch size."
+                )
+            offsets[turn.key] = min(offset, offsets[turn.key], key=lambda each: each.offset_from)
+        if any(calls in new for name, calls in self._all.items() if name in self._past) and commit.is_as_before():
+            return self.unchanged()
+        turns.refuse_to_part(new, (calls for name, calls in self._all.items() if self._place_for(name, base)))
+        handed = replace(base, offsets=(*(each for each in base.offsets if each.key not in offsets), *offsets.values()))
+        starts = self._starts(handed)
+        with contextlib.suppress(BadInput):
+            if starts and starts == self._starts(old):
+                return self.unchanged()
+        is_whole = commit.record.is_whole and len(base.left) <= MOST_PLACES
+        return Record((), replace(handed, left=base.left[-MOST_PLACES:]), is_whole)
+
+    def describe(self, hand_over: HandOver) -> Iterator[str]:
+        """Says where each source that is in use goes on."""
+        starts = self._starts(hand_over)
+        latest = max((self._all[name].turn.begins for name in self._next_call), default=0)
+        in_use = [name for name in self._next_call if name in self._next or self._all[name].turn.begins == latest]
+        for number, name in enumerate(in_use, 1):
+            source = f"Source {number} of the data" if len(in_use) > 1 else "The data"
+            yield f"{source} {f'goes on with example {starts[name]:,}' if starts[name] else 'begins at its start'}."
+
+    def _starts(self, hand_over: HandOver) -> dict[Name, int]:
+        """Returns the example at which each turn's next call begins."""
+        numbers = {name: calls.first for name, calls in self._all.items()}
+        numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next}
+        return {name: calls.turn.offset(hand_over).position(numbers[name]) for name, calls in self._all.items()}
+
+    def _require_plain_calls(self) -> None:
+        def numbers(probed: Probed) -> object:
+            return {name: calls[1:] for name, calls in probed.items()}
+
+        if numbers(self._next) != numbers(self._again) and (self._again or not self._is_built_again):
+            raise BadInput(AHEAD)
+        if turns.is_called_in_a_fork(self._job.batch, self._commit.step, self._commit.record.hand_over):
+            raise BadInput(OUT_OF_SIGHT.format(does="calls a source in another process"))
+
+    def _places_left(self) -> HandOver:
+        """Returns the latest place in each order, and those of format 2 that belong to none of the known sources."""
+        record = self._commit.record
+        stored = HandOver(self._commit.step, offsets=tuple(each for each in record.hand_over.offsets if each.calls))
+        sources = dict.fromkeys(turn.source for calls in self._all.values() for turn in _with_earlier(calls.turn))
+        converted = {each: source for source in sources for each in turns.stored_in_format_2(source, stored)}
+        old = [Turn(source).place(each, each.calls) for each, source in converted.items()]
+        left = _by_order(old) | _by_order(record.hand_over.left) | _by_order(record.reached)
+        for name, place in list(left.items()):
+            # Only an order that has gone can be the earlier form of another, and only of one that has no place yet.
+            kin = {each.order.hash for each in sources if _are_kin(each.order, place.order)}
+            if kin - {name} and kin & left.keys():
+                left[name] = replace(place, order=replace(place.order, kin=()))
+        others = tuple(each for each in stored.offsets if each not in converted)
+        return replace(stored, left=tuple(left.values()), offsets=others)
+
+    def _place_for(self, name: Name, base: HandOver) -> Place | None:
+        """Returns the place of a turn's order, or its own if all that go through that order do so as before."""
+        places = {place.key: place for place in self._commit.record.reached if place.order.hash == name[1]}
+        if name[0] in places and all(self._next_call.get((key, name[1])) == places[key].calls for key in places):
+            return places[name[0]]
+        return turns.left_for(self._all[name].turn.source, base)
+
+    def _require_recorded(self, turn: Turn, call: int, place: Place | None, base: HandOver) -> None:
+        commit, record = self._commit, self._commit.record
+        is_known = place in (*record.reached, *record.hand_over.left)
+        may_be_hidden = commit.lacks_places or (base.offsets and not record.reached and not record.hand_over.left)
+        is_dropped = call and not place and not record.is_whole
+        if is_dropped or (not is_known and may_be_hidden and commit.may_have_same_corpus()):
+            raise BadInput(NOT_RECORDED.format(step=commit.step, source=type(turn.source).__name__.strip("_")))
+
+
+def _are_kin(one: Order, other: Order) -> bool:
+    return one.block == other.block and not set(one.kin).isdisjoint(other.kin)
+
+
+def _with_earlier(turn: Turn) -> Iterator[Turn]:
+    yield turn
+    if turn.earlier:
+        yield from _with_earlier(turn.earlier[0].turn)
+
+
+def _by_order(places: Iterable[Place]) -> dict[int, Place]:
+    """Returns the furthest place in each order."""
+    found: dict[int, Place] = {}
+    for place in places:
+        found[place.order.hash] = max(place, found.get(place.order.hash, place), key=lambda each: each.position)
+    return found

@@ -1,0 +1,106 @@
+"""Defines `Schedule`, which users import from meshcut.data."""
+
+import bisect
+import math
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from meshcut import turns
+from meshcut.corpus import Source
+from meshcut.errors import BadInput
+from meshcut.turns import PROBED_BATCHES, Calls, Name, Placed, Turn
+
+
+class Schedule:
+    """A `batch` function whose batch size or length changes. It maps the number of a batch to the source from there on.
+
+    Meshcut's own sources go on where an earlier one for the same data has stopped, so no row is repeated or skipped,
+    and begin other data at its start. Any other function is called with the batch's number, and the same holds for the
+    sources that it calls.
+    """
+
+    _working_state = ("_turns", "_ends")
+
+    def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
+        is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
+        if not is_valid or not all(isinstance(first, int | np.integer) and first >= 0 for first in sources):
+            raise BadInput("A Schedule maps numbers of batches to sources, from 0 on: {0: small, 1000: large}.")
+        self._given = sources = dict(_stages(sources))
+        self._firsts = firsts = list(sources)
+        self.shape_changes = tuple(firsts[1:])
+        self._sources: list[Any] = [sources[first] for first in firsts]
+        own = {at: source for at, source in enumerate(self._sources) if isinstance(source, Source)}
+        for at, source in own.items():
+            self._sources[at] = source.among(list(own.values()))
+        self._turns: dict[int, dict[Name, Turn]] = {0: {}}
+        self._ends: dict[int, list[Calls]] = {}
+
+    def __call__(self, step: int) -> Any:
+        at = bisect.bisect_right(self._firsts, step) - 1
+        with turns.stage(self._turns_of(max(at, 0))):
+            return self._sources[at](step)
+
+    def _turns_of(self, at: int) -> dict[Name, Turn]:
+        if at not in self._turns:
+            self._turns[at] = self._find_turns(at)
+        return self._turns[at]
+
+    def _find_turns(self, at: int) -> dict[Name, Turn]:
+        """Returns the turn of each source that a stage calls, unless the stage chooses that one's positions itself."""
+        function, begins = self._sources[at], self._firsts[at]
+        if isinstance(function, Source):
+            called = [Calls(Turn(function), begins, begins + 1)]
+        else:
+            own, first_batches = turns.with_own_positions(function), self._numbers(at)[:PROBED_BATCHES]
+            called = [each for each in _calls(function, first_batches) if each.turn.source.order.hash not in own]
+        earlier = {calls: self._last_before(at, calls.turn.source) for calls in called if not calls.turn.begins}
+        turns.refuse_to_part(
+            (each for each in earlier if each.first and not earlier[each]), filter(earlier.get, earlier)
+        )
+        found = (Turn(calls.turn.source, begins, calls.first, last) for calls, last in earlier.items())
+        return {turn.source.own_name: turn for turn in found}
+
+    def _last_before(self, at: int, source: Placed) -> tuple[Calls, int] | None:
+        """Returns the `Turn.earlier` of a source in a stage."""
+        for before in reversed(range(at)):
+            for calls in self._last_calls(before):
+                if source.follows(calls.turn.source.order):
+                    return calls, self._firsts[before + 1]
+        return None
+
+    def _last_calls(self, at: int) -> list[Calls]:
+        if at not in self._ends:
+            function, numbers, own = self._sources[at], self._numbers(at), self._turns_of(at)
+            if isinstance(function, Source):
+                called = [Calls(Turn(function), numbers.start, numbers.stop)]
+            else:
+                called = _calls(function, numbers[-PROBED_BATCHES:])
+            self._ends[at] = [
+                each if each.turn.begins else each._replace(turn=own.get(each.turn.source.own_name, each.turn))
+                for each in called
+            ]
+        return self._ends[at][::-1]
+
+    def _numbers(self, at: int) -> range:
+        return range(self._firsts[at], [*self._firsts, self._firsts[-1] + PROBED_BATCHES][at + 1])
+
+
+def _stages(sources: Mapping[int, Callable[[int], Any]]) -> Iterator[tuple[int, Callable[[int], Any]]]:
+    """Yields the stages in order, with those of any inner schedule in its place."""
+    firsts = sorted(map(int, sources))
+    for first, stop in zip(firsts, [*firsts[1:], math.inf], strict=True):
+        inner = source._given if isinstance(source := sources[first], Schedule) else {0: source}
+        yield from ((max(at, first), each) for at, each in inner.items() if at < stop)
+
+
+def _calls(function: Callable[[int], Any], numbers: range) -> list[Calls]:
+    """Returns the calls that these batches make. A function that begins with none is taken to have no sources.
+
+    Only calls that repeat count. Others come from a function that keeps its batches, or from an unrelated thread.
+    """
+    if not turns.probe(function, numbers[: len(turns.FIRST_BATCHES)]):
+        return []
+    first, second = turns.probe(function, numbers), turns.probe(function, numbers)
+    return [calls for name, calls in second.items() if name in first]

@@ -1,0 +1,241 @@
+"""Works out the example at which a call of a source begins, from the places that a run has recorded (places.py)."""
+
+import abc
+import contextlib
+import functools
+import mmap
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from meshcut import places
+from meshcut.errors import BadInput
+from meshcut.places import HandOver, Key, Offset, Order, Place, Placing
+
+PROBED_BATCHES = 64
+"""This many batches are made to learn how a job numbers its calls. A rarer source is taken to go on counting."""
+FIRST_BATCHES = range(8)
+
+Name = tuple[Key, int]
+"""A key, and an `Order.hash`."""
+
+_stage: ContextVar[dict[Name, "Turn"] | None] = ContextVar("stage", default=None)
+_open_stages: dict[object, dict[Name, "Turn"]] = {}
+_last_caller = memoryview(mmap.mmap(-1, 8)).cast("q")
+"""The process that last called a source. Forked processes share it."""
+
+
+class Placed(abc.ABC):
+    """What a source needs in order to keep its place."""
+
+    batch_size: int
+    example_size = 1
+    """How much of its order an example takes up."""
+    _hand_over = HandOver()
+    """The last that it was called under. It counts for a thread of the job's that goes on between two batches."""
+
+    @abc.abstractmethod
+    def hash_order(self) -> int:
+        """Returns a hash that two sources share if they take the same examples in the same order. Runs store it."""
+
+    @abc.abstractmethod
+    def describe_order(self) -> Order:
+        """Returns what it has in common with any source that can go on where it has stopped."""
+
+    @functools.cached_property
+    def order(self) -> Order:
+        return self.describe_order()
+
+    @functools.cached_property
+    def order_hash(self) -> int:
+        return self.hash_order()
+
+    def key(self) -> Key:
+        """Returns what tells the source from the job's others, and from itself with another batch size."""
+        return self.order_hash, self.batch_size
+
+    @property
+    def own_name(self) -> Name:
+        return self.key(), self.order.hash
+
+    def key_in_format_2(self) -> Key:
+        return self.key()
+
+    def follows(self, order: Order) -> bool:
+        """Returns whether it is to go on from an earlier stage of a schedule that had this order."""
+        return order.hash == self.order.hash
+
+    def take_over(self, place: Place) -> int:
+        """Returns the example that comes next at a place in its order, or raises BadInput if there is none."""
+        return -(-place.position // self.example_size)
+
+    def place_call(self, call: int) -> int:
+        """Returns the number of the example with which a call begins, and notes the call if a run is making it."""
+        own, shared, own_stage = places.current(), places.open_to_this_thread(), _stage.get()
+        stages = list(_open_stages.values()) if own_stage is None and shared is not None else [own_stage or {}]
+        turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
+        _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
+        if not blocks:
+            hand_over = HandOver() if shared is None else self._hand_over
+            is_moved = turn.begins or hand_over != HandOver()
+            return turn.offset(hand_over).position(call) if is_moved else call * self.batch_size
+        if any(block.hand_over != blocks[0].hand_over for block in blocks[1:]):
+            raise BadInput(
+                "A thread calls a source while this process makes batches for two runs, so its place is not known. "
+                "Call the source from `batch` itself, or give each run its own process."
+            )
+        self._hand_over = blocks[0].hand_over
+        offset = Offset(*turn.key)
+        with contextlib.nullcontext() if blocks[0].calls is None else contextlib.suppress(BadInput):
+            offset = turn.offset(self._hand_over)
+        for block in blocks:
+            block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident()))
+            if block.calls is not None:
+                block.calls.append((turn, int(call)))
+        return offset.position(call)
+
+
+@dataclass(frozen=True, eq=False)
+class Turn:
+    """A source in one stage of a schedule. Without a schedule, it has one turn for the whole run."""
+
+    source: Placed
+    begins: int = 0
+    """The batch with which the stage begins."""
+    first_call: int = 0
+    earlier: "tuple[Calls, int] | None" = None
+    """The calls of the last turn that had the same order, and the batch before which that ended."""
+
+    @property
+    def key(self) -> Key:
+        return _in_stage(self.source.key(), self.begins)
+
+    def offset(self, hand_over: HandOver) -> Offset:
+        """Returns where its calls begin."""
+        if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
+            return found
+        if self.earlier and (self.earlier[1] > hand_over.step or self.earlier[0].turn.key in hand_over.by_key):
+            earlier, _, stop = self.earlier[0]
+            place: Place | None = earlier.place(earlier.offset(hand_over), stop)
+        else:
+            place = left_for(self.source, hand_over)
+        call = self.first_call if self.begins or not place else place.calls
+        return Offset.of(self.key, call, self.source.take_over(place) if place else 0)
+
+    def _offset_in_format_2(self, hand_over: HandOver) -> Offset | None:
+        """A stage that began under format 2 may have had no place of its own. It stays where that put it."""
+        if not (self.begins and hand_over.offsets):
+            return None
+        own, stored = self.source.key(), self.source.key_in_format_2()
+        found = hand_over.by_key.get(own if own == stored else _in_stage(stored, self.begins))
+        return None if not found or found.calls <= self.first_call else found if own == stored else Offset(*own)
+
+    def place(self, offset: Offset, calls: int, is_threaded: bool = False) -> Place:
+        """Returns its place once it has had the calls before this number."""
+        source = self.source
+        return Place(self.key, source.order, int(offset.position(calls) * source.example_size), calls, is_threaded)
+
+
+def _in_stage(key: Key, begins: int) -> Key:
+    return (key[0] + begins) % 2**64, int(key[1])
+
+
+def left_for(source: Placed, hand_over: HandOver) -> Place | None:
+    """Returns the place that the run had left in a source's order when the data last changed, if it had been there."""
+    if not hand_over.step:
+        return None
+    order = source.order
+    found = [place for place in hand_over.left if place.order.hash == order.hash]
+    found = found or [Turn(source).place(each, each.calls) for each in stored_in_format_2(source, hand_over)]
+    if found:
+        return max(found, key=lambda place: place.position)
+    kin = [each for each in hand_over.left if set(each.order.kin) & set(order.kin)]
+    if len({each.position for each in kin}) > 1:
+        raise BadInput(
+            f"The job's {type(source).__name__} resembles several of the run's corpora and is none of them, so its "
+            "place is not known. Change one corpus at a time."
+        )
+    return kin[0] if kin else None
+
+
+def stored_in_format_2(source: Placed, hand_over: HandOver) -> list[Offset]:
+    """Returns the offsets that stand for places in a source's order, from any stage of a schedule."""
+    return [
+        each for each in hand_over.offsets if each.calls and (each.order - source.key()[0]) % 2**64 <= hand_over.step
+    ]
+
+
+@contextlib.contextmanager
+def stage(turns: dict[Name, Turn]) -> Iterator[None]:
+    """Runs a block in which sources have these turns, by their own names, on this thread and on the job's."""
+    token, _open_stages[block := object()] = _stage.set(turns), turns
+    try:
+        yield
+    finally:
+        del _open_stages[block]
+        _stage.reset(token)
+
+
+class Calls(NamedTuple):
+    """The numbers with which some batches have called a source, from `first` up to `stop`."""
+
+    turn: Turn
+    first: int
+    stop: int
+
+
+Probed = dict[Name, Calls]
+"""The calls of each turn."""
+
+
+def probe(batch: Callable[[int], object], numbers: Iterable[int], hand_over: HandOver | None = None) -> Probed:
+    """Makes some batches only to learn what they call, by default under the hand-over that is in force.
+
+    These need not be batches that the job is ever asked for, so an error only ends the batch.
+    """
+    found, calls = Probed(), list[tuple[Turn, int]]()
+    outer = places.current() or next(iter(places.open_to_this_thread() or ()), None)
+    with places.placing(Placing(hand_over or (outer.hand_over if outer else HandOver()), calls)), stage({}):
+        for number in numbers:
+            with contextlib.suppress(Exception):
+                batch(number)
+    for turn, call in calls:
+        known = found.get(name := (turn.key, turn.source.order.hash), Calls(turn, call, call + 1))
+        found[name] = Calls(turn, min(known.first, call), max(known.stop, call + 1))
+    return found
+
+
+def with_own_positions(batch: Callable[[int], object], hand_over: HandOver | None = None) -> set[int]:
+    """Returns the `Order.hash` of each source whose calls a function does not count from 0, as in `source(n + 100)`."""
+    is_shifted: dict[int, bool] = {}
+    for number in FIRST_BATCHES:
+        for (_, order), calls in probe(batch, [number], hand_over).items():
+            is_shifted.setdefault(order, calls.first not in (calls.turn.first_call, number))
+    return {order for order in is_shifted if is_shifted[order]}
+
+
+def is_called_in_a_fork(batch: Callable[[int], object], number: int, hand_over: HandOver) -> bool:
+    """Returns whether a batch leaves its last call of a source to a forked process, where it cannot be noted."""
+    _last_caller[0] = os.getpid()
+    probe(batch, [number], hand_over)
+    return _last_caller[0] != os.getpid()
+
+
+def refuse_to_part(new: Iterable[Calls], going_on: Iterable[Calls]) -> None:
+    """Refuses to begin a source at its first example if its rows may belong to those of one that goes on."""
+
+    def likeness(calls: Calls) -> object:
+        source = calls.turn.source
+        return getattr(source, "examples_a_pass", source), source.batch_size, calls.first, calls.stop
+
+    others = set(map(likeness, going_on))
+    for calls in new:
+        if likeness(calls) in others:
+            raise BadInput(
+                f"A new {type(calls.turn.source).__name__} would begin at its first example, beside a source of the "
+                "same length and batch size that goes on from its place. If their rows belong together, as inputs and "
+                "labels do, put them in one dataset. If not, number the new one's calls yourself: source(n - first)."
+            )

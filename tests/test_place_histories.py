@@ -1,0 +1,136 @@
+"""Draws histories of resumes, forks and changes of the data. Each example comes once a pass, or they are refused."""
+
+import contextlib
+import copy
+import random
+from collections import UserDict
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import meshcut
+from meshcut.data import Examples, Schedule, Stream, TokenFiles
+from meshcut.errors import BadInput
+from tests.support.places import PaperRun
+
+KINDS = ("tokens", "unshuffled tokens", "array", "grain", "stream", "stream of mappings")
+LENGTHS = (53, 59, 61, 67, 71, 73)
+"""The examples of corpus k are the numbers from 1000 * k on."""
+
+
+class Endless:
+    def __init__(self, examples, size, container):
+        self.examples, self.size, self.container = examples, size, container
+
+    def __iter__(self):
+        for first in range(0, 10**9, self.size):
+            yield self.container(inputs=self.examples.take(range(first, first + self.size), mode="wrap"))
+
+
+def source(folder, corpus: int, size: int):
+    """Returns a function from the number of a call to its examples."""
+    kind, examples = KINDS[corpus], np.arange(LENGTHS[corpus], dtype=np.int32) + 1000 * corpus
+    if kind == "array":
+        return Examples(examples, size)
+    if kind == "grain":
+        return Examples(pytest.importorskip("grain").MapDataset.source(examples).shuffle(seed=0).repeat(), size)
+    if "tokens" in kind:
+        if not (path := folder / f"{corpus}.npy").exists():
+            np.save(path, np.append(examples, 0))
+        made = TokenFiles(path, size, 1, seed=0 if kind == "tokens" else None)
+    else:
+        made = Stream(Endless(examples, size, dict if kind == "stream" else UserDict))
+    return made
+
+
+def rows(batch) -> np.ndarray:
+    return np.ravel(batch if hasattr(batch, "shape") else batch["inputs"])
+
+
+def draw_stage(draws: random.Random, folder):
+    size, corpora = draws.randint(1, 6), draws.sample(range(len(KINDS)), draws.randint(2, 3))
+    sources = [source(folder, corpus, size) for corpus in corpora]
+    one, count = sources[0], len(sources)
+
+    def on_a_thread(n):
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(one, n).result()
+
+    forms = {
+        "plain": one,
+        "wrapped": lambda n: rows(one(n)),
+        "twice": lambda n: np.concatenate([rows(one(2 * n)), rows(one(2 * n + 1))]),
+        "by turns": lambda n: sources[n % count](n // count),
+        "weighted": lambda n: one(n - n // 3) if n % 3 < 2 else sources[1](n // 3),
+        "joined": lambda n: np.concatenate([rows(each(n)) for each in sources]),
+        "on a thread": on_a_thread,
+    }
+    return forms[draws.choice(["plain", "plain", *forms])]
+
+
+def draw_batch(seed: int, folder, most_changes: int):
+    """Returns a `batch` function and its changes of shape. The same seed gives another build of the same job."""
+    draws = random.Random(seed)
+    firsts = [0, *draws.sample(range(1, 40), draws.randint(0, most_changes))]
+    stages = {first: draw_stage(draws, folder) for first in firsts}
+    batch = Schedule(stages) if firsts[1:] else stages[0]
+    return lambda n: rows(batch(n)).astype(np.int32), firsts[1:]
+
+
+def assert_once_a_pass(seen: list[int]) -> None:
+    for corpus, length in enumerate(LENGTHS):
+        taken = [each % 1000 for each in seen if each // 1000 == corpus]
+        for first in range(0, len(taken), length):
+            assert len(set(one_pass := taken[first : first + length])) == len(one_pass), KINDS[corpus]
+
+
+def assert_in_order(seen: list[int], folder) -> None:
+    assert_once_a_pass(seen)
+    for corpus in range(len(KINDS)):
+        taken, one_by_one = [each for each in seen if each // 1000 == corpus], source(folder, corpus, 1)
+        assert taken == [rows(one_by_one(n))[0] for n in range(len(taken))], KINDS[corpus]
+
+
+@pytest.mark.parametrize("seeds", [range(first, first + 20) for first in range(0, 80, 20)], ids=str)
+def test_each_example_comes_once_a_pass(tmp_path, seeds):
+    accepted = 0
+    for seed in seeds:
+        draws = random.Random(seed)
+        commits = [(PaperRun(), seed, [])]
+        for _ in range(8):
+            run, job, seen = copy.deepcopy(draws.choice([commits[-1], commits[-1], draws.choice(commits)]))
+            command = draws.choice(["resume", "fork as it is", "change", "change", "change"])
+            job = draws.getrandbits(32) if command == "change" else job
+            batch, changes = draw_batch(job, tmp_path, most_changes=3)
+            with contextlib.suppress(*[BadInput] * (command == "change")):
+                made = run.train(batch, draws.randint(1, 12), command != "resume", shape_changes=changes)
+                commits.append((run, job, seen + np.concatenate(made).tolist()))
+                accepted += 1
+            assert_in_order(commits[-1][2], tmp_path)
+    assert accepted > 0.9 * 8 * len(seeds)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("seed", [0, 1])
+def test_real_runs_take_each_example_once_a_pass(tmp_path, seed):
+    draws, steps, seen, run_dir = random.Random(seed), 0, {}, tmp_path / "run"
+
+    def observe(event):
+        if event["event"] == "step":
+            seen[event["step"]] = np.ravel(event["metrics"]["ids"]).tolist()
+
+    for command in ("start", "change", "resume", "fork"):
+        if command != "resume":
+            drawn = draws.getrandbits(32)
+        batch, changes = draw_batch(drawn, tmp_path, most_changes=1)
+        job = meshcut.Job(
+            {"data": 1}, lambda key: 0, batch, lambda total, x: (total + x.sum(), {"ids": x}), shape_changes=changes
+        )
+        options = {"allow_changes": {"program", "data"}} if command == "change" else {}
+        if command == "fork":
+            options, run_dir = {"fork_from": run_dir}, tmp_path / "fork"
+        steps += draws.randint(5, 12)
+        meshcut.train(job, steps=steps, run_dir=run_dir, observers=[observe], **options)
+    assert list(seen) == list(range(1, steps + 1))
+    assert_in_order([each for ids in seen.values() for each in ids], tmp_path)
