@@ -47,8 +47,8 @@ def job(tmp_path):
     return path
 
 
-def count_in(run_dir):
-    with checkpoint.read_saved(run_dir) as reader:
+def count_in(run_dir, step=None):
+    with checkpoint.read_saved(run_dir, step) as reader:
         reader.verify()
         return reader.read_whole("count")
 
@@ -62,6 +62,34 @@ def test_a_base_that_is_lost_during_a_save_costs_only_that_save(job, tmp_path, s
         assert run.result()["committed_step"] == 12
         assert run.events("save_failed") and run.events("damaged") and not run.events("failure")
     assert count_in(tmp_path / "run") == 12
+
+
+LOST_ANSWER = """
+from meshcut.checkpoint import LogUnavailable, Shards
+from meshcut.checkpoint.log.files import FileLog
+
+unanswered = []
+
+def create(self, index, data, create=FileLog.create):
+    if (is_created := create(self, index, data)) and b'"step":2,"checksums"' in data:
+        unanswered.append(index)
+        raise LogUnavailable("the answer is lost")
+    return is_created
+
+def find_missing(self, *save, find_missing=Shards.find_missing):
+    return (0, "it seems to be missing") if unanswered and unanswered.pop() else find_missing(self, *save)
+
+FileLog.create, Shards.find_missing = create, find_missing
+"""
+
+
+@pytest.mark.processes
+def test_a_save_whose_commit_may_have_landed_is_never_discarded(job, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(LOST_ANSWER)
+    options = {"job": job, "mesh": "data=1", "steps": 12, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(tmp_path / "run", "--commit-every", 2, "--keep", 0, **options) as run:
+        assert run.result()["committed_step"] == 12
+        assert count_in(tmp_path / "run", 2) == 2 and run.events("failure")
 
 
 def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path):
@@ -110,7 +138,8 @@ def test_a_directory_that_is_put_back_from_a_backup_is_noticed(job, tmp_path, mo
 def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path):
     run_dir, options = tmp_path / "run", {"job": job, "mesh": "data=1"}
     with TrialCluster(tmp_path, size=1) as cluster:
-        flags = *cluster.settings(0).flags.split(), "--copies", 1, "--secret-file", tmp_path / "secret"
+        flags = *cluster.settings(0).flags.split(), "--etcd-name", "run"
+        flags += "--copies", 1, "--secret-file", tmp_path / "secret"
         with train(run_dir, *flags, "--commit-every", 2, steps=8, **options) as run:
             run.result()
         client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))

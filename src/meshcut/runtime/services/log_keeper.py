@@ -100,16 +100,16 @@ class LogKeeper:
         save = Save(log.generation, request.step)
         if missing := self._shards.find_missing(save, request.checksums):
             rank, reason = missing
-            return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}")
+            return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}", log.is_in_doubt)
         for base in request.bases:
             try:
                 if missing := self._shards.find_missing(base.save, base.by_rank):
-                    return s.ShardMissing(*missing)
+                    return s.ShardMissing(*missing, log.is_in_doubt)
             except LogUnavailable as error:  # The storage works, since it has just shown the new shards.
                 self._unreadable_bases += 1
                 if self._unreadable_bases % TRIES_OF_A_BASE:
                     raise
-                return s.ShardMissing(min(base.shards), str(error))
+                return s.ShardMissing(min(base.shards), str(error), log.is_in_doubt)
         self._unreadable_bases = 0
         return None
 

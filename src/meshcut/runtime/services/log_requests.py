@@ -119,8 +119,10 @@ def check_copies(
         shortfall = recount(placement, part, ask(placement, question) if is_running() else ())
         if not is_running():
             return s.CopiesUnconfirmed(0, "the generation has failed")
+        if shortfall and shortfall.is_certain:
+            return s.ShardMissing(shortfall.rank, shortfall.reason, log.is_in_doubt)
         if shortfall:
-            return (s.ShardMissing if shortfall.is_certain else s.CopiesUnconfirmed)(shortfall.rank, shortfall.reason)
+            return s.CopiesUnconfirmed(shortfall.rank, shortfall.reason)
     return None
 
 

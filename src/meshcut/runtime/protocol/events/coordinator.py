@@ -135,6 +135,8 @@ class ShardMissing(Event, frozen=True):
 
     rank: int
     reason: str
+    may_have_landed: bool = False
+    """Whether an earlier attempt at this commit has had no answer. Its other files must then not be deleted."""
 
 
 class CopiesUnconfirmed(Event, frozen=True):
