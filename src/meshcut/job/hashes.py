@@ -4,6 +4,7 @@ The hash of a leaf is the sum of its rows' hashes, so it does not depend on the 
 The hash of a batch is the sum of its leaves'. A `Chain` folds those of all the batches so far into one.
 """
 
+import bisect
 from collections.abc import Iterable, Mapping
 from typing import Literal
 
@@ -27,6 +28,7 @@ Parts = dict[tuple[Subject, int], int]
 Totals = dict[Subject, int]
 
 MOST_MARKS = 32
+MOST_GIVEN_RANGES = 4096
 
 
 def add(hashes: Iterable[int]) -> int:
@@ -67,11 +69,26 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the hash was after the first step, and after some evenly spaced ones. They tell where a difference lies."""
     follows_given: bool = False
     """Whether a caller gave the batch of the step before `first`. No step up to that can be checked or replayed."""
+    given: tuple[tuple[int, int], ...] = ()
+    """The first and the last of each range of later steps whose batches a caller gave. Their hashes count as 0."""
 
-    @staticmethod
-    def after_given(step: int) -> "Chain":
-        """Returns the empty chain that begins after a step whose batch was given."""
-        return Chain(step + 1, step, follows_given=True)
+    @property
+    def last_given(self) -> int:
+        """The last step whose batch a caller gave, or 0."""
+        return self.given[-1][1] if self.given else self.first - 1 if self.follows_given else 0
+
+    def was_given(self, step: int) -> bool:
+        """Returns whether a caller gave the batch of one of its steps."""
+        after = bisect.bisect_left(self.given, (step + 1, 0))
+        return after > 0 and step <= self.given[after - 1][1]
+
+    def then_given(self) -> "Chain":
+        """Returns the chain after a step whose batch was given. If it has nothing to check, it begins again."""
+        step, given = self.last + 1, self.given
+        given = (*given[:-1], (given[-1][0], step)) if self.was_given(self.last) else (*given, (step, step))
+        if self.is_empty or len(given) > MOST_GIVEN_RANGES:
+            return Chain(step + 1, step, follows_given=True)
+        return msgspec.structs.replace(self.then(0), given=given)
 
     @property
     def is_empty(self) -> bool:
@@ -84,7 +101,7 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
         spacing = 1 << ((step - self.first) // MOST_MARKS).bit_length()
         marks = (self.marks | {step: chained}).items()
         kept = {at: value for at, value in marks if at == self.first or (at - self.first + 1) % spacing == 0}
-        return Chain(self.first, step, chained, kept, self.follows_given)
+        return Chain(self.first, step, chained, kept, self.follows_given, self.given)
 
     def hash_after(self, step: int) -> int | None:
         """Returns what the hash was after a step, if that is recorded."""

@@ -33,7 +33,7 @@ from meshcut.job.hashes import (
     totals_of,
 )
 from meshcut.job.user_code import user_code
-from meshcut.places import Places, Placing, offsets_of, placing
+from meshcut.places import Placing, offsets_of, placing
 from meshcut.sharding.weighted_sums import weighted_sum
 
 MOST_SEPARATE_ARRAYS = 16
@@ -107,14 +107,17 @@ def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str
     if chain.is_empty:
         return None
     is_marked = chain.first < chain.last and chain.first in chain.marks
-    if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, record.places))) != chain.marks[chain.first]:
+    if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, record))) != chain.marks[chain.first]:
         return describe_change((chain.first, chain.first))
-    return record.find_change_in_last(batch_totals(job, chain.last, record.places))
+    return record.find_change_in_last(batch_totals(job, chain.last, record))
 
 
-def batch_totals(job: Any, step: int, places: Places = ()) -> Totals:
-    """Makes all of a step's batch, and returns its hashes."""
-    with user_code(f"running batch({step - 1})", remedy=""), placing(Placing(offsets_of(places))):
+def batch_totals(job: Any, step: int, record: DataRecord | None = None) -> Totals:
+    """Makes all of a step's batch as the run with this record did, and returns its hashes."""
+    if record and record.chain.was_given(step):
+        return {}
+    block = Placing(offsets_of(record.places if record else ()))
+    with user_code(f"running batch({step - 1})", remedy=""), placing(block):
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():

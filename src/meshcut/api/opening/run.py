@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import os
 import signal
 import sys
@@ -20,9 +21,13 @@ from meshcut.api.opening.job_files import as_this_process_sees_it
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
+from meshcut.job import hashing
+from meshcut.job.hashes import Parts
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
+from meshcut.places import Placing, furthest, placing
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
@@ -30,6 +35,8 @@ from meshcut.runtime.input.loader import checked_arrays
 from meshcut.runtime.input.parcels import Answer
 from meshcut.runtime.launch.driven import DrivenRun
 from meshcut.runtime.protocol import caller
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
+from meshcut.runtime.services.caller import HashedBatch
 from meshcut.runtime.telemetry.events import Observer
 from meshcut.storage import refuse_url
 
@@ -93,8 +100,9 @@ class Run:
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
         self._program = ""
-        self._has_loaders = bool(training.job_file) or not cluster.secret_file
-        """Whether every machine can make the job's own batches."""
+        self._has_loaders = bool(training.job_file)
+        """A job that has no file makes its batches here, on the thread that asks for the step."""
+        self._checked_job = self._job if self._has_loaders else with_checked_batches(self._job)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
 
@@ -125,11 +133,14 @@ class Run:
         """Takes one step, on this batch or else on the job's own, and returns its metrics."""
         with self._using():
             step = self.steps_done
-            if batch is _OWN_BATCH and self._has_loaders:
+            if batch is not _OWN_BATCH:
+                arrays = self._arrays_of(self._dialect.batch(batch, step))
+                request = caller.Step(arrays, sum(array.nbytes for array in arrays))
+            elif self._has_loaders:
                 request = caller.Step(None)
             else:
-                arrays = self._arrays_of(batch, step)
-                request = caller.Step(arrays, sum(array.nbytes for array in arrays))
+                own = self._own_batch(step)
+                request = caller.Step(own, sum(array.nbytes for array in own.arrays))
             return as_pytree(self._metric_shapes, self._ask(request).arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -206,13 +217,20 @@ class Run:
         self._is_settled = True
         return answer
 
-    def _arrays_of(self, batch: Any, step: int) -> list[np.ndarray]:
+    @functools.cached_property
+    def _identity(self) -> Parts:
+        return hashing.identify(self._checked_job, ())
+
+    def _own_batch(self, step: int) -> HashedBatch:
+        identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
+        with user_code(f"running batch({step})", remedy=""), placing(block):
+            arrays = self._arrays_of(self._checked_job.batch(step))
+        named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
+        parts = identity | hashing.hash_plain_arrays("batch", named)
+        return HashedBatch(arrays, BatchHashes(parts, places=furthest(block.reached)))
+
+    def _arrays_of(self, batch: Any) -> list[np.ndarray]:
         """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""
-        if batch is _OWN_BATCH:
-            with user_code(f"running batch({step})", remedy=""):
-                batch = self._job.batch(step)
-        else:
-            batch = self._dialect.batch(batch, step)
         try:
             arrays = checked_arrays(batch, self._bundle.batch)
         except BadInput as problem:

@@ -40,7 +40,7 @@ class Auditor:
             with as_target(self._program.job.accelerator):
                 job = self._job = self._job or self._build(order)
                 began_at, steps = time.monotonic(), range(order.first, order.last + 1)
-                batches = tuple(hash_of_batch(hashing.batch_totals(job, step, order.record.places)) for step in steps)
+                batches = tuple(hash_of_batch(hashing.batch_totals(job, step, order.record)) for step in steps)
         except MeshcutError as error:
             return order.answer(self._setup.agent, error=f"On {self._setup.machine}: {error}")
         return order.answer(self._setup.agent, batches, time.monotonic() - began_at)

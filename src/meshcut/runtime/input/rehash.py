@@ -51,7 +51,7 @@ def main(file: Path) -> None:
 def _audit(job: Any, record: DataRecord) -> str | None:
     audit, reported_at = ChainAudit(record.chain, record.chain.first - 1, 0), time.monotonic()
     while not audit.changed and (steps := audit.hand_out(began_at := time.monotonic())):
-        totals = (hashing.batch_totals(job, step, record.places) for step in range(steps[0], steps[1] + 1))
+        totals = (hashing.batch_totals(job, step, record) for step in range(steps[0], steps[1] + 1))
         audit.answer(steps[0], list(map(hash_of_batch, totals)), time.monotonic() - began_at)
         if time.monotonic() - reported_at >= REPORT_EVERY_S:
             reported_at = time.monotonic()

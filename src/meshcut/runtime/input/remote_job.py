@@ -6,6 +6,7 @@ loopback, and the loader asks it for each batch through `RemoteJob`.
 
 import asyncio
 import contextlib
+import math
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Future
@@ -25,7 +26,10 @@ from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
+from meshcut.runtime.input.pauses import Pauses, of_caller
 
+PART_BYTES = 1 << 24
+"""A batch may be larger than a frame, so it is sent in parts of this size."""
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
 
@@ -40,7 +44,10 @@ class Request(msgspec.Struct):
 
 
 class Reply(msgspec.Struct):
-    """The dtype, shape and bytes of each leaf by name, or the error that the job's code raised."""
+    """The dtype, shape and bytes of each leaf by name, or the error that the job's code raised.
+
+    The bytes that have no room in it follow in order, as messages of their own.
+    """
 
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
@@ -52,7 +59,7 @@ class RemoteJob:
     """Stands in for the job in a batch loader. Its batches are flat dictionaries, keyed by leaf name."""
 
     def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
-        self._channel = rpc.connect_blocking(address, secret, Reply, BATCH_TIMEOUT_S)
+        self._channel = rpc.connect_blocking(address, secret, Reply | bytes, BATCH_TIMEOUT_S)
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches a training batch."""
@@ -75,8 +82,13 @@ class RemoteJob:
         reply = self._ask(msgspec.structs.replace(request, offsets=block.hand_over if block else None))
         if block:
             block.reached += reply.reached
-        arrays = reply.arrays
-        return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in arrays.items()}
+        return {name: self._receive_array(*leaf) for name, leaf in reply.arrays.items()}
+
+    def _receive_array(self, dtype: str, shape: tuple[int, ...], first_part: bytes) -> np.ndarray:
+        size, data = np.dtype(dtype).itemsize * math.prod(shape), first_part or bytearray()
+        while len(data) < size:
+            data += self._channel.receive()
+        return np.frombuffer(data, dtype).reshape(shape)
 
     def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
@@ -90,11 +102,31 @@ class RemoteJob:
 def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
     started: Future[tuple[rpc.Address, Any]] = Future()
-    job = with_checked_batches(job)
+    job, callers = with_checked_batches(job), of_caller.get()
+    pauses, turn = callers or Pauses(), asyncio.Lock()
+
+    async def reply_to(request: Request) -> Reply:
+        loop, has_paused = asyncio.get_running_loop(), asyncio.Event()
+
+        def wake() -> None:
+            with contextlib.suppress(RuntimeError):  # The server has ended.
+                loop.call_soon_threadsafe(has_paused.set)
+
+        pauses.on_pause = wake
+        while True:
+            has_paused.clear()
+            with pauses.attempt() as may_run:
+                if may_run:
+                    pauses.on_pause = lambda: None
+                    return _hash_corpora(job) if request.function == "corpora" else _make(job, request)
+            await has_paused.wait()
 
     async def answer(channel: rpc.Channel) -> None:
         async for request in channel:
-            channel.send(_hash_corpora(job) if request.function == "corpora" else _make(job, request))
+            async with turn:
+                reply = await reply_to(request)
+            with contextlib.suppress(rpc.ChannelClosed):
+                await _send(channel, reply)
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -105,9 +137,22 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     threading.Thread(target=lambda: asyncio.run(serve()), name="meshcut-batches", daemon=True).start()
     address, stop_serving = started.result(timeout=60)
     try:
-        yield address
+        with contextlib.nullcontext() if callers else pauses.pause(is_patient=False):
+            yield address
     finally:
         stop_serving()
+
+
+async def _send(channel: rpc.Channel, reply: Reply) -> None:
+    if sum(len(data) for *_, data in reply.arrays.values()) <= PART_BYTES:
+        channel.send(reply)
+        return
+    empty = {name: (dtype, shape, b"") for name, (dtype, shape, _) in reply.arrays.items()}
+    channel.send(msgspec.structs.replace(reply, arrays=empty))
+    for *_, data in reply.arrays.values():
+        for start in range(0, len(data), PART_BYTES):
+            channel.send(memoryview(data)[start : start + PART_BYTES])
+            await channel.drain()
 
 
 def _hash_corpora(job: Job) -> Reply:

@@ -8,6 +8,8 @@ of the mesh data=2,model=2 share a machine, and the leaves x and y are sharded o
 The batch loader and the workers each compute this arrangement for themselves, so the label names the plan and the ranks
 that the blocks were cut for, as well as n. There is no lock, because the agent asks for step n + depth only once every
 worker on the machine has finished step n.
+
+The batches of whole data sets have a second ring, each of whose entries holds one batch of any of them.
 """
 
 import os
@@ -32,7 +34,16 @@ _LABEL = struct.Struct("<qQ")
 
 def batches_ahead(bundle: Bundle, workers: int) -> int:
     """Returns the depth of the ring, in steps, on a machine with this many workers."""
-    entry_bytes = workers * sum(leaf.block_bytes for leaf in (*bundle.batch, *eval_leaves(bundle)))
+    return _depth(workers * sum(leaf.block_bytes for leaf in (*bundle.batch, *eval_leaves(bundle))))
+
+
+def set_batches_ahead(bundle: Bundle, workers: int) -> int:
+    """Returns the depth of the ring for the batches of whole data sets."""
+    sizes = (sum(leaf.block_bytes for leaf in bundle.batch_of(function)) for function in bundle.evaluations)
+    return _depth(workers * max(sizes, default=0))
+
+
+def _depth(entry_bytes: int) -> int:
     return min(max(RING_BYTES // max(entry_bytes, 1), MIN_BATCHES_AHEAD), MAX_BATCHES_AHEAD)
 
 
@@ -86,27 +97,33 @@ class BlockLayout:
 class BatchRing:
     """A view of the ring for the ranks that a machine has in one generation."""
 
-    def __init__(self, file: int, bundle: Bundle, ranks: Sequence[int], workers: int) -> None:
+    def __init__(
+        self, file: int, bundle: Bundle, ranks: Sequence[int], workers: int, is_for_sets: bool = False
+    ) -> None:
         self.ranks = tuple(ranks)
         self._file = file
         self._cut = xxhash.xxh3_64_intdigest(f"{bundle.plan_hash} {self.ranks}".encode())
-        self._depth = batches_ahead(bundle, workers)
+        self.depth = (set_batches_ahead if is_for_sets else batches_ahead)(bundle, workers)
         self._layouts: dict[str, tuple[int, BlockLayout]] = {}
         """For each function, the offset of its batch in an entry, and the places of its blocks."""
         self._entry_bytes = _LABEL.size
-        for function, leaves in (("step", bundle.batch), ("evaluate", eval_leaves(bundle))):
-            self._layouts[function] = self._entry_bytes, (layout := BlockLayout(leaves, ranks))
-            self._entry_bytes += layout.size_bytes
+        of_sets = {function: bundle.batch_of(function) for function in bundle.evaluations}
+        for function, leaves in (
+            of_sets if is_for_sets else {"step": bundle.batch, "evaluate": eval_leaves(bundle)}
+        ).items():
+            start, layout = _LABEL.size if is_for_sets else self._entry_bytes, BlockLayout(leaves, ranks)
+            self._layouts[function] = start, layout
+            self._entry_bytes = max(self._entry_bytes, start + layout.size_bytes)
 
     def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
         """Copies this machine's blocks of one function's batch, which is given as whole arrays by leaf name."""
-        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
+        start, (offset, layout) = step % self.depth * self._entry_bytes, self._layouts[function]
         os.pwrite(self._file, _LABEL.pack(step, self._cut), start)
         layout.write(self._file, start + offset, arrays)
 
     def read(self, step: int, function: str, rank: int) -> list[np.ndarray]:
-        """Returns a rank's blocks of a step's batch for "step" or "evaluate", in the order of its leaves."""
-        start, (offset, layout) = step % self._depth * self._entry_bytes, self._layouts[function]
+        """Returns a rank's blocks of a step's batch for a function, in the order of its leaves."""
+        start, (offset, layout) = step % self.depth * self._entry_bytes, self._layouts[function]
         arrays = layout.read(self._file, start + offset, rank)
         # As in a seqlock, the label is written first and read last, so it vouches for everything that was read.
         if os.pread(self._file, _LABEL.size, start) != _LABEL.pack(step, self._cut):

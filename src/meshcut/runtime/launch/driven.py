@@ -4,6 +4,7 @@ The run is the one that `train` would start, with no last step, and with a calle
 """
 
 import contextlib
+import contextvars
 import dataclasses
 import queue
 import secrets
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.input.parcels import Answer
+from meshcut.runtime.input.pauses import Pauses, of_caller
 from meshcut.runtime.launch.plans import uses_bucket, with_bucket_client
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
@@ -48,7 +50,9 @@ class DrivenRun:
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
             training = dataclasses.replace(training, steps=NO_LAST_STEP, caller_port=listener.getsockname()[1])
-            launched = launch(training, cluster, reporter, self._signals, stack)
+            self._pauses, context = Pauses(), contextvars.copy_context()
+            context.run(of_caller.set, self._pauses)
+            launched = context.run(launch, training, cluster, reporter, self._signals, stack)
             assert not isinstance(launched, TrainResult)
             self._launched, self.prepared = launched, launched.prepared
             self._service = CallerService(listener, launched.secret, self.prepared.program)
@@ -77,9 +81,10 @@ class DrivenRun:
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
         replies = self._service.ask(request)
-        while True:
-            with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
-                return self._unwrap(replies.get(timeout=LOOK_EVERY_S))
+        with self._pauses.pause():
+            while True:
+                with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
+                    return self._unwrap(replies.get(timeout=LOOK_EVERY_S))
 
     def load(self, bundle: Bundle) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
@@ -102,7 +107,8 @@ class DrivenRun:
             else:
                 self._commit_if_possible()
                 self._signals.received = signal.SIGTERM
-            self._supervisor.join()
+            with self._pauses.pause(is_patient=False):
+                self._supervisor.join()
         if isinstance(self._result, BaseException):
             raise self._result
         assert self._result

@@ -25,6 +25,7 @@ from meshcut.job.hashes import (
     Chain,
     DataRecord,
     Parts,
+    Subject,
     Totals,
     describe,
     find_change,
@@ -87,29 +88,25 @@ class BatchHistory:
         for agent, hashes in by_agent.items():
             if change := find_change(self._identity, hashes.totals, step):
                 return Dispute(step, f"on {name_of(agent)}, {change}. {ADVICE}", agent)
-        rows_by_agent = {agent: hashes.own | hashes.checked for agent, hashes in by_agent.items()}
-        everyone: Parts = {}
-        for part, value in (item for parts in rows_by_agent.values() for item in parts.items()):
-            if everyone.setdefault(part, value) != value:
-                held = {agent: parts[part] for agent, parts in rows_by_agent.items() if part in parts}
-                sides = ([name_of(agent) for agent in held if held[agent] == side] for side in (everyone[part], value))
-                one, other = sorted(map(_list, sides))
-                return Dispute(step, f"{describe(part[0], step)} has other values on {one} than on {other}. {ADVICE}")
-        totals = totals_of(everyone)
+        if found := find_disagreement(by_agent, name_of):
+            return Dispute(step, f"{describe(found[0], step)} {found[1]}. {ADVICE}")
+        totals = totals_of(
+            {part: value for each in by_agent.values() for part, value in (each.own | each.checked).items()}
+        )
         if change := find_change(self._totals.setdefault(step, totals), totals, step):
             return Dispute(step, f"on {_list([*map(name_of, by_agent)], 'or')}, {change}. {ADVICE}")
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
         chain, places = self._chains.get(step - 1, (Chain(step, step - 1), self._first_places))
         reached = (place for hashes in by_agent.values() for place in hashes.places)
         is_given = any(hashes.is_given for hashes in by_agent.values())
-        chain = Chain.after_given(step) if is_given else chain.then(hash_of_batch(totals))
+        chain = chain.then_given() if is_given else chain.then(hash_of_batch(totals))
         self._chains[step] = chain, places.after(reached)
         return None
 
     def chain_at(self, step: int) -> Chain | None:
         """Returns the hash of all batches up to this step's, or None if this step's batch has no hash."""
         chain = self._chains[step][0] if step in self._chains else None
-        return chain if chain and not chain.is_empty else None
+        return chain if chain and not (chain.is_empty or chain.was_given(step)) else None
 
     def to_commit(self, step: int) -> DataRecord | None:
         """Returns what a commit of this step records, or None if it has had no batch."""
@@ -122,6 +119,19 @@ class BatchHistory:
         """Forgets the steps that will not be replayed."""
         self._totals = {step: totals for step, totals in self._totals.items() if step > committed}
         self._chains = {step: chain for step, chain in self._chains.items() if step >= committed}
+
+
+def find_disagreement(by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> tuple[Subject, str] | None:
+    """Returns the first subject of a batch on which machines differ, and the words that say which they are."""
+    rows_by_agent = {agent: hashes.own | hashes.checked for agent, hashes in by_agent.items()}
+    everyone: Parts = {}
+    for part, value in (item for parts in rows_by_agent.values() for item in parts.items()):
+        if everyone.setdefault(part, value) != value:
+            held = {agent: parts[part] for agent, parts in rows_by_agent.items() if part in parts}
+            sides = ([name_of(agent) for agent in held if held[agent] == side] for side in (everyone[part], value))
+            one, other = sorted(map(_list, sides))
+            return part[0], f"has other values on {one} than on {other}"
+    return None
 
 
 def _list(machines: list[str], conjunction: str = "and") -> str:

@@ -15,6 +15,7 @@ whatever it was waiting for. caller.py, agent/orders.py and coordinator/driving.
 
 import msgspec
 
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.events import Effect, Event
 from meshcut.runtime.protocol.messages import Message
 
@@ -47,6 +48,8 @@ class Piece(Message, frozen=True):
     data: memoryview
     is_first: bool
     is_last: bool
+    hashes: BatchHashes | None = None
+    """The last piece has these if the arguments are the job's own batch, which the caller has made."""
 
 
 class Attending(Message, frozen=True):
@@ -91,6 +94,7 @@ class OrderArrived(Event, frozen=True):
     """An order and its arguments are on this machine, where the workers can read them."""
 
     order: Order
+    hashes: BatchHashes | None = None
 
 
 class Attend(Effect, frozen=True):

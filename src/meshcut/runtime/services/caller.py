@@ -12,7 +12,7 @@ import socket
 import threading
 from collections import deque
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,12 +21,20 @@ from meshcut import rpc
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import Hello, NewProgram, Program
 from meshcut.runtime.input.parcels import Parcels
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
 from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes
 from meshcut.runtime.services.caller_links import PIECE_BYTES, send_pieces
 
 Replies = queue.Queue[Reply | BaseException]
 """Where a request is answered. A `concurrent.futures.Future` would not do, since Ctrl-C can leave its lock held."""
+
+
+class HashedBatch(NamedTuple):
+    """The arguments of a step on the job's own batch, and what a batch loader would report of it."""
+
+    arrays: list[np.ndarray]
+    hashes: BatchHashes
 
 
 class CallerService:
@@ -138,8 +146,10 @@ class CallerService:
                 case Reply():
                     self._waiting.popleft().put(MeshcutError(action.error) if action.error else action)
                 case SendOrder(channel, ranks, order, arguments):
-                    blocks = self.parcels.of(order, ranks).arguments.blocks(arguments or ())
-                    sending = send_pieces(channel, order, (block.reshape(-1).view(np.uint8).data for block in blocks))
+                    arrays, hashes = arguments if isinstance(arguments, HashedBatch) else (arguments or (), None)
+                    blocks = self.parcels.of(order, ranks).arguments.blocks(arrays)
+                    parts = (block.reshape(-1).view(np.uint8).data for block in blocks)
+                    sending = send_pieces(channel, order, parts, hashes)
                     self._stop_sending(channel)
                     self._sending[channel] = task = self._loop.create_task(sending)
                     task.add_done_callback(self._sent)

@@ -9,6 +9,7 @@ from meshcut import rpc
 from meshcut.runtime.config import AgentSetup, Hello, NewProgram
 from meshcut.runtime.input.parcels import order_header
 from meshcut.runtime.os.processes import MemoryFile
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece, Standing, Wishes
 from meshcut.runtime.protocol.events import Record
 from meshcut.runtime.services.downloads import Downloads
@@ -17,7 +18,9 @@ from meshcut.runtime.services.event_loop import EventLoop, connections
 PIECE_BYTES = 1 << 19
 
 
-async def send_pieces(channel: rpc.Channel, order: Order, parts: Iterable[bytes | memoryview]) -> None:
+async def send_pieces(
+    channel: rpc.Channel, order: Order, parts: Iterable[bytes | memoryview], hashes: BatchHashes | None = None
+) -> None:
     """Sends bytes in pieces, between which the event loop goes on with its other work."""
     piece, is_first = bytearray(), True
     with contextlib.suppress(rpc.ChannelClosed):
@@ -29,7 +32,7 @@ async def send_pieces(channel: rpc.Channel, order: Order, parts: Iterable[bytes 
                     await channel.drain()
                     await asyncio.sleep(0)
                 piece += part[start : start + PIECE_BYTES]
-        channel.send(Piece(order, memoryview(piece), is_first, is_last=True))
+        channel.send(Piece(order, memoryview(piece), is_first, is_last=True, hashes=hashes))
 
 
 class OrderDesk:
@@ -88,7 +91,7 @@ class OrderDesk:
             self._order, self._results_at = piece.order, os.fstat(self.file.fd).st_size
         if piece.is_last:
             self._channel = channel
-            self._service.feed(OrderArrived(piece.order))
+            self._service.feed(OrderArrived(piece.order, piece.hashes))
 
     async def _beat(self, channel: rpc.Channel, attending: Attending) -> None:
         """Closes a connection that has gone dark. The caller may be busy for long, but its kernel still answers."""

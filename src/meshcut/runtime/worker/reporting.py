@@ -8,7 +8,7 @@ from meshcut.backends.effects import Transcript, count_arrays
 from meshcut.backends.executable import SET_PREFIX, Bundle
 from meshcut.backends.interface import Block, Device
 from meshcut.combining import Totals, count_examples, unmarked
-from meshcut.runtime.input.evaluation_feed import SetBatch, batch_at
+from meshcut.runtime.input.sets import SetBatch, batch_at
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message
@@ -31,12 +31,15 @@ class StepReport:
         """Takes the results of the job's `evaluate`."""
         self._evaluation = to_message(unmarked(self._read("evaluate", results)))
 
-    def evaluate_sets(self, lengths: Mapping[str, int], call: Callable[[str], Sequence[Block]]) -> None:
-        """Goes through every data set. `call` runs a function on the state and the feed's next batch."""
+    def evaluate_sets(self, lengths: Mapping[str, int], call: Callable[[str], Sequence[Block] | None]) -> None:
+        """Goes through every data set. `call` runs a function on the state and the next batch, if that comes."""
         totals = {name: Totals() for name in lengths}
         for position in range(sum(lengths.values())):
             batch = batch_at(position, lengths, self._bundle)
-            totals[batch.name].add(self._read(batch.function, call(batch.function)), _examples(self._bundle, batch))
+            if (results := call(batch.function)) is None:
+                return
+            totals[batch.name].add(self._read(batch.function, results), _examples(self._bundle, batch))
+            del results  # The bound does not count them during the next call.
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)
 

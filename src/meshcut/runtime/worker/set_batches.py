@@ -1,34 +1,41 @@
-"""Waits, in a worker, for the batches of the data sets that it evaluates on."""
+"""A worker's end of the supply of the batches that it evaluates on (see protocol/set_batches.py)."""
 
 import time
-from collections.abc import Mapping
 
 import numpy as np
 
-from meshcut.backends.executable import Bundle
-from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.input.evaluation_feed import LONGEST_POLL_S, FeedReader
 from meshcut.runtime.input.ring import BatchReader
-from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
+from meshcut.runtime.protocol.messages import WantsSetBatches
+from meshcut.runtime.worker.agent_link import AgentLink
 
 
 class SetBatches:
-    """Reads the feed. While it waits, the worker shows signs of life and heeds an abort."""
+    """Reads one rank's blocks in one generation. While it waits, the worker shows signs of life and heeds an abort."""
 
-    def __init__(self, agent_link: AgentLink, setup: ChildSetup, lengths: Mapping[str, int]) -> None:
-        self._agent_link, self._setup = agent_link, setup
-        self._feed = FeedReader(setup.feed_path, setup.slots, lengths) if lengths else None
+    def __init__(self, agent_link: AgentLink, generation: int, reader: BatchReader, batches_a_pass: int) -> None:
+        self._agent_link, self._generation, self._reader = agent_link, generation, reader
+        self._batches_a_pass = batches_a_pass
+        self._used = self._last = 0
 
-    def next_batch(self, bundle: Bundle, own: BatchReader) -> list[np.ndarray]:
-        """Returns the next batch's blocks for the rank that reads the steps' batches through `own`."""
-        assert self._feed
-        if (lease := self._agent_link.lease.current) is None:
-            raise GenerationOver
-        began_at, is_reported = time.monotonic(), own.rank != own.ring.ranks[0]
-        while (blocks := self._feed.poll(lease.generation, bundle, own.ring.ranks, own.rank)) is None:
-            self._agent_link.wait(lambda: True, lease.generation)
-            if (waited_s := time.monotonic() - began_at) > self._setup.timing.slow_s and not is_reported:
-                reason, is_reported = f"the workers have waited {waited_s:.0f} s for a batch to evaluate on", True
-                self._agent_link.record("slow", {"host": self._setup.machine, "reason": reason})
-            time.sleep(min(waited_s / 4, LONGEST_POLL_S))
+    def next_batch(self, function: str) -> list[np.ndarray] | None:
+        """Returns the next batch's blocks, or None if the evaluation has been given up."""
+        if self._used == self._last:
+            self._last += self._batches_a_pass
+            self._report()
+        if not self._agent_link.wait(self._may_read, self._generation):
+            return None
+        self._used += 1
+        blocks = self._reader.read(self._used, function)
+        self._report()
         return blocks
+
+    def _may_read(self) -> bool | None:
+        lease = self._agent_link.lease
+        if not (lease.current and lease.allows(time.monotonic(), self._generation, 0)):
+            return None
+        granted = lease.current.sets
+        return True if self._used < granted.last else False if granted.is_final else None
+
+    def _report(self) -> None:
+        ring, rank = self._reader
+        self._agent_link.tell(WantsSetBatches(self._generation, rank, self._used, self._last, ring.depth))

@@ -50,7 +50,7 @@ class Worker(Participant):
         super().__init__(agent_link, setup, device, program)
         bundle = program.bundle
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
-        self._sets = SetBatches(agent_link, setup, program.set_lengths)
+        self._feed_file = os.open(setup.feed_path, os.O_RDONLY)
         self._first_nans: tuple[FirstNan, ...] = ()
         self._sent_bytes = 0
         """The most that any one step has sent."""
@@ -72,6 +72,10 @@ class Worker(Participant):
         rank, start = join.rank, join.start
         self._shards.owner = start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
+        sets = BatchRing(self._feed_file, self._bundle, join.machine_ranks, self._setup.slots, is_for_sets=True)
+        self._sets = SetBatches(
+            self._agent_link, generation, sets.reader(rank), sum(self._program.set_lengths.values())
+        )
         self._recorder.rank, span = rank, self._recorder.span
         with span("connect", start.step + 1):
             self._connect(generation, join)
@@ -213,8 +217,10 @@ class Worker(Participant):
     def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
 
-        def call(function: str) -> list[Block]:
-            blocks = list(map(self._device.put, self._sets.next_batch(self._bundle, batches)))
+        def call(function: str) -> list[Block] | None:
+            if (arrays := self._sets.next_batch(function)) is None:
+                return None
+            blocks = [self._device.put(arrays.pop(0)) for _ in range(len(arrays))]
             return self._device.call(function, [*self._state, *blocks])
 
         if "evaluate" in self._bundle.functions:

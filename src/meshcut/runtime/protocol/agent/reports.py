@@ -85,6 +85,9 @@ def slowdowns(
         # It counts only up to the last failure, so that one failure before a long commit interval replaces nobody.
         first_at, last_at = failed_saves
         yield m.Slowdown("every save has failed", last_at - first_at, is_stuck=True)
+    if progress and progress.sets.is_awaited:
+        reason = "the workers have waited for a batch to evaluate on"
+        yield m.Slowdown(reason, now - progress.sets.began_at, is_stuck=True)
     if progress:
         reason = f"the loader has been making the batch of step {progress.batches_until + 1}"
         reason += ", restarts included," if progress.loader_restarts else ""

@@ -139,6 +139,10 @@ class Training:
     ) -> Iterator[Decision]:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
+        yield from self._grant_set_batches(state, is_stopping)
+        if state.sets.dispute:
+            yield Abort(Fault(Cause.ERROR, state.sets.dispute, None, window.finished + 1))
+            return
         if is_healed := self._is_healed(state):
             commits.healed()
         if commits.is_going_back and self._log_queue.idle and _has_restored(config, state, is_healed):
@@ -200,6 +204,13 @@ class Training:
         if max(window.settled, state.start.step) >= dispute.step - 1:
             suspect = min(members[dispute.agent].ranks) if dispute.agent else None
             yield Abort(Fault(Cause.ERROR, dispute.reason, suspect, dispute.step))
+
+    def _grant_set_batches(self, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
+        if state.sets.extend(lambda agent: self._membership.members[agent].status.machine):
+            yield Tell.WORKING
+        elif is_stopping and state.sets.give_up_if_stuck():
+            self._record("waiting", reason="the run stops without its evaluation, whose next batch has not come")
+            yield Tell.WORKING
 
     def _is_healed(self, state: GenerationState) -> bool:
         """Returns whether every working machine has all its copies of the kept commits."""
@@ -270,6 +281,8 @@ class Training:
         elif is_stopping:
             self._commits.discard_failed_save(state)
             yield End(f"Could not save step {report.step} before stopping: {report.error}")
+        elif report.step < config.last_step and not is_awaited:
+            state.window.save_soon()  # Only its plan ends here. The workers keep the state until the disk takes it.
         else:
             unsaved = (rank for rank in config.rank_order if rank not in report.checksums)
             yield Abort(Fault(Cause.STORAGE, report.error, next(unsaved, min(failed[0].ranks) if may_move else None)))

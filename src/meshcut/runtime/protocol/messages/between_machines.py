@@ -13,6 +13,7 @@ from meshcut.runtime.protocol.messages.delays import Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Fault
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S
 from meshcut.runtime.protocol.repeats import Checks, Repeats
+from meshcut.runtime.protocol.set_batches import SetGrant, SetOffer
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -91,6 +92,7 @@ class Status(Message, frozen=True, omit_defaults=True):
     """Whether it cannot make the next batch. It then aborts once the steps before that batch are committed."""
     call: int = 0
     """The number of the caller's call whose arguments the machine has, if that is its latest order (see calls.py)."""
+    sets: SetOffer = SetOffer()
     stall: Stall | None = None
     costs: Costs | None = None
     metrics: tuple[StepMetrics, ...] = ()
@@ -141,6 +143,7 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     call: int = 0
     """The latest call that every machine has the arguments of."""
     repeats: Repeats = Repeats()
+    sets: SetGrant = SetGrant()
 
 
 class Heirs(msgspec.Struct, frozen=True):

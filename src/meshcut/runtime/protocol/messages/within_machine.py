@@ -7,6 +7,7 @@ from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
 from meshcut.runtime.protocol.messages.faults import Fault
 from meshcut.runtime.protocol.repeats import Checked, ExtraRunDone, Repeats
+from meshcut.runtime.protocol.set_batches import SetGrant
 
 # From an agent to its workers and its loader.
 
@@ -33,6 +34,7 @@ class Lease(Message, frozen=True):
     call: int = 0
     """A call that is to be made once, before any further step."""
     repeats: Repeats = Repeats()
+    sets: SetGrant = SetGrant()
 
 
 class Join(Message, frozen=True):
@@ -63,6 +65,10 @@ class MakeBatches(Message, frozen=True):
     """What the machine has had before for any of these steps, and for the one before them."""
     checked_ranks: tuple[int, ...] = ()
     """The `Assignment.checked_ranks`."""
+
+
+class MakeSetBatches(MakeBatches, frozen=True):
+    """Asks likewise for some batches to evaluate on (see set_batches.py). They come before any others."""
 
 
 # From workers and the loader to their agent.
@@ -174,8 +180,29 @@ class BatchesReady(Message, frozen=True):
     """The hashes of each step that has become ready."""
 
 
+class WantsSetBatches(Message, frozen=True):
+    """Reports that the worker has read the batches to evaluate on up to `used`, and needs those up to `last`."""
+
+    generation: int
+    rank: int
+    used: int
+    last: int
+    depth: int
+    """How many the ring holds."""
+
+
+class SetBatchReady(Message, frozen=True):
+    """Reports that a batch to evaluate on is ready, unless `error` is set."""
+
+    generation: int
+    number: int
+    title: str
+    hashes: BatchHashes
+    error: str | None = None
+
+
 ToWorker = Load | Join | Lease | Abort
-ToLoader = Load | MakeBatches
+ToLoader = Load | MakeBatches | MakeSetBatches
 FromChild = (
     Heartbeat
     | Ready
@@ -191,4 +218,6 @@ FromChild = (
     | Failed
     | OverBound
     | BatchesReady
+    | WantsSetBatches
+    | SetBatchReady
 )

@@ -1,0 +1,159 @@
+"""Supplies the batches of the data sets that a job evaluates on, in the way that training batches are supplied.
+
+A generation numbers them from 1 on, through all its evaluations. A set may be far larger than memory, so they are made
+only once the workers have come to an evaluation, and wait in a ring of their own (input/ring.py):
+
+    workers                     agent                       loader                 leader
+      | -- WantsSetBatches ----> | -- MakeSetBatches ------> |
+      |                          | <-- SetBatchReady ------- |
+      |                          | ------------- Status, with the hashes ---------> |
+      | <------- Lease --------- | <------------ Grant ---------------------------- |
+
+The leader grants a batch once all machines have it and agree on it. So no worker waits in a collective for another's
+data, and a run that is stopping can have all of them give up an evaluation at the same batch.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from meshcut.runtime.protocol.batch_hashes import ADVICE, BatchHashes, find_disagreement
+
+MOST_DEATHS = 3
+"""A batch that has killed this many loaders in a row counts as one that raised an error."""
+
+
+class SetGrant(msgspec.Struct, frozen=True, array_like=True):
+    """The batches that workers may evaluate on."""
+
+    last: int = 0
+    is_final: bool = False
+    """Whether they are to give up any evaluation that needs a later one."""
+
+
+class SetOffer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What one machine tells the leader."""
+
+    batches: dict[int, tuple[str, BatchHashes]] = {}
+    """The description and the hashes of some that it has, and that have not been granted."""
+    is_stuck: bool = False
+
+
+class MachineSets:
+    """One machine's batches in one generation."""
+
+    def __init__(self, ranks: tuple[int, ...]) -> None:
+        self.began_at = 0.0
+        """When the first loader began the batch that is being made."""
+        self._used = dict.fromkeys(ranks, 0)
+        self._wanted = self._requested = self._ready = self._depth = self._deaths = 0
+        self._error: str | None = None
+        self._ungranted: dict[int, tuple[str, BatchHashes]] = {}
+        self._offered: dict[int, tuple[str, BatchHashes]] = {}
+        self._is_final = False
+
+    @property
+    def is_making(self) -> bool:
+        """Whether the loader has been asked for a batch that it has not delivered yet."""
+        return (self._ready < self._requested or self._is_dry) and not (self._error or self._is_final)
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether the workers need that batch next."""
+        return self._is_dry and self.is_making
+
+    @property
+    def due_error(self) -> str | None:
+        """Why the batch that the workers need next cannot be made."""
+        return self._error if self._is_dry and not self._is_final else None
+
+    @property
+    def _is_dry(self) -> bool:
+        return self._ready < self._wanted and self._ready == min(self._used.values())
+
+    def want(self, now: float, rank: int, used: int, last: int, depth: int) -> bool:
+        """Takes a worker's progress, and returns whether the machine's has changed."""
+        before, was_making = (self._wanted, min(self._used.values())), self.is_making
+        self._used[rank], self._wanted, self._depth = used, max(last, self._wanted), depth
+        self.began_at = self.began_at if was_making else now
+        return before != (self._wanted, min(self._used.values()))
+
+    def request(self, now: float) -> tuple[int, int] | None:
+        """Returns the first and the last batch that the loader is to be asked for, if the ring has room."""
+        first, last = self._requested + 1, min(min(self._used.values()) + self._depth, self._wanted)
+        if first > last or self._error or self._is_final:
+            return None
+        self.began_at, self._requested = self.began_at if self.is_making else now, last
+        return first, last
+
+    def deliver(self, now: float, number: int, title: str, hashes: BatchHashes) -> None:
+        """Notes that the next batch is in the ring."""
+        self._ready, self._ungranted[number], self.began_at, self._deaths = number, (title, hashes), now, 0
+
+    def fail(self, error: str) -> None:
+        """Notes that the next batch cannot be made."""
+        self._error = error
+
+    def loader_died(self, reason: str) -> None:
+        """Counts a death against the batch that is being made."""
+        self._deaths += 1
+        if self._deaths >= MOST_DEATHS:
+            self.fail(f"cannot make a batch to evaluate on: {reason}")
+
+    def loader_replaced(self) -> None:
+        """Forgets the requests that the old loader had not fulfilled, so that the new one gets them."""
+        self._requested = self._ready
+
+    def set_grant(self, grant: SetGrant) -> None:
+        """Forgets the hashes that the leader has compared."""
+        self._is_final = grant.is_final
+        self._ungranted = {number: each for number, each in self._ungranted.items() if number > grant.last}
+
+    def offer(self, now: float, slow_s: float) -> SetOffer:
+        """Returns its part of a Status. It offers more batches only once the last are granted, which saves messages."""
+        if self._offered.keys().isdisjoint(self._ungranted):
+            self._offered = dict(self._ungranted)
+        return SetOffer(self._offered, self.is_awaited and now - self.began_at >= slow_s)
+
+
+class MeshSets:
+    """The leader's view of one generation's batches."""
+
+    def __init__(self, machines: int) -> None:
+        self.grant = SetGrant()
+        self.dispute: str | None = None
+        """Why the next batch may not be used."""
+        self._machines = machines
+        self._offered: dict[int, dict[str, tuple[str, BatchHashes]]] = {}
+        self._stuck: set[str] = set()
+
+    def hear(self, agent: str, offer: SetOffer) -> bool:
+        """Takes a machine's offer, and returns whether all now have the next batch."""
+        (self._stuck.add if offer.is_stuck else self._stuck.discard)(agent)
+        for number, batch in offer.batches.items():
+            if number > self.grant.last:
+                self._offered.setdefault(number, {})[agent] = batch
+        return self._has_next
+
+    @property
+    def _has_next(self) -> bool:
+        is_open = not (self.dispute or self.grant.is_final)
+        return is_open and len(self._offered.get(self.grant.last + 1, ())) == self._machines
+
+    def extend(self, name_of: Callable[[str], str]) -> bool:
+        """Grants the batches on which all machines agree, up to the first dispute. Returns whether there were any."""
+        before = self.grant
+        while self._has_next:
+            offered = self._offered.pop(self.grant.last + 1)
+            if found := find_disagreement({agent: hashes for agent, (_, hashes) in offered.items()}, name_of):
+                ((_, leaf), difference), (title, _) = found, offered.popitem()[1]
+                self.dispute = f'the leaf "{leaf}" of {title} {difference}. {ADVICE}'
+            else:
+                self.grant = SetGrant(self.grant.last + 1)
+        return self.grant != before
+
+    def give_up_if_stuck(self) -> bool:
+        """Makes the grant final if some machine's batch is late, and returns whether it did."""
+        if is_due := bool(self._stuck) and not self.grant.is_final:
+            self.grant = SetGrant(self.grant.last, is_final=True)
+        return is_due
