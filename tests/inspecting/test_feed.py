@@ -1,14 +1,19 @@
-"""Both ends of the feed of evaluation batches, in one process and in a chosen order."""
+"""The batches of evaluations: their protocol in a chosen order, and real runs whose data is stuck, broken or stale."""
 
+import random
+import signal
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from meshcut import MeshcutError
 from meshcut.backends.executable import Leaf
-from meshcut.runtime.input.evaluation_feed import DEPTH, MOST_TRIES, FeedReader, FeedWriter
+from meshcut.runtime.input.ring import BatchRing
+from meshcut.runtime.input.sets import batch_at
+from meshcut.runtime.protocol.batch_hashes import BatchHashes
+from meshcut.runtime.protocol.set_batches import MachineSets, MeshSets, SetOffer
 from meshcut.sharding import Mesh, Sharding
+from tests.runtime.commands import JOB, train
 
 LENGTHS, RANKS = {"a": 7, "b": 2}, (1, 0)
 LEAF = Leaf("x", (2,), "int32", Sharding((Mesh.of({"data": 2}).sub_axes,)))
@@ -16,40 +21,71 @@ FUNCTIONS = ["evaluate/a", "evaluate/b"]
 BUNDLE = SimpleNamespace(plan_hash="plan", functions=FUNCTIONS, evaluations=FUNCTIONS, batch_of=lambda _: [LEAF])
 
 
-def make(batch, _):
-    return {"x": np.int32([batch.number, -batch.number])}
+def test_each_worker_gets_every_batch_in_order_and_a_new_generation_starts_again(tmp_path):
+    draws = random.Random(0)
+    with open(tmp_path / "feed", "w+b") as file:
+        (ring := BatchRing(file.fileno(), BUNDLE, RANKS, 2, is_for_sets=True)).depth = 4
+        for _ in range(3):
+            machine, leader, asked, got = MachineSets(RANKS), MeshSets(1), [], [[], []]
+            machine.lengths = LENGTHS
+            for turn in draws.choices([0, 1, "loader", "leader", "new loader"], [3, 9, 8, 8, 1], k=600):
+                if numbers := machine.request(0):
+                    asked += range(numbers[0], numbers[1] + 1)
+                if turn == "new loader":
+                    asked.clear()
+                    machine.loader_replaced()
+                elif turn == "loader" and asked:
+                    batch = batch_at((number := asked.pop(0)) - 1, LENGTHS, BUNDLE)
+                    ring.write(number, batch.function, {"x": np.int32([batch.number, -batch.number])})
+                    machine.deliver(0, number, BatchHashes({}))
+                elif turn == "leader":
+                    leader.hear("a", machine.offer(0, 6))
+                    leader.extend(str)
+                    machine.set_grant(leader.grant)
+                elif turn in RANKS:
+                    if (used := len(got[turn])) < leader.grant.last:
+                        got[turn].append(ring.read(used + 1, batch_at(used, LENGTHS, BUNDLE).function, turn)[0].item())
+                    machine.want(0, turn, len(got[turn]), (used // 9 + 1) * 9, ring.depth)
+            wanted = [*range(7), *range(2)] * 20
+            assert got[0] == wanted[: len(got[0])] and got[1] == [-each for each in wanted[: len(got[1])]]
+            assert 18 < len(got[0]) <= len(got[1]) + ring.depth and len(got[1]) <= len(got[0]) + ring.depth
 
 
-@pytest.fixture
-def ends(tmp_path):
-    (path := tmp_path / "feed").touch()
-    return FeedWriter(path, 2, LENGTHS), [FeedReader(path, 2, LENGTHS) for _ in RANKS]
+def test_no_batch_is_granted_on_which_machines_differ():
+    leader = MeshSets(2)
+    for agent, values in {"a": (5, 6), "b": (5, 7)}.items():
+        hashes = [BatchHashes({(("eval_batch", "x"), 0): value}) for value in values]
+        leader.hear(agent, SetOffer({1: ("batch 0", hashes[0]), 2: ("batch 1", hashes[1])}))
+        leader.extend(str)
+    assert leader.grant.last == 1 and 'the leaf "x" of batch 1 has other values on a than on b' in leader.dispute
 
 
-def test_each_worker_gets_every_batch_in_order_and_a_new_generation_starts_again(ends):
-    (writer, readers), random = ends, np.random.default_rng(0)
-    for generation in (1, 2, 5):
-        got = [[], []]
-        for turn in random.choice(3, 300, p=[0.15, 0.45, 0.4]).tolist():
-            if turn == 2:
-                writer.serve([BUNDLE], make)
-            elif blocks := readers[turn].poll(generation, BUNDLE, RANKS, turn):
-                got[turn].append(blocks[0].item())
-        wanted = [*range(7), *range(2)] * 20
-        assert got[0] == wanted[: len(got[0])] and got[1] == [-each for each in wanted[: len(got[1])]]
-        assert 18 < len(got[0]) <= len(got[1]) + DEPTH and len(got[1]) <= len(got[0]) + DEPTH
+def train_with(tmp_path, trouble: str, *flags, steps: int = 8):
+    settings = "--set", f"trouble={trouble}", "--set", f"marks={tmp_path}", "--eval-every", 4, "--commit-every", 100
+    return train(
+        tmp_path / "run", *settings, *flags, job=JOB.with_name("troubled_sets_job.py"), mesh="data=2", steps=steps
+    )
 
 
-@pytest.mark.parametrize(("error", "text"), [(OSError("no such file"), "no such file"), (SystemExit(), "died 3 times")])
-def test_a_batch_that_cannot_be_made_fails_in_the_worker(ends, error, text):
-    def fail(*_):
-        raise error
+@pytest.mark.processes
+@pytest.mark.parametrize(("trouble", "text"), [("raises", "no such file"), ("crashes", "keeps dying")])
+def test_a_batch_that_cannot_be_made_ends_the_run_after_the_steps_before(tmp_path, trouble, text):
+    with train_with(tmp_path, trouble) as run:
+        assert 'batch 2 of the evaluation "valid"' in (message := run.refusal(exit_code=1)) and text in message
+        assert [event["step"] for event in run.events("commit")] == [3]
 
-    writer, readers = ends
-    assert readers[1].poll(1, BUNDLE, RANKS, 1) is None
-    for _ in range(MOST_TRIES if isinstance(error, SystemExit) else 0):
-        with pytest.raises(SystemExit):
-            writer.serve([BUNDLE], fail)
-    writer.serve([BUNDLE], fail)
-    with pytest.raises(MeshcutError, match=f'batch 0 of the evaluation "a".*{text}'):
-        readers[1].poll(1, BUNDLE, RANKS, 1)
+
+@pytest.mark.processes
+def test_a_stuck_loader_is_replaced_during_an_evaluation(tmp_path):
+    with train_with(tmp_path, "blocks_once", "--stall-limit", 7) as run:
+        run.result()
+        assert [event["metrics"]["valid/total"] for event in run.events("eval")] == [20, 20] and not run.events("abort")
+
+
+@pytest.mark.processes
+def test_a_stop_gives_up_an_evaluation_whose_batch_is_stuck(tmp_path):
+    with train_with(tmp_path, "blocks_once", "--stall-limit", 3000, steps=1000) as run:
+        run.await_event("slow")
+        run.process.terminate()
+        assert run.result(exit_code=128 + signal.SIGTERM)["committed_step"] == run.events("step")[-1]["step"] >= 4
+        assert not run.events("eval")

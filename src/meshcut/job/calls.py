@@ -21,8 +21,8 @@ class Arguments(NamedTuple):
     signature: Hashable
     """Everything about them that can change the program."""
     translate: Callable[[Callable[..., Any]], Translated]
-    readings: Callable[[Callable[..., Any]], Hashable] = lambda _: None
-    """Describes what else a function reads at present. Under `jax.jit`'s rules that does not count."""
+    readings: Callable[[Callable[..., Any]], Hashable]
+    """Describes what else a function reads at present."""
 
 
 class Dialect(Protocol):

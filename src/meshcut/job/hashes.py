@@ -72,10 +72,10 @@ class Chain(msgspec.Struct, frozen=True, omit_defaults=True):
     given: tuple[tuple[int, int], ...] = ()
     """The first and the last of each range of later steps whose batches a caller gave. Their hashes count as 0."""
 
-    @property
-    def last_given(self) -> int:
-        """The last step whose batch a caller gave, or 0."""
-        return self.given[-1][1] if self.given else self.first - 1 if self.follows_given else 0
+    def last_given(self, until: int) -> int:
+        """Returns the last step up to this one whose batch a caller gave, or the one before the chain, or else 0."""
+        steps = (min(last, until) for first, last in self.given if first <= until)
+        return max(steps, default=self.first - 1 if self.follows_given else 0)
 
     def was_given(self, step: int) -> bool:
         """Returns whether a caller gave the batch of one of its steps."""

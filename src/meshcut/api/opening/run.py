@@ -99,7 +99,7 @@ class Run:
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program = ""
+        self._program, self._owes_step = "", False
         self._has_loaders = bool(training.job_file)
         """A job that has no file makes its batches here, on the thread that asks for the step."""
         self._checked_job = self._job if self._has_loaders else with_checked_batches(self._job)
@@ -114,6 +114,7 @@ class Run:
             try:
                 if self._is_open and not self._is_settled:
                     with contextlib.suppress(MeshcutError):
+                        self._take_owed_step()
                         self._ask(caller.Settle())
             finally:
                 self._turn.release()
@@ -139,8 +140,7 @@ class Run:
             elif self._has_loaders:
                 request = caller.Step(None)
             else:
-                own = self._own_batch(step)
-                request = caller.Step(own, sum(array.nbytes for array in own.arrays))
+                request = self._own_step(step)
             return as_pytree(self._metric_shapes, self._ask(request).arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -209,6 +209,7 @@ class Run:
             if not self._is_open:
                 raise BadInput("This run is closed. Open it again to go on from its latest commit.")
             self._driven.raise_observers_error()
+            self._take_owed_step()
             yield
 
     def _ask(self, request: caller.Request) -> Answer:
@@ -221,13 +222,29 @@ class Run:
     def _identity(self) -> Parts:
         return hashing.identify(self._checked_job, ())
 
-    def _own_batch(self, step: int) -> HashedBatch:
-        identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-        with user_code(f"running batch({step})", remedy=""), placing(block):
-            arrays = self._arrays_of(self._checked_job.batch(step))
+    def _own_step(self, step: int) -> caller.Step:
+        """Makes, places and hashes the job's own batch, as a loader would."""
+        try:
+            identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
+            with user_code(f"running batch({step})", remedy=""), placing(block):
+                arrays = self._arrays_of(self._checked_job.batch(step))
+        except KeyboardInterrupt:
+            self._owes_step, self._is_settled = True, False
+            raise
+        except BadInput as error:
+            if isinstance(error.__cause__, SystemExit):  # SIGTERM has come, and the job is not at fault.
+                raise error.__cause__ from None
+            raise
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
-        parts = identity | hashing.hash_plain_arrays("batch", named)
-        return HashedBatch(arrays, BatchHashes(parts, places=furthest(block.reached)))
+        hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))
+        return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))
+
+    def _take_owed_step(self) -> None:
+        """Takes a step that Ctrl-C has interrupted while its batch was being made."""
+        if self._owes_step:
+            self._owes_step, self._is_settled = False, True
+            with on_host():
+                self._ask(self._own_step(self._driven.steps_done))
 
     def _arrays_of(self, batch: Any) -> list[np.ndarray]:
         """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX, Bundle
+from meshcut.runtime.protocol.set_batches import place_in_sets
 
 
 class SetBatch(NamedTuple):
@@ -15,11 +16,7 @@ class SetBatch(NamedTuple):
 
 
 def batch_at(position: int, lengths: Mapping[str, int], bundle: Bundle) -> SetBatch:
-    """Returns the batch at a position in the endless repetition of all the sets, given their numbers of batches."""
-    number = position % sum(lengths.values())
-    for name, length in lengths.items():
-        if number < length:
-            has_own = number == length - 1 and SET_PREFIX + name + LAST_BATCH in bundle.functions
-            return SetBatch(name, number, SET_PREFIX + name + LAST_BATCH * has_own)
-        number -= length
-    raise AssertionError(position)
+    """Returns the batch that `place_in_sets` finds."""
+    name, number = place_in_sets(position, lengths)
+    has_own = number == lengths[name] - 1 and SET_PREFIX + name + LAST_BATCH in bundle.functions
+    return SetBatch(name, number, SET_PREFIX + name + LAST_BATCH * has_own)

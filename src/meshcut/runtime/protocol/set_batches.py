@@ -13,7 +13,7 @@ The leader grants a batch once all machines have it and agree on it. So no worke
 data, and a run that is stopping can have all of them give up an evaluation at the same batch.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -21,6 +21,17 @@ from meshcut.runtime.protocol.batch_hashes import ADVICE, BatchHashes, find_disa
 
 MOST_DEATHS = 3
 """A batch that has killed this many loaders in a row counts as one that raised an error."""
+LONGEST_ERROR = 1500
+
+
+def place_in_sets(position: int, lengths: Mapping[str, int]) -> tuple[str, int]:
+    """Returns the set and the batch at a position in the endless repetition of all the sets, given their lengths."""
+    number = position % sum(lengths.values())
+    for name, length in lengths.items():
+        if number < length:
+            return name, number
+        number -= length
+    raise AssertionError(position)
 
 
 class SetGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +56,7 @@ class MachineSets:
     def __init__(self, ranks: tuple[int, ...]) -> None:
         self.began_at = 0.0
         """When the first loader began the batch that is being made."""
+        self.lengths: dict[str, int] = {}
         self._used = dict.fromkeys(ranks, 0)
         self._wanted = self._requested = self._ready = self._depth = self._deaths = 0
         self._error: str | None = None
@@ -86,19 +98,24 @@ class MachineSets:
         self.began_at, self._requested = self.began_at if self.is_making else now, last
         return first, last
 
-    def deliver(self, now: float, number: int, title: str, hashes: BatchHashes) -> None:
+    def deliver(self, now: float, number: int, hashes: BatchHashes) -> None:
         """Notes that the next batch is in the ring."""
-        self._ready, self._ungranted[number], self.began_at, self._deaths = number, (title, hashes), now, 0
+        self._ungranted[number] = self._title(number), hashes
+        self._ready, self.began_at, self._deaths = number, now, 0
 
     def fail(self, error: str) -> None:
         """Notes that the next batch cannot be made."""
-        self._error = error
+        self._error = f"cannot make {self._title(self._ready + 1)}: {error}"[:LONGEST_ERROR]
+
+    def _title(self, number: int) -> str:
+        name, within = place_in_sets(number - 1, self.lengths)
+        return f'batch {within} of the evaluation "{name}"'
 
     def loader_died(self, reason: str) -> None:
         """Counts a death against the batch that is being made."""
         self._deaths += 1
         if self._deaths >= MOST_DEATHS:
-            self.fail(f"cannot make a batch to evaluate on: {reason}")
+            self.fail(reason)
 
     def loader_replaced(self) -> None:
         """Forgets the requests that the old loader had not fulfilled, so that the new one gets them."""

@@ -12,21 +12,21 @@ from meshcut.runtime.worker.agent_link import AgentLink
 class SetBatches:
     """Reads one rank's blocks in one generation. While it waits, the worker shows signs of life and heeds an abort."""
 
-    def __init__(self, agent_link: AgentLink, generation: int, reader: BatchReader, batches_a_pass: int) -> None:
+    def __init__(self, agent_link: AgentLink, generation: int, reader: BatchReader, lengths: dict[str, int]) -> None:
         self._agent_link, self._generation, self._reader = agent_link, generation, reader
-        self._batches_a_pass = batches_a_pass
+        self._lengths = lengths
         self._used = self._last = 0
 
     def next_batch(self, function: str) -> list[np.ndarray] | None:
         """Returns the next batch's blocks, or None if the evaluation has been given up."""
         if self._used == self._last:
-            self._last += self._batches_a_pass
-            self._report()
+            self._last += sum(self._lengths.values())
+            self._report(self._lengths)
         if not self._agent_link.wait(self._may_read, self._generation):
             return None
         self._used += 1
         blocks = self._reader.read(self._used, function)
-        self._report()
+        self._report({})
         return blocks
 
     def _may_read(self) -> bool | None:
@@ -36,6 +36,6 @@ class SetBatches:
         granted = lease.current.sets
         return True if self._used < granted.last else False if granted.is_final else None
 
-    def _report(self) -> None:
+    def _report(self, lengths: dict[str, int]) -> None:
         ring, rank = self._reader
-        self._agent_link.tell(WantsSetBatches(self._generation, rank, self._used, self._last, ring.depth))
+        self._agent_link.tell(WantsSetBatches(self._generation, rank, self._used, self._last, ring.depth, lengths))

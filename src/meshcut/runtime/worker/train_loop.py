@@ -73,9 +73,7 @@ class Worker(Participant):
         self._shards.owner = start.identity
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         sets = BatchRing(self._feed_file, self._bundle, join.machine_ranks, self._setup.slots, is_for_sets=True)
-        self._sets = SetBatches(
-            self._agent_link, generation, sets.reader(rank), sum(self._program.set_lengths.values())
-        )
+        self._sets = SetBatches(self._agent_link, generation, sets.reader(rank), self._program.set_lengths)
         self._recorder.rank, span = rank, self._recorder.span
         with span("connect", start.step + 1):
             self._connect(generation, join)

@@ -126,10 +126,10 @@ class Replay:
         """Returns the latest commit before a step, and holds it. For a fork it may be its parent's."""
         start, parent = max((at for at in self._commits if at < step), default=None), self._subject.run_of(step).parent
         for commit in self._commits.values():
-            chain = commit.data.chain if commit.data else None
-            if chain and chain.follows_given and (start or 0) < chain.first - 1 and self._follows(commit.step, step):
+            given = commit.data.chain.last_given(step) if commit.data else 0
+            if (start or 0) < given and self._follows(commit.step, step):
                 raise BadInput(
-                    f"The batch of step {chain.first - 1} was given to `meshcut.open`'s run by its caller, and is not "
+                    f"The batch of step {given} was given to `meshcut.open`'s run by its caller, and is not "
                     "kept. Only steps on the job's own batches can be replayed."
                 )
         if start is not None:
@@ -189,7 +189,7 @@ class Replay:
             differences.append("This job is not the one that the run had then: its code or its settings differ.")
         if differences and any(each.key != self._run.key for each in self._earlier_runs):
             differences.append("The run was resumed with changes within these steps, at a commit that it has not kept.")
-        if differences and any(each.data and each.data.chain.follows_given for each in self._commits.values()):
+        if differences and any(each.data and each.data.chain.last_given(step) for each in self._commits.values()):
             differences.append("A caller of `meshcut.open` has given this run batches. The replay used the job's own.")
         all_is_well = f"The state gains no NaN in {_steps(start, step)}. {self._agreement(step, replayed)}"
         message = "\n".join(faults + differences) or all_is_well

@@ -189,6 +189,8 @@ class WantsSetBatches(Message, frozen=True):
     last: int
     depth: int
     """How many the ring holds."""
+    lengths: dict[str, int]
+    """At the start of an evaluation, the `Program.set_lengths`."""
 
 
 class SetBatchReady(Message, frozen=True):
@@ -196,7 +198,6 @@ class SetBatchReady(Message, frozen=True):
 
     generation: int
     number: int
-    title: str
     hashes: BatchHashes
     error: str | None = None
 
