@@ -102,7 +102,7 @@ def _stages(graph: Region, rng: random.Random) -> Pass | None:
     stages = rng.randint(2, min(longest, MOST_STAGES))
     laps = rng.randint(1, min(longest // stages, MOST_LAPS))
     count = split.count if laps == 1 else stages * rng.randint(1, 2)
-    return PipelineStages(stages, laps, count, split.batch, is_compact=True)
+    return PipelineStages(stages, laps, count, split.batch)
 
 
 def _remat_scans(graph: Region, rng: random.Random) -> Pass | None:

@@ -63,7 +63,7 @@ def two_streams(w, x):
 def staged(model, layers, stages, microbatches):
     function, arguments = models.training(model), (draw(layers, 16, 16) / 4, draw(16, 16))
     variant = replace(models.variant_of(function, *arguments), target=MACHINES)
-    pipeline = PipelineStages(stages, 1, microbatches, models.BATCH, is_compact=True)
+    pipeline = PipelineStages(stages, 1, microbatches, models.BATCH)
     return variant.pipelined(pipeline).frozen(), arguments, run_on_one_device(function, arguments)
 
 

@@ -139,7 +139,7 @@ def pipelines(variant):
 )
 def test_a_pipeline_computes_what_one_device_does(model, layers, stages, laps, microbatches):
     function, arguments = training(model), (draw(layers, 4, 4), draw(8, 4))
-    pipeline = PipelineStages(stages, laps, microbatches, BATCH, (0,) if laps == 1 else (), is_compact=True)
+    pipeline = PipelineStages(stages, laps, microbatches, BATCH, (0,) if laps == 1 else ())
     staged = variant_of(function, *arguments).pipelined(pipeline)
     assert len(pipelines(staged)) >= 2
     assert_unchanged(staged, function, arguments)

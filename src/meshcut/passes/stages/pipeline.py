@@ -36,8 +36,6 @@ class PipelineStages(Pass, frozen=True):
     """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
     residents: tuple[int, ...] = ()
     """The positions of the state's leaves that are split by stage between steps, whatever their annotations say."""
-    is_compact: bool = False
-    """Whether idle slots save no activations, which can halve them. Only stored plans lack it (journal/bubbles.md)."""
 
     def apply(self, graph: Region) -> None:
         self._keep_sums_over_the_batch(graph)
@@ -48,12 +46,12 @@ class PipelineStages(Pass, frozen=True):
             remove_dead_code(graph)
             batch, found = self.find(graph)
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
-        shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages), self.is_compact))
+        shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages)))
         read = {stack for scan, _ in found if not scan.source.is_backward for stack in stacked_weights(scan, batch)}
         for scan, region in found:
             split, ops = splits[scan], list[Op]()
             # Weights that it computes for another forward pass must be made by stage, for `decide_once` to match them.
-            stays = self.residents or (self.is_compact and self.laps == 1 and not read.isdisjoint(scan.results))
+            stays = self.residents or (self.laps == 1 and not read.isdisjoint(scan.results))
             for level in split.levels:
                 ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
             for op in write_untiled_results(split, scan, shared[region].wholes):

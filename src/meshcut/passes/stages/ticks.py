@@ -40,8 +40,6 @@ class Shared:
     """What the pipelines of one region share, so that the backward pass finds its arrays on the right stages."""
 
     lifter: Lifter
-    is_compact: bool
-    """Whether stacked outputs have rows only for busy slots. Those of keys, which have no zero, never do."""
     wholes: Renaming = field(default_factory=dict)
     """Maps each result of the old scan to its replacement. A value from the scan's body maps to a stack over layers."""
     weights: Renaming = field(default_factory=dict)
@@ -50,7 +48,8 @@ class Shared:
     """The data of each stacked output of a scan, stacked by slot instead. Its tiling is part of the key."""
 
     def packs(self, value: Value) -> bool:
-        return self.is_compact and not value.type.is_key
+        """Returns whether a stacked output has rows only for busy slots. One of keys, which have no zero, cannot."""
+        return not value.type.is_key
 
 
 @dataclass
