@@ -58,7 +58,7 @@ class Order:
         """The keys of each grouped matmul."""
         self._permuted: dict[Value, Permuted] = {}
         self._waiting: list[tuple[int, Op]] = []
-        self._seen = set(sorts)
+        self._seen = set[Op]()
         results = {result: sort.operands[0] for sort in sorts for result in sort.results}
         for result, keys in results.items():
             self._record(result, Permuted(1, 1, keys))
@@ -87,6 +87,8 @@ class Order:
         for user in self.index.users(value):
             if user is None or user.regions:
                 raise DependsOnOrder("its sorted rows are returned, carried by a loop, or passed through a branch")
+            if user in self.sorts:
+                raise DependsOnOrder(f"the sort at {user.source} moves rows that are sorted already")
             if user not in self._seen:
                 self._seen.add(user)
                 heapq.heappush(self._waiting, (self.index.position[user], user))

@@ -146,13 +146,13 @@ class _Writer:
             code = _as_experts if self._are_counts[alike] else _by_place
             sort = next(each for each in self._order.sorts if each.operands[0] is keys)
             all_keys = [self._index.name_in(region, each) for each in sort.operands[: sort.params["num_keys"]]]
-            (self._experts[place],) = self._write(matmul, code, [sizes, *all_keys], is_stand_in=False)
+            (self._experts[place],) = self._write(matmul, code, [sizes, *all_keys], (sort.origin, alike))
         return self._experts[place]
 
-    def _write(self, op: Op, code: Callable[..., Any], operands: list[Value], is_stand_in: bool = True) -> list[Value]:
+    def _write(self, op: Op, code: Callable[..., Any], operands: list[Value], origin: Hashable = None) -> list[Value]:
         ops: list[Op] = []
         traced = trace(code, [operand.type for operand in operands])
-        results = instantiate(traced, operands, op.source, ops, op.origin if is_stand_in else None)
+        results = instantiate(traced, operands, op.source, ops, origin or op.origin)
         self._index.add(self._region(op), ops)
         self.before[op] += ops
         return results
@@ -163,7 +163,7 @@ def _as_experts(sizes: jax.Array, *keys: jax.Array) -> jax.Array:
 
 
 def _by_place(sizes: jax.Array, *keys: jax.Array) -> jax.Array:
-    """Finds each row's group from its place in the sorted order. That holds for any sizes, and sorts only integers."""
+    """Finds each row's group from its place in the sorted order. That holds for any sizes, and moves no rows."""
     rows = lax.iota(np.int32, len(keys[0]))
     places = jnp.argsort(lax.sort([*keys, rows], num_keys=len(keys))[-1])
     ends = jnp.cumsum(sizes.astype(np.int32))

@@ -17,7 +17,7 @@ from meshcut.rules.ops.matmul import matmul_work
 from meshcut.rules.registry import rule
 from meshcut.rules.routing.block import Block, Runner, Strand, Strands, expert_block_p, size_of
 from meshcut.rules.routing.exchange import by_all_to_all
-from meshcut.rules.routing.grouping import HEADROOM, REPEAT, Arrays, Made, by_slots, by_sorting, where_rows
+from meshcut.rules.routing.grouping import HEADROOM, REPEAT, Arrays, Made, by_sorting, by_tiles, tile_for, where_rows
 from meshcut.rules.routing.operation import ROUTED, routed_outer_p
 from meshcut.sharding import ReduceOp, ceil_div
 
@@ -96,17 +96,17 @@ def _factor(strands: Strands, strand: Strand, given: list[Value]) -> Factor | No
 
 def _run(runner: Runner, group: DeviceGroup, experts: jax.Array, rows: Arrays, matrices: Arrays) -> Made:
     context, block = runner.context, runner.strands.block
-    own = ceil_div(block.count, group.size)
+    own, tile = ceil_div(block.count, group.size), tile_for(len(experts) * group.size / block.count)
     experts = jnp.where(experts < block.count, context.operand(0).mask(experts, [0], -1), -1)
 
     def in_step(count: jax.Array, *loop: Any) -> Any:
         return context.repeat(all_devices(context).all_reduce(count, ReduceOp.MAX), *loop)
 
-    def on_own_experts(experts: jax.Array, rows: Arrays, filled: float = 1.0) -> Made:
+    def on_own_experts(experts: jax.Array, rows: Arrays) -> Made:
         if kernel := context.kernel("ragged_dot_general"):
             return by_sorting(kernel, runner, experts, own, rows, matrices)
         communicates = any(runner.summing(each).size > 1 for each in runner.strands.completed)
-        return by_slots(runner, experts, own, rows, matrices, filled, in_step if communicates else REPEAT)
+        return by_tiles(runner, experts, own, rows, matrices, tile, in_step if communicates else REPEAT)
 
     def zeros(x: jax.Array, other: jax.Array, is_transposed: bool = False, **params: Any) -> jax.Array:
         return jnp.zeros((len(x), other.shape[-1 - is_transposed]), params["preferred_element_type"])

@@ -21,11 +21,11 @@ _LATER_ROUND = 1 / 8
 
 
 def by_all_to_all(
-    group: DeviceGroup, run: Callable[[jax.Array, Arrays, float], Made], experts: jax.Array, count: int, rows: Arrays
+    group: DeviceGroup, run: Callable[[jax.Array, Arrays], Made], experts: jax.Array, count: int, rows: Arrays
 ) -> Made:
     """Returns the results for this device's rows, and the sums for its experts.
 
-    `run` takes the rows that arrive, their experts' numbers on this device, and the fraction that should have one.
+    `run` takes the experts' numbers on this device, and the rows that arrive.
     """
     own = ceil_div(count, group.size)
     queues = Queues(jnp.where(experts >= 0, experts // own, -1), group.size)
@@ -37,7 +37,7 @@ def by_all_to_all(
     def one_round(first: jax.Array | int, slots: int) -> tuple[jax.Array, Made]:
         chosen = queues.rows(lax.iota(np.int32, group.size), first, slots)
         wanted = jnp.where(chosen < len(experts), rows_at(experts, chosen) % own, -1)
-        made = run(send(wanted), [send(rows_at(x, chosen)) for x in rows], min(share / slots, 1))
+        made = run(send(wanted), [send(rows_at(x, chosen)) for x in rows])
         return chosen, made._replace(rows=list(map(send, made.rows)))
 
     slots, later = min(slots_for((HEADROOM - _LATER_ROUND) * share), len(experts)), slots_for(_LATER_ROUND * share)

@@ -1,14 +1,14 @@
 """Runs an expert block on one device, by bringing together the rows of each expert.
 
 Where `ragged_dot` has a kernel, as on CPUs and TPUs, the rows are sorted. For a GPU, XLA would multiply every row by
-every expert's matrix. So there each expert gets a fixed number of *slots*, which batched matmuls serve, and a loop
-takes the rows that are left over, one tile of one expert at a time. With 4 slots and tiles of 2:
+every expert's matrix. So there a loop takes the rows, one *tile* of one expert at a time. With tiles of 3:
 
-    rows of each expert    slots        tiles
-    a a a a a a a          a a a a      a a | a -
-    b                      b - - -
+    rows of each expert    tiles
+    a a a a a a a          a a a | a a a | a - -
+    b                      b - -
 
-No row is dropped, and the memory is the same for every routing. Only the number of tiles varies.
+No row is dropped, and the memory is the same for every routing. Only the number of tiles varies. All tiles have one
+shape, because a matmul of another shape may sum in another order, and copies of a row must get the same bits.
 """
 
 import math
@@ -22,7 +22,7 @@ import numpy as np
 from jax import lax
 
 HEADROOM = 1.25
-"""An expert's slots, as a multiple of an even share of the rows. A block is priced at this multiple too."""
+"""The room in an expert's first two tiles, as a multiple of an even share of the rows. Blocks are priced so."""
 REPEAT = partial(lax.fori_loop, np.int32(0))
 """Runs a loop that does not communicate, so that each device can make its own number of trips."""
 _ALIGNMENT = 8
@@ -103,51 +103,51 @@ def by_sorting(ragged_dot: Matmul, code: Code, experts: jax.Array, count: int, r
     return made._replace(rows=[rows_at(x, queues.places) for x in made.rows])
 
 
-def by_slots(
+def tile_for(share: float) -> int:
+    """Returns the size of the tiles if an expert's even share is this many rows."""
+    return slots_for(HEADROOM * share / 2)
+
+
+def by_tiles(
     code: Code,
     experts: jax.Array,
     count: int,
     rows: Arrays,
     matrices: Arrays,
-    filled: float = 1.0,
+    tile: int | None = None,
     repeat: Callable[..., Any] = REPEAT,
 ) -> Made:
-    """Runs a block with plain matmuls, if about `filled` of the rows have an expert. The others may give anything."""
-    queues = Queues(experts, count)
-    slots = min(slots_for(HEADROOM * filled * len(experts) / count), len(experts))
+    """Runs a block with plain matmuls of `tile` rows. A row that has no expert may give anything."""
+    queues, size = Queues(experts, count), tile or tile_for(len(experts) / count)
+    tiles = (queues.lengths + size - 1) // size
+    ends = jnp.cumsum(tiles, dtype=np.int32)
 
-    def on(chosen: jax.Array, groups: int, matrices: Arrays) -> Made:
+    def one_tile(number: jax.Array, made: Made | None) -> Made:
+        expert = jnp.sum(ends[:-1] <= number, dtype=np.int32)
+        own = partial(lax.dynamic_slice_in_dim, start_index=expert, slice_size=1, allow_negative_indices=False)
+        chosen = queues.rows(expert[None], (number - own(ends) + own(tiles)) * size, size)
         is_filled = chosen < len(experts)
         taken = [where_rows(is_filled, rows_at(x, chosen)) for x in rows]
 
-        def in_groups(x: jax.Array) -> jax.Array:
-            clean = x if any(x is each for each in taken) else where_rows(is_filled, x)
-            return clean.reshape(groups, -1, x.shape[1])
+        def clean(x: jax.Array) -> jax.Array:
+            return x if any(x is each for each in taken) else where_rows(is_filled, x)
 
-        return code(partial(_batched_matmul, in_groups), taken, matrices)
-
-    made = on(queues.rows(lax.iota(np.int32, count), 0, slots), count, matrices)
-    made = made._replace(rows=[rows_at(x, queues.slot_of_each_row(slots)) for x in made.rows])
-    if slots == len(experts):
-        return made
-    tile = slots_for(slots / 2)
-    tiles = (jnp.maximum(queues.lengths - slots, 0) + tile - 1) // tile
-    ends = jnp.cumsum(tiles, dtype=np.int32)
-
-    def one_tile(number: jax.Array, made: Made) -> Made:
-        expert = jnp.sum(ends[:-1] <= number, dtype=np.int32)
-        own = partial(lax.dynamic_slice_in_dim, start_index=expert, slice_size=1, allow_negative_indices=False)
-        chosen = queues.rows(expert[None], slots + (number - own(ends) + own(tiles)) * tile, tile)
-        new = on(chosen, 1, list(map(own, matrices)))
+        new = code(partial(_matmul_of_tile, clean), taken, list(map(own, matrices)))
+        made = made or Made(_zeros(len(experts), new.rows), _zeros(count, new.sums))
         pairs = zip(made.sums, new.sums, strict=True)
         sums = [lax.dynamic_update_slice_in_dim(total, own(total) + term, expert, 0) for total, term in pairs]
         return Made(with_rows(made.rows, chosen, new.rows), sums)
 
-    return Made(*repeat(ends[-1], one_tile, made))
+    first, others = one_tile(jnp.int32(0), None), jnp.maximum(ends[-1] - 1, 0)
+    return Made(*repeat(others, lambda number, made: one_tile(number + 1, made), first))
 
 
-def _batched_matmul(
-    in_groups: Callable[[jax.Array], jax.Array],
+def _zeros(length: int, like: Arrays) -> Arrays:
+    return [jnp.zeros((length, *x.shape[1:]), x.dtype) for x in like]
+
+
+def _matmul_of_tile(
+    clean: Callable[[jax.Array], jax.Array],
     x: jax.Array,
     other: jax.Array,
     is_transposed: bool = False,
@@ -155,6 +155,5 @@ def _batched_matmul(
     **params: Any,
 ) -> jax.Array:
     if other.ndim == 2:
-        return lax.dot_general(in_groups(x), in_groups(other), (((1,), (1,)), ((0,), (0,))), **params)
-    products = lax.dot_general(in_groups(x), other, (((2,), (1 + is_transposed,)), ((0,), (0,))), **params)
-    return lax.collapse(products, 0, 2)
+        return lax.dot_general(clean(x), clean(other), (((0,), (0,)), ((), ())), **params)[None]
+    return lax.dot_general(clean(x), other[0], (((1,), (int(is_transposed),)), ((), ())), **params)

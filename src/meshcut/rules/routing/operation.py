@@ -18,14 +18,14 @@ from jax.extend.core import Primitive
 from jax.interpreters import mlir
 
 from meshcut.ir import ArrayType
-from meshcut.rules.routing.grouping import Arrays, Made, Matmul, by_slots, where_rows
+from meshcut.rules.routing.grouping import Arrays, Made, Matmul, by_tiles, where_rows
 
 routed_dot_p, routed_outer_p = Primitive("routed_dot"), Primitive("routed_outer")
 ROUTED = (routed_dot_p.name, routed_outer_p.name)
 
 
 def alone(
-    x: jax.Array, other: jax.Array, experts: jax.Array, way: Callable[..., Made] = by_slots, **params: Any
+    x: jax.Array, other: jax.Array, experts: jax.Array, way: Callable[..., Made] = by_tiles, **params: Any
 ) -> Any:
     """Computes either primitive on one device, as a block of its own."""
     count, dtype = params["count"], params["preferred_element_type"]
