@@ -11,7 +11,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends import xla_options
-from meshcut.backends.accelerator import compiler
+from meshcut.backends.accelerator import compiler, loaded, machine_code
 from meshcut.backends.child_compiler import Compiler, CompilerDied, Reply
 from meshcut.cli.options import parse_xla_options
 from meshcut.compiler import Options, compile_function
@@ -61,6 +61,29 @@ def test_a_step_is_not_refused_for_the_memory_that_pipelining_takes(compile_with
         options = Options(memory=parse_cap(memory), target=TARGETS["h100"], cache=False)
         bundle = compile_function(jnp.sin, [jnp.zeros(8)], {"x": 2}, options=options).bundle
         assert bundle.functions["call"].overlaps == ("pipelined" in bundle.numerics) == overlaps
+
+
+def test_a_worker_compiles_each_function_as_it_was_certified(monkeypatch):
+    stored, seen = {}, []
+    monkeypatch.setattr(machine_code, "MACHINE_CODE", SimpleNamespace(get=stored.get, put=stored.__setitem__))
+    monkeypatch.setattr(machine_code, "compile_options", lambda devices, options: (devices, options))
+    monkeypatch.setattr(machine_code, "_kind_of_machine", lambda client: "a GPU")
+    monkeypatch.setattr(loaded, "device_bytes", lambda executable: 0)
+    client = SimpleNamespace(
+        devices=list,
+        compile_and_load=lambda module, devices, options: seen.append(options),
+        serialize_executable=lambda executable: b"code",
+        deserialize_executable=lambda code, devices, options: code,
+    )
+
+    def load(**certified):
+        functions = {name: SimpleNamespace(code=b"module {}", xla_options=each) for name, each in certified.items()}
+        bundle = SimpleNamespace(functions=functions, peak_bytes=1)
+        loaded.AcceleratorFunctions(bundle, SimpleNamespace(pjrt=client), "cuda")
+
+    load(step={"a": 1}, evaluate={"b": 2})
+    load(step={"a": 3}, evaluate={"b": 2})  # Stored code serves only the options that made it.
+    assert seen == [{"a": 1}, {"b": 2}, {"a": 3}]
 
 
 def test_this_release_of_xla_knows_every_option():

@@ -33,6 +33,8 @@ PINNED = SCHEDULING | {
     "xla_gpu_enable_triton_gemm": False,
     # XLA would join matmuls that share an operand, and copy the other operands for that in every step.
     "xla_gpu_dot_merger_threshold_mb": 0,
+    # XLA would take `x.astype(bfloat16).astype(float32)` for `x`, which undoes compensated sums and fake quantisation.
+    "xla_allow_excess_precision": False,
     # One worker compiles for all, so it must not wait for the others to take a share of the work.
     "xla_gpu_shard_autotuning": False,
     # Short of memory, XLA would repeat a collective, and no checksum would cover what arrived the second time.
