@@ -134,7 +134,7 @@ What is left comes from rounding the scores' gradients for their matmuls. The sw
 In three pairs on a busy core, the kernel's two passes together took 1.03, 1.25 and 1.30 times as long at a length of 2,048, and 1.22 to 1.26 times at 128.
 
 **cuDNN is not cured.** It takes the result in 16 bits and derives the means itself. A correction needs each row's r, which only a second backward call or our own loop could give.
-That would add an estimated 70% to attention's time, or lose cuDNN altogether, to differ from what every model that was trained with FlashAttention has had. So the manual states it as a limit.
+That would add an estimated 70% to attention's time, or lose cuDNN altogether, to differ from what every model that was trained with FlashAttention has had. So the manual stated it as a limit. That broke the first promise, and [plain code no longer gets cuDNN](bugs/k06_cudnn_rounds_plain_attention.md).
 
 ## The gates, run again
 

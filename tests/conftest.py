@@ -23,6 +23,7 @@ IN_REAL_TIME = (
 """These tests inject faults and wait for real timeouts, so all of them get the mark `processes`."""
 
 os.environ["MESHCUT_REHEARSAL"] = "1"  # The machines of these tests share one host, and some keep their runs in memory.
+os.environ["MESHCUT_STRICT_REWRITES"] = "1"  # A user would get a warning, and a plan without the faulty rewrite.
 # Through JAX's configuration and not the environment, so that the processes which tests start are not affected.
 jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)

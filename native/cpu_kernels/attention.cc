@@ -36,12 +36,9 @@ int64_t query_span(const Attention& attention) {
 struct Part {
   int64_t head, query_span, key_span;
   bool begins_queries, begins_keys;  // Whether no earlier task has written their gradients.
-  bool finds_means = false;          // Whether it only sweeps all the keys for `Attention::means`.
+  // Whether it only sweeps all the keys for `Attention::means`. `means` in rules/attention/plain.py says why.
+  bool finds_means = false;
 };
-
-// A 16-bit result is too coarse to give the means. `_means` in rules/attention/blockwise.py says why.
-template <class Stored>
-constexpr bool kSweepsForMeans = sizeof(Stored) < sizeof(float);
 
 // What one thread needs in either direction.
 template <class Stored>
@@ -122,7 +119,8 @@ class Forward : Scorer<Stored> {
     }
   }
 
-  // Blocks whose scores are all very low are put off, until the rows' maxima show whether they count.
+  // Blocks whose scores are all very low are put off, until the rows' maxima show whether they count. If any does, its
+  // queries begin again with all the keys in order, so that copies of a query get the same bits in whichever block.
   void run(Part part) {
     Base::aim_at(part);
     for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
@@ -131,12 +129,12 @@ class Forward : Scorer<Stored> {
       if (is_put_off(ceiling) && ceiling > states_[b].put_off) states_[b].put_off = ceiling;
       return !is_put_off(ceiling);
     });
-    const auto counts = [&](int64_t b, float ceiling) {
-      return is_put_off(ceiling) && !is_negligible(ceiling, least_of(states_[b].maxima, queries_[b].count));
-    };
-    bool any_counts = false;
-    for (int64_t b = 0; b < blocks_; ++b) any_counts |= counts(b, states_[b].put_off);
-    if (any_counts) sweep(counts);
+    bool counts[kMostQueryBlocks], any_counts = false;
+    for (int64_t b = 0; b < blocks_; ++b) {
+      any_counts |= counts[b] = !is_negligible(states_[b].put_off, least_of(states_[b].maxima, queries_[b].count));
+      if (counts[b]) begin(queries_[b], states_[b]);
+    }
+    if (any_counts) sweep([&](int64_t b, float) { return counts[b]; });
     for (int64_t b = 0; b < blocks_; ++b) finish(queries_[b], states_[b]);
   }
 
@@ -240,9 +238,7 @@ class Backward : Scorer<Stored> {
   void run(Part part) {
     Base::aim_at(part);
     for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
-    if constexpr (kSweepsForMeans<Stored>) {
-      if (part.finds_means) return find_means();
-    }
+    if (part.finds_means) return find_means();
     const int64_t end = smaller(attention_.keys, (part.key_span + 1) * kKeySpan);
     for (int64_t first = part.key_span * kKeySpan; first < end; first += kBlock) take_keys(first, part.begins_keys);
     for (int64_t b = 0; b < blocks_; ++b) {
@@ -278,27 +274,9 @@ class Backward : Scorer<Stored> {
     pack_transposed(block, state);
     state.q = rows(block, features_).as_right(typed(attention_.q), state.q_rooms[0]);
     state.d_out = rows(block, value_features_).as_right(typed(attention_.d_out), state.d_out_rooms[0]);
-    kSweepsForMeans<Stored> ? read_means(block, state) : derive_means(block, state);
+    for (int64_t i = 0; i < block.count; ++i) state.means[i] = attention_.means[Base::place_of(block, i)];
     clear(state.d_q, features_);
     state.is_packed = true;
-  }
-
-  void read_means(const QueryBlock& block, State& state) {
-    for (int64_t i = 0; i < block.count; ++i) state.means[i] = attention_.means[Base::place_of(block, i)];
-  }
-
-  // The weighted mean of the gradients of a row's weights is also the dot product of its result and that's gradient.
-  void derive_means(const QueryBlock& block, State& state) {
-    const Rows outputs = rows(block, value_features_);
-    const Stored* d_out = typed(attention_.d_out);
-    for (int64_t i = 0; i < block.count; ++i) {
-      state.means[i] = dot(typed(attention_.out) + outputs[i], d_out + outputs[i], value_features_);
-      // An infinite gradient reaches every key, and plain code would subtract one infinity from another.
-      if (__builtin_isinf(state.means[i]) &&
-          __builtin_isinf(dot(d_out + outputs[i], d_out + outputs[i], value_features_))) {
-        state.means[i] = __builtin_nanf("");
-      }
-    }
   }
 
   void find_means() {
@@ -468,10 +446,8 @@ void attend(const Attention& attention, const Workspace& workspace) {
     return threads.run(heads * query_spans, multiplies_per_key * attention.keys, part_of);
   }
   Threads<Backward<Stored>> threads(attention, workspace);
-  if constexpr (kSweepsForMeans<Stored>) {
-    threads.run(heads * query_spans, multiplies_per_key * attention.keys,
-                [&](int64_t task) { return Part{task / query_spans, task % query_spans, 0, false, false, true}; });
-  }
+  threads.run(heads * query_spans, multiplies_per_key * attention.keys,
+              [&](int64_t task) { return Part{task / query_spans, task % query_spans, 0, false, false, true}; });
   // Parts that run together must share neither queries nor keys, so a round takes one diagonal of the grid of spans.
   // A head with a long diagonal is finished before the next, while it is in the cache.
   const int64_t diagonal = smaller(query_spans, key_spans), rounds = query_spans + key_spans - diagonal;
@@ -494,7 +470,8 @@ void MESHCUT_ATTEND(const Attention& attention, const Workspace& workspace) {
 #if defined(MESHCUT_ONLY)
   attend<MESHCUT_ONLY>(attention, workspace);
 #else
-  if (attention.type == Element::kBF16) return attend<BFloat16>(attention, workspace);
+  if (attention.type == Element::kBF16 && attention.rounds_weights) return attend<BFloat16>(attention, workspace);
+  if (attention.type == Element::kBF16) return attend<WidenedBFloat16>(attention, workspace);
   if (attention.type == Element::kF16) return attend<Float16>(attention, workspace);
   attend<float>(attention, workspace);
 #endif

@@ -34,7 +34,7 @@ struct Attention {
   float *shift, *total;  // [batch..., head, group, query]. A weight is exp(score - shift) / total.
 
   float scale, fill;
-  bool adds_fill, biases_fill, zeroes_empty_rows;
+  bool adds_fill, biases_fill, zeroes_empty_rows, rounds_weights;
   ScoreArray<float> bias;
   ScoreArray<int8_t> mask;
   std::span<const Range> ranges;
@@ -42,13 +42,13 @@ struct Attention {
   // With `d_out`, the kernel reads `out`, `shift` and `total`, and writes the three gradients.
   const void* d_out;
   float *d_q, *d_k, *d_v;
-  // Room for the weighted mean of the gradients of each row's weights, laid out as `shift`. Only 16-bit types use it.
+  // Room for the weighted mean of the gradients of each row's weights, laid out as `shift`.
   float* means;
 };
 
 void attend_portable(const Attention& attention, const Workspace& workspace);
 void attend_avx2(const Attention& attention, const Workspace& workspace);
 void attend_avx512(const Attention& attention, const Workspace& workspace);
-void attend_avx512_bf16(const Attention& attention, const Workspace& workspace);  // Only for bfloat16.
+void attend_avx512_bf16(const Attention& attention, const Workspace& workspace);  // Only for rounded bfloat16.
 
 }  // namespace meshcut

@@ -22,21 +22,6 @@ namespace {
   return x < -87.4f ? Floats{} : result;
 }
 
-// Returns a dot product, summed in 16 strands whatever the width of a vector.
-template <class Stored>
-float dot(const Stored* a, const Stored* b, int64_t count) {
-  constexpr int kStrands = 16;
-  Floats strands[kStrands / kFloatLanes] = {};
-  int64_t i = 0;
-  while (i + kStrands <= count) {
-    for (Floats& sums : strands) sums = multiply_add<float>(load(a + i), load(b + i), sums), i += kFloatLanes;
-  }
-  float total = 0;
-  for (int strand = 0; strand < kStrands; ++strand) total += strands[strand / kFloatLanes][strand % kFloatLanes];
-  for (; i < count; ++i) total += widen(a[i]) * widen(b[i]);
-  return total;
-}
-
 // Word k of row i of a left operand is at words[i * row_step + k * word_step].
 struct Left {
   const float* words;

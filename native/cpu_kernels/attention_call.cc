@@ -40,7 +40,7 @@ class Buffers {
 
 ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::RemainingArgs operands,
                   ffi::RemainingRets results, bool backward, float scale, float fill, bool adds_fill, bool biases_fill,
-                  bool zeroes_empty_rows, bool has_bias, bool has_mask, int64_t range_count) {
+                  bool zeroes_empty_rows, bool rounds_weights, bool has_bias, bool has_mask, int64_t range_count) {
   const size_t batch_rank = k.dimensions().size() - 3;
   Attention attention{};
   attention.type = element_of(q.element_type()).value();
@@ -59,6 +59,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
   attention.adds_fill = adds_fill;
   attention.biases_fill = biases_fill && has_bias;
   attention.zeroes_empty_rows = zeroes_empty_rows;
+  attention.rounds_weights = rounds_weights;
 
   Buffers buffers(operands, results);
   if (backward) {
@@ -94,6 +95,7 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutAttend, attend,
                                   .Attr<bool>("adds_fill")
                                   .Attr<bool>("biases_fill")
                                   .Attr<bool>("zeroes_empty_rows")
+                                  .Attr<bool>("rounds_weights")
                                   .Attr<bool>("has_bias")
                                   .Attr<bool>("has_mask")
                                   .Attr<int64_t>("ranges"));

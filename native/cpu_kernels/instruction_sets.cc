@@ -123,7 +123,7 @@ void run(const Contraction& contraction) {
 }
 
 void run(const Attention& attention) {
-  set_for(attention.type).attend(attention, BorrowedWorkspace());
+  set_for(attention.rounds_weights ? attention.type : Element::kF32).attend(attention, BorrowedWorkspace());
 }
 
 std::vector<std::string> instruction_sets() {

@@ -23,8 +23,9 @@ GPU_RESERVE_BYTES = 9 * GIB // 4
 EXPOSED_FRACTION = 0.3
 """Overlap is never free: collectives take cores and memory bandwidth, and some outlast the arithmetic beside them."""
 
-ACCELERATOR_WORK = WorkCosts(factorization=100, butterfly=100, comparison=2000, candidate=500, hash=1500)
-"""Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU."""
+ACCELERATOR_WORK = WorkCosts(factorization=100, butterfly=100, comparison=2000, candidate=500, hash=1500, attention=9)
+"""Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU. Fused attention takes each
+block of its scores through memory (journal/bugs/k06_cudnn_rounds_plain_attention.md)."""
 
 
 def _gpu_cluster(name: str, gpu: Gpu, gib: int, flops_per_s: float, nvlink: float, network: float) -> Target:

@@ -81,7 +81,7 @@ def assert_right(instruction_sets, arrays, extras=(), **options):
         np.testing.assert_allclose(got[finite], want[finite], rtol=0, atol=tolerance)
 
 
-@pytest.mark.parametrize("dtype", TOLERANCES)
+@pytest.mark.parametrize(("dtype", "rounds"), [*((each, False) for each in TOLERANCES), ("bfloat16", True)])
 @pytest.mark.parametrize(
     "sizes",
     [
@@ -94,10 +94,10 @@ def assert_right(instruction_sets, arrays, extras=(), **options):
     ],
     ids=str,
 )
-def test_causal_attention_of_any_size(dtype, sizes, instruction_sets):
+def test_causal_attention_of_any_size(dtype, rounds, sizes, instruction_sets):
     queries, keys = sizes[1:3]
     extras = band(queries, keys, -queries, max(keys - queries, 0))
-    assert_right(instruction_sets, operands(dtype, *sizes), extras, ranges=1)
+    assert_right(instruction_sets, operands(dtype, *sizes), extras, ranges=1, rounds_weights=rounds)
 
 
 @pytest.mark.parametrize("code", [attention, blockwise], ids=["kernel", "loop"])
@@ -107,7 +107,7 @@ def test_16_bit_gradients_survive_a_sink_and_offsets(code, dtype, length):
     q, k, v, dout = operands(batch=(1,), queries=length, keys=length, groups=2, features=64, values=64)
     sinking_q, sinking_k = q.copy(), k.copy()
     sinking_q[..., 0], sinking_k[:, 1:, :, 0], sinking_k[:, 0, :, 0] = 8, 0, 12
-    form, executable = Form(scale=1 / 8, ranges=1), None
+    form, executable = Form(scale=1 / 8, ranges=1, rounds_weights=True), None
     for inputs in (sinking_q, sinking_k, v), (q, k + 50 * (np.arange(64) < 4), v + 5):
         arrays = with_extras([x.astype(jnp.dtype(dtype)) for x in (*inputs, dout)], band(length, length, -length, 0))
         executable = executable or one_device.compile_local(both_ways(form, code), arrays)

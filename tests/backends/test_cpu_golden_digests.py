@@ -17,9 +17,9 @@ from meshcut.backends.kernels_version import KERNELS_VERSION
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 
-OWN_KERNELS = {"7": "0f44003b538c7d18"}
+OWN_KERNELS = {"8": "fc0302080c98e898"}
 """By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
-XLA_KERNELS = {("7", "0.10.2"): "d086bee0645a60cb", ("7", "0.12.2"): "53d017d86d889684"}
+XLA_KERNELS = {("8", "0.10.2"): "d086bee0645a60cb", ("8", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
 
@@ -31,8 +31,15 @@ def scrambled(*shape):
 
 def own_kernels(a, b, image):
     half = a.astype(jnp.bfloat16) @ b.astype(jnp.bfloat16)
-    attended = attention.forward(image[:, :, :, None], image, image, form=Form())
-    return [a @ b, half, b.sum(0), *attended, lax.conv_general_dilated(image, image[:, :, :3, :3], (2, 1), "SAME")]
+    convolved = lax.conv_general_dilated(image, image[:, :, :3, :3], (2, 1), "SAME")
+    narrow = image.astype(jnp.bfloat16)
+    attentions = [attended(image, Form()), attended(narrow, Form()), attended(narrow, Form(rounds_weights=True))]
+    return [a @ b, half, b.sum(0), convolved, *jax.tree.leaves(attentions)]
+
+
+def attended(x, form):
+    made = attention.forward(q := x[:, :, :, None], x, x, form=form)
+    return made, attention.backward(q, x, x, *made, q, form=form, out_dtype=x.dtype)
 
 
 def xla_kernels(a, b, image):

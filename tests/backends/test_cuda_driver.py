@@ -73,16 +73,3 @@ def test_nccls_ports_are_opened_only_on_a_trusted_network(driver):
 def test_several_gpus_need_no_trust_in_the_network(driver):
     del os.environ["MESHCUT_TRUST_NETWORK"]
     driver.check(2)
-
-
-def test_an_old_cudnn_is_refused_only_for_a_backward_pass_that_was_fused_to_it(driver, monkeypatch):
-    def check(version, target="__cudnn$fmhaSoftmaxBackward", rewrite="fuse the attention at job.py:9"):
-        monkeypatch.setattr(cuda.ctypes, "CDLL", lambda path: SimpleNamespace(cudnnGetVersion=lambda: version))
-        vars(driver._bundle).update(functions={"step": SimpleNamespace(call_targets=[target])}, rewrites=[rewrite])
-        driver.check(2)
-
-    with pytest.raises(BadInput, match=r"(?s)has 9\.24\..*pip install 'nvidia-cudnn-cu12>=9\.25'"):
-        check(92401)
-    check(92500)
-    check(92401, target="__cudnn$fmhaSoftmax")
-    check(92401, rewrite="recompute the activations")

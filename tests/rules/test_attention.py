@@ -7,9 +7,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut import jax_compat
-from meshcut.hardware import TARGETS
-from meshcut.rules.attention import blockwise, cudnn
+from meshcut.rules.attention import blockwise
 from meshcut.rules.attention.operation import Band, Form, attention_backward_p, attention_p
 from tests.support.partitioned import (
     assert_all_close,
@@ -50,7 +48,6 @@ CASES = {
         [np.float32(COLUMNS) / 4, *CAUSAL],
     ),
 }
-NOT_FOR_CUDNN = ("a high fill", "a small added fill", "a bias", "a bias after the mask")
 
 
 def arrays():
@@ -93,9 +90,8 @@ def assert_right(case, given, **lowering):
 
 @pytest.fixture
 def small_blocks(monkeypatch):
-    for module in (blockwise, cudnn):
-        monkeypatch.setattr(module, "SMALLEST_SIDE", 8)
-        monkeypatch.setattr(module, "LARGEST_SIDE", 8)
+    monkeypatch.setattr(blockwise, "SMALLEST_SIDE", 8)
+    monkeypatch.setattr(blockwise, "LARGEST_SIDE", 8)
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -123,35 +119,3 @@ def test_devices_that_split_causal_queries_trade_half_of_them_and_those_of_a_win
         program = one_factor_program(problem_of(partial(fused, case), arrays(), {"x": 2}), ["attention"], 1)
         (made,) = (each for each in program.main.walk() if hasattr(each, "op") and each.op.name == "attention")
         assert bool(made.transfers) == trades
-
-
-def as_cudnn_documents_it(q, k, v, *saved, bias, scale, is_causal, window):
-    """Stands in for the two kernels. The backward one takes the log-sum-exp and the result on trust."""
-    group = q.shape[2] // k.shape[2]
-    k, v = jnp.repeat(k, group, 2), jnp.repeat(v, group, 2)
-    scores = jnp.einsum("bshd,bthd->bhst", q, k) * scale + (0 if bias is None else bias)
-    behind = np.arange(q.shape[1])[:, None] - np.arange(k.shape[1])
-    assert not window or (is_causal and bias is None)
-    scores = jnp.where((behind >= 0) & (behind < (window or np.inf)), scores, -np.inf) if is_causal else scores
-    if not saved:
-        return jnp.einsum("bhst,bthd->bshd", jax.nn.softmax(scores), v), jax.nn.logsumexp(scores, -1)
-    weights, out, dout = jnp.exp(scores - saved[0][..., None]), *saved[1:]
-    centred = jnp.einsum("bshd,bthd->bhst", dout, v) - jnp.einsum("bshd,bshd->bhs", dout, out)[..., None]
-    of_k, of_v = (jnp.einsum("bhst,bshd->bthd", *pair) for pair in [(weights * centred * scale, q), (weights, dout)])
-    summed = (each.reshape(*each.shape[:2], -1, group, each.shape[-1]).sum(3) for each in (of_k, of_v))
-    return jnp.einsum("bhst,bthd->bshd", weights * centred * scale, k), *summed
-
-
-@pytest.mark.parametrize("is_long", [False, True])
-@pytest.mark.parametrize("case", [each for each in CASES if each not in NOT_FOR_CUDNN])
-def test_the_code_around_cudnn(case, is_long, monkeypatch, request):
-    monkeypatch.setattr(jax_compat, "cudnn_attention", as_cudnn_documents_it)
-    if is_long:
-        request.getfixturevalue("small_blocks")
-    assert_right(case, arrays(), forward=cudnn.forward, backward=cudnn.backward)
-
-
-def test_cudnn_takes_only_what_it_can_compute():
-    gpu, narrow = TARGETS["h100"].accelerator.gpu, [each.astype(jnp.bfloat16) for each in arrays()]
-    assert tuple(case for case, (form, _) in CASES.items() if cudnn.objection(gpu, narrow, form)) == NOT_FOR_CUDNN
-    assert "bfloat16" in cudnn.objection(gpu, arrays(), KNOWN)

@@ -1,6 +1,5 @@
 """cuDNN's attention reaches the GPU's compiler with each device's share. It cannot be run without a GPU."""
 
-import json
 from functools import partial, reduce
 
 import jax
@@ -17,7 +16,7 @@ from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
 from meshcut.hardware import TARGETS
-from meshcut.passes import FuseAttention, Microbatch
+from meshcut.passes import Microbatch
 from meshcut.sharding import Mesh
 
 MESH, SPLIT = Mesh.of({"data": 4, "model": 2}), P("data", None, "model")
@@ -42,22 +41,6 @@ def test_the_batch_and_the_groups_of_heads_are_split_with_no_communication():
     assert len(calls) == 2 and sent_bytes(module, MESH) == 14  # An all-reduce of two words, for the checksums.
     for call in calls:
         assert [mlir.shape(each) for each in call.operands[:3]] == [(2, 512, 4, 64), (2, 512, 1, 64), (2, 512, 1, 64)]
-
-
-def test_plain_attention_gets_the_very_calls_that_jax_would_make():
-    def calls(implementation, *rewrites):
-        options = {"is_causal": True, "local_window_size": (99, 0), "implementation": implementation}
-        module = lowered(partial(jax.nn.dot_product_attention, **options), *rewrites)
-        found = (each for each in mlir.operations(module, "stablehlo.custom_call") if "cudnn" in mlir.call_target(each))
-        return [
-            (
-                json.loads(each.attributes["backend_config"].value)["cudnn_fmha_backend_config"] | {"seed": 0},
-                [str(x.type) for x in each.operands],
-            )
-            for each in found
-        ]
-
-    assert calls("xla", FuseAttention()) == calls("cudnn") != []
 
 
 def test_it_passes_through_microbatches():

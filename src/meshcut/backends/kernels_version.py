@@ -1,6 +1,6 @@
 """Numbers Meshcut's own arithmetic. Every platform records the number in a run's numerics."""
 
-KERNELS_VERSION = "7"
+KERNELS_VERSION = "8"
 """Raise this with any change to the passes, the rules, the rewrites, the kernels or XLA's options that changes bits.
 
 A run from before is then resumed only with `--allow-change numerics`. tests/backends/test_cpu_golden_digests.py fails

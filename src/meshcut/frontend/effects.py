@@ -22,6 +22,7 @@ from meshcut.backends.effects import Effect
 from meshcut.backends.executable import MAX_METRIC_SIZE
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType, Cond, Op, Region, Scan, Source, Value, While
+from meshcut.ir.build import inline
 from meshcut.ir.control_flow import Output
 from meshcut.ir.graph import Renaming, renamed
 from meshcut.passes.dead_code import remove_dead_code
@@ -55,6 +56,8 @@ class Lifted(NamedTuple):
 
 def lift_effects(graph: Region) -> tuple[Effect, ...]:
     """Appends the arrays of the graph's effects to its results, and returns the effects in the same order."""
+    for region in reversed(list(graph.walk_regions())):
+        region.ops = [each for op in region.ops for each in (*_moved_checks(op), op)]
     places = {op: place for place, op in enumerate(graph.walk())}
     if not any(isinstance(op, EffectOp) for op in places):
         return ()
@@ -83,6 +86,24 @@ def drop_effects(graph: Region) -> list[Source]:
     for region in graph.walk_regions() if found else ():
         _take_effects(region, lambda op: True)
     return [op.source for op in found if not op.results or op in kept]
+
+
+def _moved_checks(loop: Op) -> list[Op]:
+    """Moves the checks in a `while` loop's test to the end of its body, and returns those for before the first trip."""
+    if not (
+        isinstance(loop, While) and any(isinstance(op, EffectOp) and op.effect.is_check for op in loop.test.walk())
+    ):
+        return []
+    for region in loop.test.walk_regions():
+        checks = [op for op in _take_effects(region, lambda op: True) if op.effect.is_check]
+        region.ops += [
+            EffectOp(op.operands[len(op.results) :], [], source=op.source, effect=op.effect) for op in checks
+        ]
+    inline(loop.test, loop.operands, before := list[Op]())
+    inline(loop.test, [*loop.body.params[: loop.num_consts], *loop.body.results], loop.body.ops)
+    for region in loop.test.walk_regions():
+        _take_effects(region, lambda op: True)
+    return before
 
 
 def _take_effects(region: Region, is_taken: Callable[[EffectOp], bool]) -> list[EffectOp]:

@@ -10,7 +10,7 @@ from functools import cache, lru_cache, partial
 from typing import Any
 
 import jax
-from jax._src import array, checkify, literals
+from jax._src import array, checkify, effects, literals
 from jax._src.core import internal_mutable_array_effect, pytype_aval_mappings
 from jax._src.interpreters.partial_eval import lower_jaxpr2
 from jax._src.literals import TypedNdArray
@@ -144,6 +144,17 @@ def to_plain_jaxpr(closed: ClosedJaxpr) -> ClosedJaxpr:
     if closed.jaxpr.is_high:
         closed = lower_jaxpr2(closed)
     return discharge_state(closed) if internal_mutable_array_effect in closed.effects else closed
+
+
+@contextmanager
+def keeping_checks() -> Iterator[None]:
+    """Has JAX keep a check where it keeps a print. Otherwise it drops those in a scan that it differentiates."""
+    kept = effects.partial_eval_kept_effects
+    usual, kept._effect_types = kept._effect_types, kept._effect_types | {checkify.ErrorEffect}
+    try:
+        yield
+    finally:
+        kept._effect_types = usual
 
 
 @contextmanager

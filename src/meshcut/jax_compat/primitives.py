@@ -6,7 +6,6 @@ from functools import partial
 from typing import Any, cast
 
 import jax
-from jax._src.cudnn import fused_attention_stablehlo as cudnn
 from jax._src.custom_partitioning_sharding_rule import str_to_sdy_sharding_rule
 from jax._src.interpreters import mlir
 from jax._src.lax import lax as lax_core
@@ -36,31 +35,6 @@ NEEDED_UNDER_A_MESH = {
 
 COMPOSITE_BODY = "jaxpr" if jax.__version_info__ < (0, 11, 2) else "call_jaxpr"
 """The parameter of `composite` that holds its decomposition."""
-
-
-def cudnn_attention(*arrays: Any, bias: Any, scale: float, is_causal: bool, window: int | None) -> list[Any]:
-    """Calls cuDNN's attention on one device's arrays of [batch, length, heads, features], with no GPU at hand.
-
-    From q, k and v it returns the result and its log-sum-exp. From q, k, v, the log-sum-exp, the result and its
-    gradient, it returns the gradients of the first three. A `window` counts the query's own position.
-    """
-    q, k, v, *saved = arrays
-    absent = jax.numpy.zeros(0, q.dtype)
-    operands = q, k, v, absent if bias is None else bias, *[absent] * 6, *saved
-    params = {
-        "scale": scale,
-        "seed": 0,
-        "dropout_rate": 0.0,
-        "variadic_args": (bias is not None, False),
-        "mask_type": cudnn.MaskType.CAUSAL if is_causal else cudnn.MaskType.NO_MASK,
-        "layout": cudnn.AttentionLayout.BTNH.value,
-        "sliding_window_length": window,
-    }
-    taken = inspect.signature(cudnn._dot_product_attention_fwd_cuda_lowering).parameters
-    params |= {name: None for name in ("score_mod_name", "score_mod_jaxpr") if name in taken}  # JAX 0.12 has these.
-    if saved:
-        return list(cudnn._dot_product_attention_bwd_p.bind(*operands, **params))
-    return list(cudnn._dot_product_attention_fwd_p.bind(*operands, **params, is_training=True))
 
 
 def scan_arity(params: Mapping[str, Any]) -> tuple[int, int]:

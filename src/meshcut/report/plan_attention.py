@@ -4,8 +4,6 @@ from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir.settings import own_settings
 from meshcut.passes import FuseAttention
 from meshcut.passes.attention import LeftAlone, left_alone
-from meshcut.rules.attention import cudnn
-from meshcut.rules.attention.operation import attention_p
 from meshcut.units import describe_bytes
 
 PASSES_OVER_SCORES = 12
@@ -13,19 +11,12 @@ PASSES_OVER_SCORES = 12
 
 
 def attention_warnings(plan: PlannedFunction) -> list[str]:
-    """Returns a sentence for each attention that is not fused, or that cannot use the target's kernel."""
+    """Returns a sentence for each attention that is not fused."""
     if not plan.may_rewrite:
         return []
     graphs = dict(zip(plan.rewrites, plan.earlier_graphs, strict=True))
     with own_settings(plan.function.settings):
         sentences = [_not_fused(each, plan) for each in left_alone(graphs.get(FuseAttention(), plan.function.graph))]
-    if gpu := plan.target.accelerator and plan.target.accelerator.gpu:
-        for op in (op for op in plan.problem.graph.walk() if op.primitive is attention_p):
-            if reason := cudnn.objection(gpu, op.operands, op.params["form"]):
-                sentences.append(
-                    f"The attention at {op.source} runs as a loop over blocks, which may take several times as long "
-                    f"as predicted. cuDNN cannot run it: {reason}."
-                )
     return list(dict.fromkeys(sentences))
 
 

@@ -3,10 +3,8 @@
 import ctypes
 import mmap
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cache
-from importlib import import_module
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from meshcut.errors import BadInput
@@ -33,18 +31,6 @@ def visible_gpus() -> list[VisibleGpu]:
         capability = tuple(_read("cuDeviceGetAttribute", ctypes.c_int, each, device) for each in _CAPABILITY_ATTRIBUTES)
         gpus.append(VisibleGpu(name.value.decode(), capability, _read("cuDeviceTotalMem_v2", ctypes.c_size_t, device)))
     return gpus
-
-
-def cudnn_version() -> tuple[int, int] | None:
-    """Returns the version of the cuDNN that JAX will load, which is pip's or else the system's, if there is any."""
-    folders = [""]
-    with suppress(ImportError):
-        folders[:0] = import_module("nvidia.cudnn.lib").__path__
-    for folder in folders:
-        with suppress(OSError):
-            number: int = ctypes.CDLL(str(Path(folder, "libcudnn.so.9"))).cudnnGetVersion()
-            return divmod(number // 100, 100)
-    return None
 
 
 def free_bytes(index: int) -> int:

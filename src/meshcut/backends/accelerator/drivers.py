@@ -65,21 +65,6 @@ def require_closed_ports(bundle: Bundle) -> None:
         )
 
 
-def _require_recent_cudnn(bundle: Bundle) -> None:
-    """Refuses a cuDNN whose deterministic backward pass would hold all the scores of attention that Meshcut fused."""
-    targets = (target for each in bundle.functions.values() for target in each.call_targets)
-    has_backward = any(target.startswith("__cudnn$fmha") and "Backward" in target for target in targets)
-    is_fused = any(each.startswith("fuse the attention") for each in bundle.rewrites)
-    if has_backward and is_fused and (not (version := cuda.cudnn_version()) or version < (9, 25)):
-        found = ".".join(map(str, version)) if version else "no cuDNN 9"
-        raise BadInput(
-            f"The plan's fused attention needs cuDNN 9.25 or later, and this machine has {found}. Older ones take a "
-            "workspace as large as the scores, which the plan's memory does not count.\n"
-            "On every machine, run: pip install 'nvidia-cudnn-cu12>=9.25' (or -cu13, with CUDA 13). "
-            "Or start a run with --as-written."
-        )
-
-
 class StandInDriver:
     """Gives each worker a CPU device, and runs the collectives over Gloo."""
 
@@ -126,7 +111,6 @@ class CudaDriver:
                     f"{describe_bytes(self._pool_bytes)}. Lower the cap with --memory."
                 )
         AcceleratorPlatform(self._bundle.target).check_machine(self._bundle)
-        _require_recent_cudnn(self._bundle)
         require_closed_ports(self._bundle)
 
     def open(self, group: Group, slot: int) -> LocalDevice:

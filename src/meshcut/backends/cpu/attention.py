@@ -47,6 +47,7 @@ def _call(operands: Sequence[jax.Array], types: Sequence[Any], form: Form, backw
         adds_fill=form.adds_fill,
         biases_fill=form.biases_fill,
         zeroes_empty_rows=form.zeroes_empty_rows,
+        rounds_weights=form.rounds_weights,
         has_bias=form.has_bias,
         has_mask=form.has_mask,
         ranges=np.int64(form.ranges),

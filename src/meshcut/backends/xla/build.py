@@ -16,7 +16,6 @@ from meshcut.backends.xla import axes
 from meshcut.backends.xla.reports import Reports
 from meshcut.backends.xla.tiled import TiledCollectives
 from meshcut.backends.xla.transfers import ShardMapCollectives
-from meshcut.rules.attention import cudnn
 from meshcut.sharding import Mesh
 from meshcut.target import Target
 
@@ -31,9 +30,7 @@ def collectives_for(
     """Returns the lowering of transfers. A plan for accelerators keeps theirs when CPUs stand in for them."""
     if target.accelerator or platform_name != "cpu":
         collectives = TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
-        if platform_name == "cuda" and target.accelerator and target.accelerator.gpu:
-            collectives.kernels = cudnn.kernels(target.accelerator.gpu)
-        elif platform_name == "tpu":  # XLA has a kernel for this on TPUs alone.
+        if platform_name == "tpu":  # XLA has a kernel for this on TPUs alone.
             collectives.kernels = {"ragged_dot_general": jax.lax.ragged_dot_general}
         return collectives
     return ShardMapCollectives(mesh, platform_name, checksums)

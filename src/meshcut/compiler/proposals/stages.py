@@ -275,7 +275,7 @@ class _Formula:
             for laps in range(1, most_laps + 1):
                 # No sharding can give a stage the separate runs of layers that it has in several laps.
                 residents = self.residents if laps == 1 and is_balanced else ()
-                yield PipelineStages(stages, laps, count, self.batch, residents, is_compact=True)
+                yield PipelineStages(stages, laps, count, self.batch, residents)
 
 
 def _work_s(region: Region, target: Target) -> float:

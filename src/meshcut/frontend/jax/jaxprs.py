@@ -12,7 +12,7 @@ from jax.extend.core.primitives import convert_element_type_p
 
 from meshcut.errors import BadInput
 from meshcut.ir import ArrayType
-from meshcut.jax_compat import abstract_mesh, repeatable_check_codes
+from meshcut.jax_compat import abstract_mesh, keeping_checks, repeatable_check_codes
 from meshcut.job.definition import leaf_name
 from meshcut.job.user_code import user_code
 
@@ -43,7 +43,7 @@ def make_jaxpr(function: Callable[..., Any], arguments: Sequence[Any], mesh: Map
 
     logger.info("Tracing %s", name)
     trace = jax.make_jaxpr(checked, return_shape=True)
-    with user_code(f"tracing {name}"), repeatable_check_codes():
+    with user_code(f"tracing {name}"), repeatable_check_codes(), keeping_checks():
         try:
             return Trace(name, arguments, *trace(*arguments))
         except (RuntimeError, ValueError) as error:

@@ -12,6 +12,7 @@ that reads the softmax, or its gradient, is proved by itself to be one of the fo
     masks.py       turns masks and biases into the operation's operands, with ranges.py for comparisons of positions
     writing.py     adds the fused operations to the graph
     checking.py    compares old and new results numerically, with none of that analysis (sampling.py evaluates them)
+    hiding.py      makes up the rows that see no key, for that comparison
     fuse.py        the pass
 """
 

@@ -8,8 +8,9 @@ from typing import NamedTuple
 from meshcut.ir import Op, Region, Source
 from meshcut.ir.build import DependencyCycle
 from meshcut.ir.graph import ArrayType, Renaming
-from meshcut.passes.attention.checking import agree
+from meshcut.passes.attention.checking import Check
 from meshcut.passes.attention.extent import Extent, extent_of, find_seeds
+from meshcut.passes.attention.hiding import Trials
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import KEY, QUERY, MatmulDims, NotAttention, has_axis
 from meshcut.passes.attention.masks import MaskReader, Masks
@@ -17,6 +18,7 @@ from meshcut.passes.attention.matching import Result, match, readers_of
 from meshcut.passes.attention.writing import write
 from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
 from meshcut.passes.dead_code import remove_dead_code
+from meshcut.passes.faults import pass_over
 from meshcut.passes.simplify import sink_broadcasts
 
 FEW_QUERIES, MANY_KEYS = 64, 8192
@@ -109,7 +111,8 @@ class _Fusion:
                     calls |= {seeds[0].source.stack} if is_for_report and seeds[0].source.stack else set()
                 except NotAttention as refusal:
                     self.reasons |= dict.fromkeys(seeds, str(refusal))
-                except (ArithmeticError, LookupError, RecursionError, ValueError) as error:  # It must not end planning.
+                except Exception as error:
+                    pass_over(error, f"fusing the attention at {seeds[0].source}")
                     self.reasons |= dict.fromkeys(seeds, f"of a fault in Meshcut, which you might report: {error!r}")
 
     def _fuse_all(self, extents: list[Extent]) -> dict[Op, Renaming]:
@@ -138,7 +141,11 @@ class _Fusion:
                 inputs.append(masks.bias.view)
             return masks
 
-        forward, renaming = write(self.index, found, masks_of)
-        if not agree(self.index, renaming.items(), {view.identity for view in inputs}, forward):
-            raise NotAttention("the fused operation gave other results on random inputs")
-        return renaming
+        for zeroes in (found.zeroes_empty_rows, not found.zeroes_empty_rows):
+            forward, renaming = write(self.index, found._replace(zeroes_empty_rows=zeroes), masks_of)
+            check = Check(self.index, renaming, {view.identity for view in inputs}, forward)
+            if not check.on_random_inputs(found.inputs["k"].identity):
+                raise NotAttention("the fused operation gave other results on random inputs")
+            if check.on_hidden_rows(Trials(self.index, found, masks_of(found.results[0])), extent):
+                return renaming
+        raise NotAttention("the fused operation would give other results to a query that sees no key")

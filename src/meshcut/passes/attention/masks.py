@@ -17,7 +17,7 @@ from meshcut.ir import Op, Value
 from meshcut.ir.build import constant
 from meshcut.passes.attention.algebra import Biasing, Exponential, Masking, Test
 from meshcut.passes.attention.index import Index
-from meshcut.passes.attention.layouts import NotAttention, View, of_operand, view_of
+from meshcut.passes.attention.layouts import KEY, NotAttention, View, has_axis, of_operand, view_of
 from meshcut.passes.attention.matching import Axes
 from meshcut.passes.attention.ranges import Between, RangeReader
 from meshcut.passes.attention.sampling import ELEMENTWISE, apply, static_array
@@ -41,6 +41,20 @@ class Choice(NamedTuple):
         return [self, Choice((Test(self.tests[0].view, not self.tests[0].holds),), self.outside, self.inside)]
 
 
+class Hider(NamedTuple):
+    """An array by which the code hides keys, with the element that allows a key and those that hide one."""
+
+    view: View
+    allowing: Any
+    hiding: tuple[Any, ...]
+    spares_a_key: bool
+    """Whether every row has a key that this allows, along with all other hiders that have this mark."""
+
+    @property
+    def varies_with_key(self) -> bool:
+        return has_axis(self.view.layout, KEY)
+
+
 class Masks(NamedTuple):
     """The fused operation's form, and the arrays from which its extra operands are to be made."""
 
@@ -49,11 +63,14 @@ class Masks(NamedTuple):
     tests: list[Test]
     ranges: list[Between]
     """The ranges that follow the band, if the form has one."""
+    hiders: list[Hider]
+    """The arrays that the tests and the ranges stand for."""
 
 
 class _Mask(NamedTuple):
     conditions: list[Condition]
     fill: float
+    hider: Hider
 
 
 class MaskReader:
@@ -97,7 +114,7 @@ class MaskReader:
         coarseness = max((step.coarseness for step in additions), default=1.0)
         if biases or may_have_empty_rows:  # Otherwise only zero is added to the scores that count.
             self._check_rounding(additions, coarseness)
-        if is_low(fill) and (biases or (may_have_empty_rows and fill > ABSORBING_FILL)):
+        if is_low(fill) and (biases or (form.adds_fill and may_have_empty_rows and fill > ABSORBING_FILL)):
             fill *= coarseness
         form = form._replace(
             has_bias=bool(biases),
@@ -109,7 +126,18 @@ class MaskReader:
             density=max(float(self._keys_seen(band).mean()), 1) / self._axes.keys.size,
             may_have_empty_rows=may_have_empty_rows,
         )
-        return Masks(form, biases[0]._replace(coarseness=coarseness) if biases else None, tests, ranges)
+        bias = biases[0]._replace(coarseness=coarseness) if biases else None
+        return Masks(form, bias, tests, ranges, self._hiders(masks))
+
+    def _hiders(self, masks: list[_Mask]) -> list[Hider]:
+        hiders, sparing = {}, list[Condition]()
+        for mask in masks:
+            spares_a_key = not self._may_have_empty_rows([*sparing, *mask.conditions])
+            sparing += mask.conditions if spares_a_key else []
+            hiders[mask.hider.view] = mask.hider._replace(spares_a_key=spares_a_key)
+        if len(hiders) < len({mask.hider for mask in masks}):
+            raise NotAttention("it hides the keys on both sides of one mask")
+        return list(hiders.values())
 
     def _parts(self, step: Masking | Biasing, depth: int = 3) -> list[Masking | Biasing]:
         """Takes the masks out of a bias that is a sum, where that is exact, and drops one that is zero."""
@@ -161,14 +189,15 @@ class MaskReader:
     def _replacing(self, step: Masking) -> _Mask:
         choice = self._choice(step.test.view)
         fitting = (x for x in (choice.spellings() if choice else ()) if x.inside == step.test.holds)
-        return _Mask(self._described(next((each.tests for each in fitting), (step.test,))), step.fill)
+        hider = Hider(step.test.view, step.test.holds, (not step.test.holds,), False)
+        return _Mask(self._described(next((each.tests for each in fitting), (step.test,))), step.fill, hider)
 
     def _as_mask(self, bias: Biasing) -> _Mask | None:
         """Reads a bias that is zero or one negative number."""
         choice = self._choice(bias.view)
         for tests, inside, outside in choice.spellings() if choice else ():
             if inside == 0 and (fill := float(outside) * bias.factor) < 0:
-                return _Mask(self._described(tests), fill)
+                return _Mask(self._described(tests), fill, Hider(bias.view, 0.0, (float(outside),), False))
         return None
 
     def _added(self, biases: list[Biasing]) -> tuple[list[_Mask], list[Biasing]]:

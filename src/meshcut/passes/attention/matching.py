@@ -60,6 +60,10 @@ class Result:
     dtype: np.dtype
     """The narrowest type that it has had."""
 
+    @property
+    def is_scaled(self) -> bool:
+        return not math.isclose(self.factor, 1, rel_tol=1e-7)
+
 
 class Axes(NamedTuple):
     """The digits of each dimension of the fused operation."""
@@ -91,6 +95,8 @@ class Match(NamedTuple):
     zeroes_empty_rows: bool
     takes_logarithm: bool
     """Whether its softmax subtracts the logarithm of the total."""
+    arrays: list[tuple[Value, Layout]]
+    """The arrays from which the results follow."""
 
 
 def match(index: Index, extent: Extent) -> Match:
@@ -110,14 +116,21 @@ def match(index: Index, extent: Extent) -> Match:
             raise NotAttention(f"the matmul at {each.matmul.source} applies its weights to further arrays")
     if any(view.value in extent.values for view in inputs.values()):
         raise NotAttention("its values depend on its own scores")
+    if len({_width(each.layout) for each in results if each.name in ("out", "dv")}) > 1:
+        raise NotAttention("its weights mix arrays of different widths, as they do for a batch of gradients")
 
     # The gradient of repeated keys is summed over the repeats, which the fused operation does by itself.
     shared = [inputs[name] for name in ("k", "v") if name in inputs]
     for follows_sums in (True, False):
         ends = [_followed(index, each, shared if follows_sums else None) for each in results]
         if axes := _axes(extent, ends, inputs["q"], shared):
-            return Match(extent, ends, inputs, axes, _zeroes_empty_rows(index, extent, results), reader.takes_logarithm)
+            zeroes, arrays = _zeroes_empty_rows(index, extent, results), [*extent.layouts.items(), *reader.arrays]
+            return Match(extent, ends, inputs, axes, zeroes, reader.takes_logarithm, arrays)
     raise NotAttention("its keys and its values are not shared by the same queries")
+
+
+def _width(layout: Layout) -> int:
+    return math.prod(digit.size for digit in digits_of(layout) if digit.axis == FEATURE)
 
 
 def readers_of(index: Index, extent: Extent) -> list[tuple[Op, int]]:
@@ -247,7 +260,7 @@ class _EmptyRow(Sampler):
 
 
 def _zeroes_empty_rows(index: Index, extent: Extent, results: list[Result]) -> bool:
-    """Returns whether such a row gets weights of zero and not NaN. The algebra cannot tell, since it divides 0 by 0."""
+    """Guesses whether such a row gets weights of zero and not NaN. The check tries the other ways to be empty."""
     result = min(results, key=lambda each: each.name not in ("out", "dv"))
     fixed = {view.identity: np.zeros(()) for each in results for view in each.inputs.values()}
     for step in result.scores.steps:

@@ -9,6 +9,7 @@ from functools import partial
 
 import jax.numpy as jnp
 import numpy as np
+from jax.typing import DTypeLike
 
 from meshcut.ir import Op, Value
 from meshcut.passes.attention.algebra import Biasing, Exponential, Formula, Masking, OfRow, Product, Test
@@ -40,7 +41,7 @@ def number_in(index: Index, value: Value) -> float | None:
     scalar = view_of(index, value, whole(KEY, value.shape)).value
     if scalar.type.size > 1 and (cast := index.producer(scalar)) and is_float_cast(cast):
         number = number_in(index, cast.operands[0])
-        return None if number is None else _rounded(number, scalar)
+        return None if number is None else _rounded(number, scalar.dtype)
     array = static_array(index, scalar) if scalar.type.size == 1 else None
     return None if array is None or array.dtype.kind == "c" else float(array.item())
 
@@ -68,9 +69,9 @@ def _scaled_view(index: Index, value: Value, layout: Layout) -> tuple[float, Vie
     return 1.0, view
 
 
-def _rounded(number: float, value: Value) -> float:
+def _rounded(number: float, dtype: DTypeLike) -> float:
     with np.errstate(over="ignore"):
-        return float(np.asarray(number).astype(value.dtype))
+        return float(np.asarray(number).astype(dtype))
 
 
 class Reader:
@@ -84,6 +85,11 @@ class Reader:
         self.takes_logarithm = False
         self.mixtures: dict[View, tuple[Formula, View]] = {}
         """The weights and the values of each known matmul that sums over the keys."""
+
+    @property
+    def arrays(self) -> list[tuple[Value, Layout]]:
+        """The arrays that have been read."""
+        return list(self._formulas)
 
     def read(self, value: Value, layout: Layout) -> Formula:
         """Returns what an array's element is, at the indices that its layout names."""
@@ -235,7 +241,10 @@ class Reader:
             return Exponential(Product(k, q) if has_axis(q.layout, KEY) else Product(q, k), ours * theirs), Formula()
         if (earlier := _unchanged_from(op, layout)) is not None:
             scores, shift = self._scores(op.operands[0], earlier)
-            return _scaled(scores, 1.0, value), shift
+            if value.dtype.itemsize > op.operands[0].dtype.itemsize:  # XLA may leave out the rounding before this.
+                steps = (step._replace(coarseness=1.0) if isinstance(step, Biasing) else step for step in scores.steps)
+                scores = replace(scores, steps=tuple(steps))
+            return scores if shift.terms else _scaled(scores, 1.0, value.dtype), shift
         sides = [side for side, operand in enumerate(op.operands) if self._is_scores(operand)]
         if len(sides) == 1 and (
             found := self._step(op, sides[0], layout, *self._scores(op.operands[sides[0]], layout))
@@ -250,14 +259,15 @@ class Reader:
         other = op.operands[-1 if side < len(op.operands) - 1 else side - 1]
         number, other_layout = self._number(other), of_operand(other, layout)
         if factor := constant_factor(self._index, op, side):
-            return _scaled(scores, factor, op.results[0]), shift * Formula.of(times=factor)
+            dtype = np.float32 if shift.terms else op.results[0].dtype  # The shift has taken the large numbers out.
+            return _scaled(scores, factor, dtype), shift * Formula.of(times=factor)
         if op.name in _SUMS and (op.name, side) != ("sub", 1):
             sign = -1 if op.name == "sub" else 1
             if not self._depends_on_scores(other):
                 if shift.terms:
                     raise NotAttention("it adds a bias after subtracting the largest score, and so may overflow")
                 bias = Biasing(view_of(self._index, other, other_layout), sign)
-                return _scaled(replace(scores, steps=(*scores.steps, bias)), 1.0, op.results[0]), shift
+                return _scaled(replace(scores, steps=(*scores.steps, bias)), 1.0, op.results[0].dtype), shift
             if not (added := self.read(other, other_layout)).is_of_row:
                 raise NotAttention("its softmax is not over the keys")
             return scores, shift + added * Formula.of(times=sign)
@@ -275,11 +285,11 @@ def _unchanged_from(op: Op, layout: Layout) -> Layout | None:
     return layout if keeps_numbers(op) else before_move(op, layout)
 
 
-def _scaled(scores: Exponential, factor: float, result: Value) -> Exponential:
+def _scaled(scores: Exponential, factor: float, dtype: DTypeLike) -> Exponential:
     """Multiplies scores, with the biases and the fills in them. A fill is rounded, and may overflow, as written."""
-    coarseness = float(jnp.finfo(result.dtype).eps) / float(np.finfo(np.float32).eps)
+    coarseness = float(jnp.finfo(dtype).eps) / float(np.finfo(np.float32).eps)
     steps = (
-        step._replace(fill=_rounded(step.fill * factor, result))
+        step._replace(fill=_rounded(step.fill * factor, dtype))
         if isinstance(step, Masking)
         else Biasing(step.view, step.factor * factor, max(step.coarseness, coarseness))
         for step in scores.steps

@@ -34,6 +34,14 @@ from meshcut.rules.attention.operation import DTYPES, Band, Extras, Form, Range,
 
 Array = jax.Array
 
+_COARSE_PRECISIONS = (
+    None,
+    (lax.Precision.DEFAULT,) * 2,
+    lax.DotAlgorithmPreset.BF16_BF16_F32,
+    lax.DotAlgorithmPreset.F16_F16_F32,
+)
+"""These ask for no more than a device's default for float32 gives."""
+
 
 def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tuple[Op, Renaming]:
     """Returns the new forward operation, and the value that is to replace each of the match's results."""
@@ -46,7 +54,7 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
     inputs = {"v": View(zero, (), zero)} | found.inputs
 
     ahead = _Writer(index, found, index.home[first.value], seed.source, dtype)
-    form, extras = ahead.extras(masks_of(first))
+    form, extras = ahead.extras(masks_of(first), [x for x in found.results if x.name in ("out", "dv")])
     out, *statistics = ahead.call(_forward, form, *(ahead.operand(name, inputs[name]) for name in "qkv"), *extras)
     made = {"out": out}
     if gradients:
@@ -54,7 +62,7 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
         inputs |= {name: view for each in gradients for name, view in each.inputs.items()}
         inputs["out"] = _saved_out(index, first, dtype) or View(out, ahead.layout("out"), out)
         q, k, v, saved, dout = (behind.operand(name, inputs[name]) for name in ("q", "k", "v", "out", "dout"))
-        form, extras = behind.extras(masks_of(gradients[-1]))
+        form, extras = behind.extras(masks_of(gradients[-1]), gradients)
         results = behind.call(_backward, form, q, k, v, saved, *statistics, dout, *extras)
         made.update(zip(("dq", "dk", "dv"), results, strict=True))
     renaming = {}
@@ -76,7 +84,8 @@ def _dtype_of(found: Match) -> Any:
     if min(dtype.itemsize for dtype in inside) < min(dtype.itemsize for dtype in inputs):
         raise NotAttention("it rounds its scores or weights to a narrower type than any of its operands")
     dtypes = {*inputs, *(each.dtype for each in found.results)}
-    return inputs[0] if len(dtypes) == 1 and inputs[0].name in DTYPES else np.dtype(np.float32)
+    is_scaled = any(each.is_scaled for each in found.results)  # Rounding before that could lose it altogether.
+    return inputs[0] if len(dtypes) == 1 and not is_scaled and inputs[0].name in DTYPES else np.dtype(np.float32)
 
 
 def _saved_out(index: Index, result: Result, dtype: Any) -> View | None:
@@ -127,12 +136,12 @@ class _Writer:
 
     def result(self, result: Result, made: Value) -> Value:
         """Returns what the fused operation has made in the form that the graph had it in."""
-        if not math.isclose(result.factor, 1, rel_tol=1e-7):
+        if result.is_scaled:
             (made,) = self.call(_sum, ((result.factor,), np.float32), made)
         return self.call(_arranged, (self.layout(result.name), result.layout, result.value.dtype), made)[0]
 
-    def extras(self, masks: Masks) -> tuple[Form, list[Value]]:
-        """Returns the operation's form, and the operands that bias and mask its scores."""
+    def extras(self, masks: Masks, results: list[Result]) -> tuple[Form, list[Value]]:
+        """Returns the form of the operation for some results, and the operands that bias and mask its scores."""
         axes, bias, mask = self._found.axes, None, None
         if added := masks.bias:
             (bias,) = self.call(_bias, (added.factor, added.coarseness), self._beside_scores(added.view, np.float32))
@@ -143,9 +152,13 @@ class _Writer:
         if band := masks.form.band:
             ranges.insert(0, _band(band, axes))
         matmuls = [self._found.extent.seed, *(each.matmul for each in self._found.results)]
-        is_precise = any(op.params["precision"] not in (None, (lax.Precision.DEFAULT,) * 2) for op in matmuls)
-        precision = lax.Precision.HIGHEST if is_precise and self._dtype == np.float32 else None
-        form = masks.form._replace(zeroes_empty_rows=self._found.zeroes_empty_rows, precision=precision)
+        is_precise = any(op.params["precision"] not in _COARSE_PRECISIONS for op in matmuls)
+        types = {self._dtype, *(operand.dtype for each in results for operand in each.matmul.operands)}
+        form = masks.form._replace(
+            zeroes_empty_rows=self._found.zeroes_empty_rows,
+            rounds_weights=types == {np.dtype(jnp.bfloat16)},
+            precision=lax.Precision.HIGHEST if is_precise else None,
+        )
         return form, Extras(bias, mask, ranges).flat()
 
     def _beside_scores(self, view: View, dtype: Any) -> Value:

@@ -3,7 +3,6 @@
     operation.py   the two primitives, their operands, and what they mean
     plain.py       that meaning in plain JAX, for arrays that are small enough to hold their scores
     blockwise.py   a loop over blocks of the scores, which skips those that are masked
-    cudnn.py       the kernels of NVIDIA's GPUs
 
 passes/attention finds the operation in plain code, and rules/ops/attention.py says how it is split.
 """

@@ -1,14 +1,14 @@
 """Computes attention in a loop over blocks of its scores, as FlashAttention does, and skips the masked blocks.
 
-`forward` and `backward` are the primitives' lowering wherever a backend has no kernel. The two loops under them take
-the code for one block as an argument, so cudnn.py uses them too.
+`forward` and `backward` are the primitives' lowering wherever a backend has no kernel.
+
+Copies of a query must get the same bits. So all blocks have one shape, and every query meets its keys in their order.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial, reduce
 from typing import Any, NamedTuple, TypeVar
 
-import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
@@ -16,14 +16,15 @@ from jax import lax
 from meshcut.rules.attention import plain
 from meshcut.rules.attention.operation import VANISHING, Form
 from meshcut.rules.attention.plain import Array, Rows
+from meshcut.sharding import ceil_div
 
 State = TypeVar("State")
 
 SMALLEST_SIDE, LARGEST_SIDE = 64, 512
 """Between these, a block of plain operations spans a quarter of the keys."""
 QUERY_DIMS = (-4, None, None, -4, -1, -1, -4)
-KEY_DIMS = (None, -3, -3, None, None, None, None)
-"""The dimension of the queries, and that of the keys, in q, k, v, out, shift, total and dout."""
+"""The dimension of the queries in q, k, v, out, shift, total and dout."""
+_ALIGNMENT = 8
 
 
 class _Span(NamedTuple):
@@ -31,6 +32,14 @@ class _Span(NamedTuple):
 
     start: Any
     size: int
+    repeated: Array | None = None
+    """Which of them the span before this one has had."""
+
+    def fresh(self, part: Array, dim: int, otherwise: Any = 0) -> Array:
+        """Replaces the repeated positions in this part of an array."""
+        if self.repeated is None:
+            return part
+        return jnp.where(self.repeated.reshape(-1, *[1] * (-1 - dim)), jnp.asarray(otherwise, part.dtype), part)
 
     def of(self, array: Array, dim: int | None) -> Array:
         """Returns this part of an array, or all of one that lacks the dimension or is broadcast along it."""
@@ -44,12 +53,18 @@ class _Span(NamedTuple):
 
 
 def _for_spans(length: int, side: int, body: Callable[[_Span, State], State], state: State) -> State:
-    """Runs `body` on spans of `side` positions, and then on a shorter one if some are left."""
+    """Runs `body` on equal spans of at most `side` positions. The last one may overlap the one before it."""
     if length <= side:
         return body(_Span(0, length), state)
-    count, rest = divmod(length, side)
-    state = lax.fori_loop(0, count, lambda trip, state: body(_Span(trip * side, side), state), state)
-    return body(_Span(length - rest, rest), state) if rest else state
+    count = ceil_div(length, side)
+    side = min(side, ceil_div(length, count * _ALIGNMENT) * _ALIGNMENT)
+
+    def span(trip: Array) -> _Span:
+        start = jnp.minimum(trip * side, length - side)
+        return _Span(start, side, lax.iota(start.dtype, side) < trip * side - start if length % side else None)
+
+    made: State = lax.fori_loop(0, count, lambda trip, state: body(span(trip), state), state)
+    return made
 
 
 class Block(NamedTuple):
@@ -58,57 +73,47 @@ class Block(NamedTuple):
     operands: Sequence[Array]
     """Their parts of q, k and v, and in the backward pass also of out, shift, total and dout."""
     extras: Sequence[Array]
+    form: Form
+    repeated: Array | None = None
+    """The keys that an earlier block has had."""
 
     def of_queries(self, span: _Span) -> "Block":
-        return Block(list(map(span.of, self.operands, QUERY_DIMS)), [span.of(each, -2) for each in self.extras])
+        operands = list(map(span.of, self.operands, QUERY_DIMS))
+        return Block(operands, [span.of(each, -2) for each in self.extras], self.form)
 
     def of_keys(self, span: _Span) -> "Block":
-        return Block(list(map(span.of, self.operands, KEY_DIMS)), [span.of(each, -1) for each in self.extras])
+        q, k, v, *others = self.operands
+        k, v = (span.fresh(span.of(each, -3), -3) for each in (k, v))
+        return Block([q, k, v, *others], [span.of(each, -1) for each in self.extras], self.form, span.repeated)
 
-    def is_masked(self, form: Form) -> Array:
+    def is_masked(self) -> Array:
         """Returns whether it is certain that no query may see any key."""
-        _, mask, ranges = form.extras(self.extras)
+        _, mask, ranges = self.form.extras(self.extras)
         reasons = [
             ((position.max(-1, keepdims=True) < low) | (high < position.min(-1, keepdims=True))).all()
             for low, high, position in ranges
         ]
         return reduce(jnp.logical_or, reasons, jnp.asarray(False) if mask is None else ~mask.any())
 
-    def is_unmasked(self, form: Form) -> Array:
-        """Returns whether every query may see every key."""
-        _, mask, ranges = form.extras(self.extras)
-        conditions = [
-            ((low <= position.min(-1, keepdims=True)) & (position.max(-1, keepdims=True) <= high)).all()
-            for low, high, position in ranges
-        ]
-        return reduce(jnp.logical_and, conditions, jnp.asarray(True) if mask is None else mask.all())
+
+def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Array]:
+    """Computes the forward primitive by plain operations."""
+    whole = Block((q, k, v), extras, form)
+    return _weighted_means(whole, _highest_masked_score(whole), plain.forward, v.shape[-1], q.dtype)
 
 
-def forward_loop(whole: Block, form: Form, side: int, *rounds: Callable[[Block, Rows], Rows]) -> list[Array]:
-    """Returns the results of the forward primitive. Each of `rounds` sees every block, and may add it to its rows."""
-    q, k, v = whole.operands
+def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
+    """Computes the backward primitive by plain operations. It sums the blocks' terms in float32 and a fixed order."""
+    whole, (q, k, v, *_, dout) = Block(operands[:7], operands[7:], form), operands[:7]
+    side, ceiling = _side(k), _highest_masked_score(whole)
+    whole = whole._replace(operands=(q, k, v, *_weighted_means(whole, ceiling, plain.means, 1, np.float32), dout))
 
-    def no_keys(queries: int, dtype: Any) -> Rows:
-        statistic = jnp.zeros((*q.shape[:-4], *q.shape[-3:-1], queries), np.float32)
-        weighted = jnp.zeros((*q.shape[:-4], queries, *q.shape[-3:-1], v.shape[-1]), dtype)
-        return Rows(weighted, jnp.full_like(statistic, -np.inf), statistic)
-
-    def for_queries(queries: _Span, results: list[Array]) -> list[Array]:
-        stripe, rows = whole.of_queries(queries), no_keys(queries.size, np.float32)
-
-        def for_keys(add: Callable[[Block, Rows], Rows], keys: _Span, rows: Rows) -> Rows:
-            return add(stripe.of_keys(keys), rows)
-
-        for each in rounds:
-            rows = _for_spans(k.shape[-3], side, partial(for_keys, each), rows)
-        return list(map(queries.put, results, rows.finished(form, q.dtype), (-4, -1, -1)))
-
-    return _for_spans(q.shape[-4], side, for_queries, list(no_keys(q.shape[-4], q.dtype)))
-
-
-def backward_loop(whole: Block, side: int, dtype: Any, terms: Callable[[Block], Sequence[Array]]) -> list[Array]:
-    """Returns the results of the backward primitive, by summing each block's `terms` in float32 and a fixed order."""
-    q, k, v = whole.operands[:3]
+    def terms(block: Block) -> Sequence[Array]:
+        computed = partial(plain.backward, *block)
+        if ceiling is None:
+            return computed()
+        is_skipped = block.is_masked() & _vanishes(ceiling, block.operands[4])
+        return list(lax.cond(is_skipped, lambda: list(map(_no_terms, block.operands[:3])), computed))
 
     def for_keys(stripe: Block, keys: _Span, sums: list[Array]) -> list[Array]:
         of_q, *of_keys = terms(stripe.of_keys(keys))
@@ -117,97 +122,80 @@ def backward_loop(whole: Block, side: int, dtype: Any, terms: Callable[[Block], 
 
     def for_queries(queries: _Span, sums: list[Array]) -> list[Array]:
         stripe = whole.of_queries(queries)
-        start = [jnp.zeros(stripe.operands[0].shape, np.float32), *sums[1:]]
-        of_q, *of_keys = _for_spans(k.shape[-3], side, partial(for_keys, stripe), start)
-        return [queries.put(sums[0], of_q.astype(dtype), -4), *of_keys]
+        q, k, v, mean, shift, total, dout = stripe.operands
+        stripe = stripe._replace(operands=(q, k, v, queries.fresh(mean, -4), shift, total, queries.fresh(dout, -4)))
+        of_q, *of_keys = _for_spans(k.shape[-3], side, partial(for_keys, stripe), [_no_terms(q), *sums[1:]])
+        return [queries.put(sums[0], queries.fresh(of_q.astype(out_dtype), -4, queries.of(sums[0], -4)), -4), *of_keys]
 
-    zeros = [jnp.zeros(q.shape, dtype), jnp.zeros(k.shape, np.float32), jnp.zeros(v.shape, np.float32)]
-    return [each.astype(dtype) for each in _for_spans(q.shape[-4], side, for_queries, zeros)]
+    zeros = [jnp.zeros(q.shape, out_dtype), _no_terms(k), _no_terms(v)]
+    sums = terms(whole) if _is_one_block(whole) else _for_spans(q.shape[-4], side, for_queries, zeros)
+    return [each.astype(out_dtype) for each in sums]
 
 
-def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Array]:
-    """Computes the forward primitive by plain operations.
+def _weighted_means(
+    whole: Block, ceiling: Array | None, rows_of: Callable[..., Rows], features: int, dtype: Any
+) -> list[Array]:
+    """Merges the `rows_of` all blocks, and returns each query's weighted mean, shift and total.
 
-    The masked blocks come last, when it is known whether the scores that were allowed make their weights vanish.
+    The masked blocks are skipped at first. If their weights turn out not to vanish, their queries begin again.
     """
-    if (side := _side(k)) >= max(q.shape[-4], k.shape[-3]):
-        return plain.forward(q, k, v, extras, form).finished(form, q.dtype)
+    (q, k, *_), side = whole.operands, _side(whole.operands[1])
+    if _is_one_block(whole):
+        return rows_of(*whole).finished(whole.form, dtype)
 
-    def add(block: Block, rows: Rows) -> Rows:
-        q, k, v = block.operands
-        return rows.merged(plain.forward(q, k, v, block.extras, form))
+    def no_keys(queries: int, dtype: Any) -> Rows:
+        statistic = jnp.zeros((*q.shape[:-4], *q.shape[-3:-1], queries), np.float32)
+        weighted = jnp.zeros((*q.shape[:-4], queries, *q.shape[-3:-1], features), dtype)
+        return Rows(weighted, jnp.full_like(statistic, -np.inf), statistic)
 
-    whole = Block((q, k, v), extras)
-    if not (form.ranges or form.has_mask):
-        return forward_loop(whole, form, side, add)
-    ceiling = _highest_masked_score(whole, form)
+    def for_keys(stripe: Block, may_skip: Array | None, keys: _Span, rows: Rows) -> Rows:
+        def add(rows: Rows) -> Rows:
+            return rows.merged(rows_of(*stripe.of_keys(keys)))
 
-    def add_if(is_needed: Array, block: Block, rows: Rows) -> Rows:
-        return Rows(*lax.cond(is_needed, partial(add, block), lambda rows: rows, rows))
+        if may_skip is None:
+            return add(rows)
+        return Rows(*lax.cond(may_skip & stripe.of_keys(keys).is_masked(), lambda rows: rows, add, rows))
 
-    return forward_loop(
-        whole,
-        form,
-        side,
-        lambda block, rows: add_if(~block.is_masked(form), block, rows),
-        lambda block, rows: add_if(block.is_masked(form) & ~_vanishes(ceiling, rows.shift), block, rows),
-    )
+    def for_queries(queries: _Span, results: list[Array]) -> list[Array]:
+        stripe, start = whole.of_queries(queries), partial(no_keys, queries.size, np.float32)
 
+        def swept(may_skip: Array | None) -> Rows:
+            return _for_spans(k.shape[-3], side, partial(for_keys, stripe, may_skip), start())
 
-def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
-    """Computes the backward primitive by plain operations."""
-    whole, (q, k, v, out, shift, total, dout) = Block(operands[:7], operands[7:]), operands[:7]
-    is_one_block = (side := _side(k)) >= max(q.shape[-4], k.shape[-3])
-    ceiling = _highest_masked_score(whole, form) if (form.ranges or form.has_mask) and not is_one_block else None
-
-    def unless_skipped(terms: Callable[..., State], block: Block) -> State:
-        computed = partial(terms, *block, form)
         if ceiling is None:
-            return computed()
-        is_skipped = block.is_masked(form) & _vanishes(ceiling, block.operands[4])
-        made: State = lax.cond(is_skipped, lambda: jax.tree.map(jnp.zeros_like, jax.eval_shape(computed)), computed)
-        return made
+            rows = swept(None)
+        else:
+            _, rows = lax.while_loop(
+                lambda state: (state[0] == 0) | ((state[0] == 1) & ~_vanishes(ceiling, state[1].shift)),
+                lambda state: (state[0] + 1, swept(state[0] == 0)),
+                (jnp.int32(0), start()),
+            )
+        return list(map(queries.put, results, rows.finished(whole.form, dtype), (-4, -1, -1)))
 
-    if out.dtype == np.float32:
-        means = plain.means_from_result(out, dout)
-    else:
-        means = _means(whole, side, partial(unless_skipped, plain.means))
-    whole = whole._replace(operands=(q, k, v, means, shift, total, dout))
-    if is_one_block:
-        return [each.astype(out_dtype) for each in plain.backward(*whole, form)]
-    return backward_loop(whole, side, out_dtype, partial(unless_skipped, plain.backward))
+    return _for_spans(q.shape[-4], side, for_queries, list(no_keys(q.shape[-4], dtype)))
 
 
-def _means(whole: Block, side: int, terms: Callable[[Block], Array]) -> Array:
-    """Sums each row's `plain.means` in a sweep of its own, because a 16-bit result is too coarse to give them.
-
-    The gradients of a row's scores must sum to zero. Whatever they miss that by is multiplied by the row's typical
-    key, which can be far larger than the true gradient if the keys share an offset or one of them takes all the weight.
-    """
-    q, k = whole.operands[:2]
-
-    def for_queries(queries: _Span, means: Array) -> Array:
-        stripe, start = whole.of_queries(queries), queries.of(means, -4)
-        found = _for_spans(k.shape[-3], side, lambda keys, total: total + terms(stripe.of_keys(keys)), start)
-        return queries.put(means, found, -4)
-
-    return _for_spans(q.shape[-4], side, for_queries, jnp.zeros((*q.shape[:-1], 1), np.float32))
+def _no_terms(operand: Array) -> Array:
+    return jnp.zeros(operand.shape, np.float32)
 
 
-def no_terms(block: Block, dtype: Any) -> list[Array]:
-    """Returns the terms of the gradients for a block that is skipped."""
-    return [jnp.zeros(each.shape, dtype) for each in block.operands[:3]]
+def _is_one_block(whole: Block) -> bool:
+    q, k, *_ = whole.operands
+    return bool(_side(k) >= max(q.shape[-4], k.shape[-3]))
 
 
 def _side(k: Array) -> int:
     return min(max(int(k.shape[-3]) // 4, SMALLEST_SIDE), LARGEST_SIDE)
 
 
-def _highest_masked_score(whole: Block, form: Form) -> Array:
-    """Bounds the scores of the keys that are not allowed.
+def _highest_masked_score(whole: Block) -> Array | None:
+    """Bounds the scores of the keys that are not allowed, or returns None if no block could be skipped.
 
     It is NaN if an operand is not finite. Nothing is skipped then, since even a weight of zero passes a NaN on.
     """
+    form = whole.form
+    if _is_one_block(whole) or not (form.ranges or form.has_mask):
+        return None
     sizes = [jnp.abs(each).max().astype(np.float32) for each in whole.operands]
     bias = form.extras(whole.extras).bias
     added = 0 if bias is None else bias.max()

@@ -78,10 +78,12 @@ class Form(NamedTuple):
     """Whether the bias comes after the mask, so that the score is `fill + bias` or `(scale * q.k + fill) + bias`."""
     zeroes_empty_rows: bool = False
     """Whether a row whose scores are all minus infinity gives zeros. Otherwise it gives NaN."""
+    rounds_weights: bool = False
+    """Whether the weights and the scores' gradients are rounded to bfloat16 for matmuls with operands of that type."""
     precision: Any = None
-    """The `precision` of the matmuls, as for `lax.dot_general`."""
+    """The `precision` of the matmuls in float32, as for `lax.dot_general`."""
 
-    # The rest change no result. They state what is known about the extras, for choosing and pricing kernels.
+    # The rest change no result. They state what is known about the extras, for splitting and pricing the work.
     band: Band | None = None
     """What the first range amounts to, if it is a band."""
     density: float = 1.0

@@ -8,6 +8,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
+from meshcut.rules import products
 from meshcut.rules.attention.operation import Form
 
 Array = jax.Array
@@ -53,64 +54,77 @@ def allowed(extras: Sequence[Array], form: Form) -> Array | None:
     return reduce(jnp.logical_and, masks) if masks else None
 
 
-def forward(q: Array, k: Array, v: Array, extras: Sequence[Array], form: Form) -> Rows:
-    """Returns what these keys contribute to the results of these queries."""
-    scores = _scores(q, k, extras, form)
-    shift = scores.max(-1)
-    weights = jnp.exp(scores - _finite(shift)[..., None])
-    return Rows(_matmul("...hgst,...the->...shge", weights, v, form), shift, weights.sum(-1))
+def forward(operands: Sequence[Array], extras: Sequence[Array], form: Form, repeated: Array | None = None) -> Rows:
+    """Returns what these keys contribute to the results of these queries. The `repeated` keys contribute nothing."""
+    q, k, v = operands
+    terms, shift = _exponentials(q, k, extras, form, repeated)
+    return Rows(_mixed("...hgst,...the->...shge", terms, v, form), shift, terms.sum(-1))
 
 
-def means(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> Array:
-    """Returns these keys' terms of each row's mean gradient of its weights, weighted by those weights.
+def means(operands: Sequence[Array], extras: Sequence[Array], form: Form, repeated: Array | None = None) -> Rows:
+    """Returns what these keys contribute to the weighted mean of the gradients of each row's weights.
 
-    `operands` are the backward primitive's first seven. The result is laid out to broadcast against `out`.
+    `operands` are the backward primitive's first seven. The mean is also `dout . out`, but that rounds otherwise, and
+    the gradients of a row's scores must sum to zero. Whatever they miss that by is multiplied by the row's typical
+    key, which can be far larger than the true gradient if the keys share an offset or one of them takes all the weight.
+    For the same reason the shift and the total are found afresh: the forward pass may have had other last bits.
     """
-    weights, of_weights = _weights_and_gradients(operands, extras, form)
-    return beside_out((weights * of_weights).sum(-1))
+    q, k, v, *_, dout = operands
+    terms, shift = _exponentials(q, k, extras, form, repeated)
+    return Rows(beside_out((terms * _paired(dout, v, form)).sum(-1)), shift, terms.sum(-1))
 
 
-def means_from_result(out: Array, dout: Array) -> Array:
-    """Returns the sum of `means` over all keys, which is also the dot product of a row's result and its gradient."""
-    # An infinite gradient reaches every key, and plain code would subtract one infinity from another.
-    return jnp.where(jnp.isinf(dout).any(-1, keepdims=True), np.nan, (out * dout).sum(-1, keepdims=True))
-
-
-def backward(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> list[Array]:
+def backward(
+    operands: Sequence[Array], extras: Sequence[Array], form: Form, repeated: Array | None = None
+) -> list[Array]:
     """Returns this block's float32 terms of the three gradients.
 
-    `operands` are the primitive's first seven, with the sum of `means` over all keys in the place of `out`.
+    `operands` are the primitive's first seven, with the results of `means` in the place of the forward pass's.
     """
-    q, k, _, mean, _, _, dout = operands
-    weights, of_weights = _weights_and_gradients(operands, extras, form)
-    of_scores = weights * (of_weights - jnp.moveaxis(mean, -4, -2))
+    q, k, v, mean, shift, total, dout = operands
+    # A huge score could otherwise overflow, if its last bit is not what it was when the shift was found.
+    weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form, repeated) - shift[..., None], 0)) / total[..., None]
+    of_scores = weights * (_paired(dout, v, form) - jnp.moveaxis(mean, -4, -2))
     if not form.adds_fill and (mask := allowed(extras, form)) is not None:
         of_scores = jnp.where(mask, of_scores, 0)
     return [
-        _matmul("...hgst,...thd->...shgd", of_scores, k, form) * np.float32(form.scale),
-        _matmul("...hgst,...shgd->...thd", of_scores, q, form) * np.float32(form.scale),
-        _matmul("...hgst,...shge->...the", weights, dout, form),
+        _mixed("...hgst,...thd->...shgd", of_scores, k, form) * np.float32(form.scale),
+        _mixed("...hgst,...shgd->...thd", of_scores, q, form) * np.float32(form.scale),
+        _mixed("...hgst,...shge->...the", weights, dout, form),
     ]
 
 
-def _weights_and_gradients(operands: Sequence[Array], extras: Sequence[Array], form: Form) -> tuple[Array, Array]:
-    q, k, v, _, shift, total, dout = operands
-    # A huge score could otherwise overflow, if its last bit is not what it was in the forward pass.
-    weights = jnp.exp(jnp.minimum(_scores(q, k, extras, form) - shift[..., None], 0)) / total[..., None]
-    return weights, _matmul("...shge,...the->...hgst", dout, v, form)
+def _exponentials(
+    q: Array, k: Array, extras: Sequence[Array], form: Form, repeated: Array | None
+) -> tuple[Array, Array]:
+    scores = _scores(q, k, extras, form, repeated)
+    shift = scores.max(-1)
+    return jnp.exp(scores - _finite(shift)[..., None]), shift
 
 
-def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form) -> Array:
-    scores = _matmul("...shgd,...thd->...hgst", q, k, form) * np.float32(form.scale)
+def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form, repeated: Array | None) -> Array:
+    scores = products.rounded(_paired(q, k, form) * np.float32(form.scale))  # So the largest, less the shift, is zero.
     bias, fill = form.extras(extras).bias, np.float32(form.fill)
     if bias is not None and not form.biases_fill:
         scores += bias
     if (mask := allowed(extras, form)) is not None:
         scores = jnp.where(mask, scores, scores + fill if form.adds_fill else fill)
-    return scores + bias if bias is not None and form.biases_fill else scores
+    if bias is not None and form.biases_fill:
+        scores += bias
+    return scores if repeated is None else jnp.where(repeated, -np.inf, scores)
+
+
+def _paired(by_query: Array, by_key: Array, form: Form) -> Array:
+    """Returns the dot product of each query's features with each key's."""
+    return _matmul("...shgd,...thd->...hgst", by_query, by_key, form)
+
+
+def _mixed(signature: str, weights: Array, array: Array, form: Form) -> Array:
+    """Multiplies an array that has one element for each score, in float32 unless the code rounds it."""
+    dtype = jnp.bfloat16 if form.rounds_weights and array.dtype == jnp.bfloat16 else jnp.float32
+    return _matmul(signature, weights.astype(dtype), array.astype(dtype), form)
 
 
 def _matmul(signature: str, first: Array, second: Array, form: Form) -> Array:
-    """Multiplies in the type of `second`, and sums in float32."""
-    first = first.astype(second.dtype)
-    return jnp.einsum(signature, first, second, precision=form.precision, preferred_element_type=np.float32)
+    precision = form.precision if first.dtype == np.float32 else None
+    return jnp.einsum(signature, first, second, precision=precision, preferred_element_type=np.float32)

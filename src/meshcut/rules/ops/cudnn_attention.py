@@ -12,8 +12,10 @@ from meshcut.ir import Op, Value
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.registry import rule
-from meshcut.target import Work, WorkKind
+from meshcut.target import Work
 
+_COST_OF_A_FLOP = 1.5
+"""The time of one flop of the kernel, with its share of the softmax, in flops of a plain matmul."""
 _HEADS_BEFORE_SEQUENCE = 1
 """JAX's number for the layout BNTH. The other is BTNH: batch, sequence, heads and features."""
 
@@ -58,7 +60,7 @@ def cudnn_attention(op: Op) -> Rule:
         """Runs the kernel, which sums over each group itself. Lengths in the padding must not be left to chance."""
         return op.primitive.bind(*context.with_zero_padding(blocks), **op.params)
 
-    work = Work(flops / 2 if "CAUSAL" in op.params["mask_type"].name else flops, WorkKind.ATTENTION)
+    work = Work(_COST_OF_A_FLOP * (flops / 2 if "CAUSAL" in op.params["mask_type"].name else flops))
     return Rule(operands, results[: len(op.results)], work=work, lower=lower, why_whole=remedy if is_random else "")
 
 
