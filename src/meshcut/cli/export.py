@@ -5,6 +5,7 @@ import contextlib
 import errno
 import socket
 import time
+import warnings
 from pathlib import Path
 from typing import Annotated
 
@@ -45,6 +46,7 @@ def export(
 ) -> None:
     """Write a committed step as whole arrays, by leaf name."""
     exit_by_exception_on_signals()
+    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     exported_step = exporting.export(
         run_dir,
         out,

@@ -1,0 +1,14 @@
+# A restored directory went back silently
+
+**Found by** a review of the known limits.
+
+**How it showed.** After step 40, the directory was put back from a backup, and `export` gave step 20.
+
+**Cause.** All evidence of the later commit was in that directory.
+
+**Fix.** The leader notes each commit in the user's cache. `export` and `train` warn if the same run in the same place is behind that. They do not refuse, since people restore backups on purpose.
+A machine that does not share that cache cannot tell.
+
+**Test.** `test_a_directory_that_is_put_back_from_a_backup_is_noticed` in `tests/checkpoint/test_losses.py`.
+
+**Cost.** One unsynced write of 60 bytes for each commit.
