@@ -24,7 +24,7 @@ from meshcut.data import TokenFiles
 def build(mesh, tokens):
     init = lambda key: {"w": jnp.ones((4000, 8001))}
     step = lambda state, batch: ({"w": state["w"] + batch["inputs"].sum()}, {})
-    return meshcut.Job(mesh, init, TokenFiles(tokens, 4, 8), step, state_rules={"w": P(None, "x")})
+    return meshcut.Job(mesh, init, TokenFiles(tokens, 4, 8, dtype="uint16"), step, state_rules={"w": P(None, "x")})
 """
 
 

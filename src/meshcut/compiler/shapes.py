@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from meshcut.backends.executable import SAVED_PREFIX
 from meshcut.compiler.compiled import Compiled
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, as_target
@@ -24,5 +25,5 @@ def compile_later_shapes(job: Job, first: Compiled, compile_one: Callable[[int, 
 
 def _require_same_state(first: Compiled, later: Compiled) -> None:
     before, after = ({(leaf.name, leaf.shape, leaf.dtype) for leaf in each.bundle.state} for each in (first, later))
-    if changed := sorted(before ^ after):
+    if changed := sorted(leaf for leaf in before ^ after if not leaf[0].startswith(SAVED_PREFIX)):
         raise BadInput(f'the state\'s leaf "{changed[0][0]}" would change. The state must not depend on the shapes.')
