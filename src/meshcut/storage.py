@@ -4,6 +4,7 @@ A rehearsal accepts storage that would not survive. That choice is kept in the e
 command starts sees it too.
 """
 
+import contextlib
 import ctypes
 import enum
 import os
@@ -20,6 +21,8 @@ STORE_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
 """The scheme of each kind of bucket, and the prefix of the variables that configure its client."""
 BUCKET_CLIENT_BYTES = 32 << 20
 """What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
+HOSTS_NOTE = "hosts.json"
+"""The file that `meshcut submit --hosts` leaves in the directory of a run that is kept on other machines."""
 
 _URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
 """One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""
@@ -104,10 +107,30 @@ def refuse_if_in_memory(*directories: str | Path) -> None:
             )
 
 
+def refuse_if_on_hosts(run_dir: str | Path) -> None:
+    """Raises BadInput if a directory stands for a run that is kept on other machines, which a new one would hide."""
+    if os.path.exists(note := Path(run_dir, HOSTS_NOTE)) and not os.path.exists(Path(run_dir, "log")):
+        raise BadInput(
+            f"The run in {run_dir} is kept on the hosts that {note} names. "
+            "Resume it with `meshcut submit --hosts`, or choose another --run-dir."
+        )
+
+
+def drive_of(path: str | Path) -> str:
+    """Returns a name that all the guests of one kernel have for the file system of a path, or "" if it has none."""
+    with contextlib.suppress(OSError):
+        return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}:{_nearest(path).stat().st_dev}"
+    return ""
+
+
+def _nearest(path: str | Path) -> Path:
+    place = Path(os.path.realpath(path))
+    return next(each for each in (place, *place.parents) if os.path.exists(each))
+
+
 def medium_of(path: str | Path) -> Medium:
     """Returns what a path is kept on, or would be if it were created."""
-    place = Path(os.path.realpath(path))
-    place = next(each for each in (place, *place.parents) if os.path.exists(each))
+    place = _nearest(path)
     fields = (ctypes.c_ulong * _STATFS_LONGS)()
     try:
         device = os.stat(place).st_dev

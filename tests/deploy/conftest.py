@@ -5,6 +5,14 @@ import pytest
 from tests.deploy.support import STEPS
 from tests.runtime.commands import train
 from tests.runtime.conftest import hurry  # noqa: F401
+from tests.support.sshd import TrialHosts
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with TrialHosts(tmp_path / "hosts", "abcd") as hosts:
+        hosts.start("abc")
+        yield hosts
 
 
 @pytest.fixture(scope="session")

@@ -3,12 +3,14 @@
 import contextlib
 
 import psutil
+import pytest
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
 from meshcut.cloud.bucket import Bucket
 from tests.runtime.commands import JOB, Command
 
 STEPS = 240
+needs_hosts = pytest.mark.needs("sshd", "mount", "unshare", "mounts")
 
 
 def submit(run_dir, *flags, steps=STEPS, job=JOB) -> Command:
@@ -22,6 +24,11 @@ def command_lines(processes) -> str:
         with contextlib.suppress(psutil.Error):
             lines.append(" ".join(process.cmdline()))
     return "\n".join(lines)
+
+
+def connection_to(run, name):
+    (found,) = [one for one in run.process.children() if name in command_lines([one]).split()]
+    return found
 
 
 def assert_no_credentials(*texts: str, bucket: str | None = None) -> None:

@@ -7,35 +7,21 @@ import signal
 import subprocess
 import sys
 import time
-from unittest.mock import MagicMock
 
 import pytest
 from safetensors.numpy import load_file
 
 from meshcut.deploy.roles import Report, Submission
 from meshcut.deploy.ssh import survey
+from meshcut.deploy.ssh.holdings import Holding
 from meshcut.deploy.ssh.hosts import parse_hosts
-from meshcut.deploy.ssh.launch import Launch, verdict
+from meshcut.deploy.ssh.launch import Launch, Wishes, verdict
+from meshcut.deploy.ssh.remote import Facts
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
 from tests.checkpoint.support import meshcut, meshcut_json
-from tests.deploy.support import STEPS, assert_no_credentials, command_lines, submit
+from tests.deploy.support import STEPS, assert_no_credentials, command_lines, connection_to, needs_hosts, submit
 from tests.runtime.commands import JOB, eventually
-from tests.support.sshd import TrialHosts
-
-needs_hosts = pytest.mark.needs("sshd", "mount", "unshare", "mounts")
-
-
-@pytest.fixture
-def hosts(tmp_path):
-    with TrialHosts(tmp_path / "hosts", "abcd") as hosts:
-        hosts.start("abc")
-        yield hosts
-
-
-def connection_to(run, name):
-    (found,) = [one for one in run.process.children() if name in command_lines([one]).split()]
-    return found
 
 
 @needs_hosts
@@ -178,11 +164,12 @@ def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile
 @pytest.mark.xfail(reason="a known issue", raises=pytest.fail.Exception, strict=True)
 def test_a_second_submission_is_refused_although_neither_can_write_to_the_hosts_directory(tmp_path, monkeypatch):
     (host,) = parse_hosts("a", "/bin/false", sys.executable)
-    found = MagicMock(hosts=[host], facts={host: MagicMock(address="127.0.0.1", port=9)}, silent={})
-    found.configure_mock(has_local_disks=False, is_seen_here=True, is_own_here=False)
+    run = Submission(run_dir := str(tmp_path / "run"), [], "native", 1, 1, 1 << 30)
+    facts = Facts("127.0.0.1", "", 9, {}, False, 1 << 40, 0, {"mark": ""}, {}, {run_dir: Holding(("1d",), True)})
+    found = survey.Survey(run_dir, {host: facts}, {}, {host: "mark"}, is_seen_here=True, is_own_here=False)
     monkeypatch.setattr(survey.Survey, "take", lambda *_: found)
-    run = Submission(str(tmp_path / "run"), [], "native", 1, 1, 1 << 30)
-    first, second = (Launch([host], run.run_dir, [], {}, None, False, 1.0) for _ in range(2))
+    monkeypatch.setattr(survey.Survey, "lacks_to_start", lambda *_: iter(()))
+    first, second = (Launch(Wishes([host], run_dir)) for _ in range(2))
     with first._prepared(lambda *_: run), pytest.raises(BadInput, match="in use"), second._prepared(lambda *_: run):
         pass
 

@@ -105,6 +105,27 @@ def test_what_cannot_run_is_refused_before_it_queues(slurm, tmp_path):
     assert not (tmp_path / "run").exists() and slurm.run("squeue", "--noheader", "--states=all") == ""
 
 
+def test_a_queued_job_trains_the_text_and_the_run_that_were_submitted(slurm, tmp_path):
+    def held(name):
+        output = f"--sbatch=--output={tmp_path / name}.log"
+        return Submitted(
+            slurm, tmp_path / name, "--mesh", "data=1,model=1", "--sbatch=--hold", output, steps=2, job=job
+        )
+
+    (job := tmp_path / "job.py").write_text("from model import build")
+    (model := tmp_path / "model.py").write_text(JOB.read_text())
+    edited, unmounted = held("edited"), held("unmounted")
+    for file in (job, model):
+        file.write_text("half an edit")
+    unmounted.run_dir.rename(tmp_path / "elsewhere")
+    unmounted.run_dir.mkdir()
+    slurm.run("scontrol", "release", f"{edited.job},{unmounted.job}")
+    eventually(lambda: {edited.state, unmounted.state} <= {"COMPLETED", "FAILED"})
+    assert edited.status()["committed_step"] == 2
+    assert unmounted.state == "FAILED" and "does not hold the run" in (tmp_path / "unmounted.log").read_text()
+    assert not list(unmounted.run_dir.iterdir())
+
+
 def test_a_run_in_a_bucket_keeps_its_script_in_the_working_directory(slurm, bucket, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     slurm.environment["AWS_ENDPOINT_URL"] = os.environ["AWS_ENDPOINT_URL"]

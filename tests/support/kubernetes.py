@@ -163,6 +163,7 @@ class Container:
                 (etc / path.relative_to("/etc")).mkdir()
             script += self._mount(volumes[mount["name"]], path)
         variables = {one["name"]: self._value(one) for one in spec["env"]}
+        script.append(f"cd {shlex.quote(spec.get('workingDir', '.'))}")
         script.append(f"exec {shlex.join(_expand(word, variables) for word in spec['command'] + spec['args'])}")
         variables |= {"PATH": f"{Path(sys.executable).parent}:{os.defpath}", "KUBERNETES_SERVICE_HOST": "127.0.0.1"}
         variables |= {"HOME": str(cluster), "TMPDIR": str(etc.parent)}

@@ -18,7 +18,7 @@ from meshcut.sharding import Mesh
 STEPS_SHOWN = 12
 NANS_SHOWN = 3
 MACHINES_SHOWN = 8
-STATES = {True: "running", False: "not running", None: "unknown, since you may only read this directory"}
+STATES = {True: "running", False: "not running", None: "unknown, since the run's lock cannot be seen from here"}
 
 
 def status(
@@ -31,6 +31,7 @@ def status(
     """Show a run's step, last commit, goodput, failures and slowest worker."""
     if hosted := None if etcd else HostedRun.find(run_dir):
         found = msgspec.json.decode(hosted.status(), type=RunStatus)
+        found = msgspec.structs.replace(found, live=hosted.is_live)
     else:
         found = run_status(run_dir, etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
     if as_json:

@@ -1,39 +1,47 @@
 """The `meshcut submit` command, which checks that a job can run, and starts it under Slurm, SSH or Kubernetes."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from meshcut.api.plan_options import engine_of
-from meshcut.checkpoint import default_etcd_name
+from meshcut.checkpoint import Etcd, default_etcd_name, storage_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
+from meshcut.deploy.mandate import Mandate, begin_run
 from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, make_run_directory, say
 from meshcut.deploy.slurm import queueing
 from meshcut.deploy.slurm.commands import batch_script
 from meshcut.deploy.ssh import launch
 from meshcut.deploy.ssh.hosts import parse_hosts
-from meshcut.deploy.variables import forwarded, is_local_path
+from meshcut.deploy.variables import forwarded, is_local_path, public
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.hardware import find_target
+from meshcut.job.submitted import SubmittedCode
 from meshcut.rpc import Secret
 from meshcut.runtime.launch.result import TrainResult, describe_result
+from meshcut.runtime.os.processes import MemoryFile, process_age_s
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
-from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate
+from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate, refuse_if_on_hosts
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
 CPUS_PER_GPU = 4
 """The cores for a GPU's worker, which compiles its program and saves its snapshots."""
+CLOCK_TICKS_S = 0.02
+"""The kernel rounds the start of a process down by less than this."""
 
 _SLURM, _SSH, _KUBERNETES = "Slurm", "SSH", "Kubernetes"
 _SET_BY_LAUNCHER = "{launcher} decides where the job runs. Leave it out."
@@ -107,12 +115,21 @@ class SubmitFlags:
         """The environment variables that go along to hosts or pods."""
         return forwarded([self.run_dir, *self.arguments], self.env or (), self.own_credentials)
 
+    @property
+    def labs_etcd(self) -> Etcd | None:
+        """The etcd that the arguments name."""
+        endpoints, name, tls = (flag_value(self.arguments, flag) for flag in ("--etcd", "--etcd-name", "--etcd-tls"))
+        if not endpoints:
+            return None
+        name = name or default_etcd_name(self.run_dir)
+        return Etcd.of_flags(endpoints, name, Path(tls) if tls else None, self.secret_file)
+
     def has(self, flag: str) -> bool:
         """Returns whether this flag of `meshcut train` was given."""
         return any(argument.partition("=")[0] == flag for argument in self.arguments)
 
     def __post_init__(self) -> None:
-        self.run_dir = locate(self.run_dir)
+        self.run_dir, self.code = locate(self.run_dir), _code_at_start(self.arguments)
         for flag in filter(self.has, _REFUSED):
             raise BadInput(f"`meshcut submit` does not take {flag}. {_REFUSED[flag].format(launcher=self.launcher)}")
         for name, launchers in _ONLY_FOR.items():
@@ -121,9 +138,23 @@ class SubmitFlags:
                 raise BadInput(f"--{flag} is for {others}, and this job is for {self.launcher}. Leave it out.")
 
 
+def _code_at_start(arguments: Sequence[str]) -> SubmittedCode:
+    """Reads the job's file at once. Its modules are known only once it runs, and must not be edited before that."""
+    files = [os.path.abspath(word) for word in arguments if word.endswith(".py") and os.access(word, os.R_OK)]
+    texts = {file: Path(file).read_bytes() for file in files if os.path.isfile(file)}
+    on_path = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
+    folders = (*(os.path.dirname(os.path.realpath(file)) for file in texts), *map(os.path.abspath, on_path))
+    code = SubmittedCode(texts, time.time() - process_age_s() + CLOCK_TICKS_S, folders)
+    for file in texts:
+        code.refuse_if_edited(file)
+    return code
+
+
 @with_flag_group(SubmitFlags)
 def submit(flags: SubmitFlags) -> None:
     """Check that a job fits, and start it on a cluster: with Slurm, on --hosts by SSH, or on --kubernetes."""
+    if flags.launcher != _SSH and not flags.has("--etcd"):
+        refuse_if_on_hosts(flags.run_dir)
     {_SLURM: _with_slurm, _SSH: _on_hosts, _KUBERNETES: _on_kubernetes}[flags.launcher](flags)
 
 
@@ -151,10 +182,11 @@ def _on_hosts(flags: SubmitFlags) -> None:
         run, figures = _plan(flags)
         _show(launch.describe(run, hosts, variables), figures, flags)
         return
-    has_domains = flags.failure_domain is not None
-    hosted = launch.Launch(
-        hosts, flags.run_dir, flags.arguments, variables, flags.secret_file, has_domains, flags.warning
+    wishes = launch.Wishes(
+        *(hosts, flags.run_dir, flags.arguments, flags.code.texts, variables, public(variables, flags.env or ())),
+        *(flags.secret_file, flags.labs_etcd, flags.failure_domain, flags.warning),
     )
+    hosted = launch.Launch(wishes)
     end = hosted.run(lambda more, in_trial: _plan(flags, more, in_trial)[0])
     if end.result:
         result = TrainResult(**json.loads(end.result))
@@ -174,7 +206,7 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     named = flags.env or ()
     variables = {name: value for name, value in flags.variables.items() if name in named or not is_local_path(name)}
     run, figures = _plan(flags)
-    workload = manifests.Workload(run, flags.image, volumes, variables, flags.namespace)
+    workload = manifests.Workload(run, flags.image, volumes, variables, flags.namespace, named)
     job = kubectl.job_of(workload, flags.patch)
     if workload.uses_nodes_directory:
         say(f"no --volume holds {run.run_dir}, so this machine and every node must have it on a shared file system.")
@@ -186,7 +218,11 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     kubectl.clear_ended_job(workload)
     if workload.uses_nodes_directory:
         make_run_directory(flags.run_dir)
-    kubectl.submit(workload, job, secret)
+    storage = storage_of(flags.run_dir)  # This machine need not have the pods' volumes, or their rights.
+    is_here = workload.uses_nodes_directory or (bucket_url(flags.run_dir) and not flags.own_credentials)
+    run_id = begin_run(storage) if is_here else storage.open_log().run_id
+    workload = replace(workload, run=replace(run, run_id=run_id))
+    kubectl.submit(workload, kubectl.job_of(workload, flags.patch), secret)
     text = (
         f"Created the Job {workload.name}, with {workload.pods} pods. Follow it with: meshcut status {run.run_dir}\n"
         f"To commit and stop: kubectl delete job {workload.name}{f' -n {flags.namespace}' * bool(flags.namespace)}"
@@ -220,9 +256,11 @@ def _plan(
     access = ["--secret-file", str(flags.secret_file)] if flags.has("--etcd") else []  # The trial reads the log.
     trial = [*arguments, *access, "--run-dir", flags.run_dir, "--engine", engine, *in_trial, "--dry-run", "--json"]
     skips_bucket = flags.dry_run and bucket_url(flags.run_dir)  # A dry run needs neither the cluster nor its store.
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory() as scratch, contextlib.closing(MemoryFile("code")) as planned:
         trial += ["--run-dir", scratch, "--rehearsal"] if skips_bucket else []
-        answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True)
+        environment = os.environ | flags.code.offer() | Mandate(code_path=planned.path).offer()
+        answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True, env=environment)
+        code = Path(planned.path).read_bytes()
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")
     if answer.returncode:
@@ -245,6 +283,7 @@ def _plan(
         warning_s=flags.warning,
         copies=copies,
         failure_domain=flags.failure_domain,
-        sources=figures.pop("sources"),
+        code=msgspec.msgpack.decode(code, type=SubmittedCode),
     )
+    del figures["sources"]
     return run, figures

@@ -18,13 +18,14 @@ import socket
 import subprocess
 import sys
 from collections.abc import Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from pathlib import Path
 from typing import IO
 
 import msgspec
 
 from meshcut.errors import BadInput
+from meshcut.job.submitted import SubmittedCode
 from meshcut.permissions import make_own_directory
 from meshcut.rpc import Address
 from meshcut.runtime.launch.result import TrainResult
@@ -93,8 +94,10 @@ class Submission:
     """How many machines must keep each shard."""
     failure_domain: str | None = None
     """How each machine's failure domain is found: a word that its shell expands, or a label of Kubernetes' nodes."""
-    sources: Sequence[str] = ()
-    """The job's file, and then those of the user's modules that it imports."""
+    code: SubmittedCode = field(default_factory=SubmittedCode, repr=False)
+    """The texts that were planned."""
+    run_id: str = ""
+    """The run that its machines are to continue, once that is known."""
 
     @property
     def roles(self) -> Roles:
@@ -131,6 +134,14 @@ class Submission:
         return self.workers_per_machine * self.cpus_per_worker
 
 
+class Progress(msgspec.Struct, frozen=True):
+    """The last step that a `meshcut train` has reported, with its time, and the last commit."""
+
+    step: int = 0
+    time: float = 0.0
+    committed_step: int = 0
+
+
 class Report(msgspec.Struct, frozen=True):
     """How a machine's command ended. The exit code of srun or ssh cannot tell that from their own failures."""
 
@@ -139,6 +150,7 @@ class Report(msgspec.Struct, frozen=True):
     was_stopped: bool = False
     result: str = ""
     """The JSON with which `meshcut train` ended."""
+    progress: Progress = msgspec.field(default_factory=Progress)
 
     @property
     def has_ended_well(self) -> bool:

@@ -5,9 +5,10 @@ Some are credentials. So the values travel only on the standard input of `ssh` o
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from meshcut.errors import BadInput
+from meshcut.job.submitted import SOURCES_VARIABLE
 from meshcut.storage import STORE_VARIABLES
 
 SETTINGS = ("MESHCUT_", "JAX_", "NCCL_")
@@ -26,7 +27,7 @@ def forwarded(arguments: Sequence[str], named: Sequence[str], own_credentials: b
     def is_needed(name: str) -> bool:
         if name.startswith(stores):
             return bool(_STORE_ADDRESS.search(name)) if own_credentials else not name.startswith(_THIS_MACHINES_ROLE)
-        return name.startswith(SETTINGS) and name != "JAX_PLATFORMS"
+        return name.startswith(SETTINGS) and name not in ("JAX_PLATFORMS", SOURCES_VARIABLE)
 
     for name in named:
         if "=" in name:
@@ -34,6 +35,11 @@ def forwarded(arguments: Sequence[str], named: Sequence[str], own_credentials: b
         if name not in os.environ:
             raise BadInput(f"--env {name} names no variable. Export it first.")
     return {name: value for name, value in sorted(os.environ.items()) if name in named or is_needed(name)}
+
+
+def public(variables: Mapping[str, str], named: Sequence[str]) -> dict[str, str]:
+    """Returns those that may be written down. Whatever --env has named is a secret."""
+    return {name: value for name, value in variables.items() if name.startswith(SETTINGS) and name not in named}
 
 
 def is_local_path(name: str) -> bool:

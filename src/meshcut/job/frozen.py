@@ -23,7 +23,7 @@ from types import CodeType, ModuleType
 import msgspec
 
 from meshcut.garbage import without_garbage_collection
-from meshcut.job.submitted import read_source
+from meshcut.job.submitted import read_source, submitted_code
 from meshcut.own_code import is_users_code, loaded_namespaces
 
 
@@ -56,7 +56,7 @@ class JobCode(msgspec.Struct, frozen=True):
     job_file: SourceFile
     modules: dict[str, SourceFile]
     frozen_at: float = 0.0
-    """The Unix time of the capture."""
+    """The Unix time of the capture, or of the run's submission."""
     withheld: tuple[str, ...] = ()
     """The files of the other modules that a Python caller has imported, and may have assigned to."""
 
@@ -82,9 +82,8 @@ class JobCode(msgspec.Struct, frozen=True):
                 if file := _users_file(name, _find_without_importing(name)):
                     modules[name] = SourceFile.read(file)
                     unread.append((name, modules[name]))
-        return JobCode(
-            own, {name: file for name, file in modules.items() if Path(file.path).resolve() != path}, time.time()
-        )
+        others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
+        return JobCode(own, others, submitted_code().time or time.time())
 
     @property
     def paths(self) -> list[str]:

@@ -21,7 +21,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The state of a run. `meshcut status --json` prints these fields, and None means that a figure is unknown."""
 
     live: bool | None
-    """Whether a command is training. It is unknown to a user who may only read the run directory."""
+    """Whether a command is training. It is unknown to a user who may only read the run directory, and on local disks
+    to a machine that has no coordinator."""
     slurm_jobs: list[str]
     mesh: dict[str, int] | None
     resizes: list[Resize]
@@ -69,14 +70,22 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
+    jobs, is_in_etcd = _slurm_jobs(run_dir) if was_submitted else None, _has_etcd(run_dir, etcd)
+    if was_submitted and not (run or problem or is_in_etcd) and slurm.script_names_etcd(run_dir):
+        is_in_etcd, problem = True, f"The commit log is in etcd. Give the --etcd flags that {slurm.SCRIPT_NAME} has."
+    if is_in_etcd and not live and jobs != [] and (jobs or not history.recent_steps):
+        live = None
+    first = run.parent.save.step if run and run.parent else 0
     committed = commits[-1].step if commits else None
     failures, step_s, slowest = history.failures(), history.median_step_s, history.slowest
-    recorded = list(history.recorded_steps(committed or 0))
-    steps_per_s = _committed_steps_per_s(history, recorded, started_at)
+    recorded = [
+        own for each in history.recorded_steps(committed or 0) if (own := each[max(first + 1 - each.start, 0) :])
+    ]
+    steps_per_s = _committed_steps_per_s(history, recorded, started_at, first)
     step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
     return RunStatus(
         live=live,
-        slurm_jobs=_slurm_jobs(run_dir) if was_submitted else [],
+        slurm_jobs=jobs or [],
         mesh=run.schema.mesh.sizes if run else None,
         resizes=list(run.course.resizes) if run else [],
         committed_step=committed,
@@ -94,7 +103,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         machines=history.ranks_by_host(),
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,
         goodput_kept=min(steps_per_s * step_s, 1.0) if steps_per_s and step_s else None,
-        steps_missing_from_history=(committed or 0) - sum(map(len, recorded)),
+        steps_missing_from_history=max((committed or 0) - first, 0) - sum(map(len, recorded)),
         nans=history.nans,
         barred=list(bars),
         failures=len(failures),
@@ -105,23 +114,33 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     )
 
 
-def _slurm_jobs(run_dir: str | Path) -> list[str]:
+def _has_etcd(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> bool:
+    try:
+        return bool(etcd or checkpoint.remembered_etcd(run_dir))
+    except MeshcutError:  # Reading the log has reported it.
+        return False
+
+
+def _slurm_jobs(run_dir: str | Path) -> list[str] | None:
     try:
         return slurm.queued_jobs(run_dir, timeout_s=5)
     except MeshcutError:
-        return []
+        return None
 
 
-def _committed_steps_per_s(history: Summary, recorded: list[range], started_at: float | None) -> float | None:
-    """Returns the goodput, or None if it cannot be known. `recorded` are the committed steps that have an event.
+def _committed_steps_per_s(
+    history: Summary, recorded: list[range], started_at: float | None, first: int
+) -> float | None:
+    """Returns the goodput, or None if it cannot be known. `recorded` are the committed steps that have an event,
+    after the step `first` at which a fork began.
 
     The history may have lost its beginning or its end. So the start comes from the commit log, and steps count only as
     far as the history goes: otherwise steps would be counted without the time that they took.
     """
-    if not recorded or (started_at is None and 1 not in recorded[0]):
+    if not recorded or (started_at is None and first + 1 not in recorded[0]):
         return None
     times = [history.first_time, history.last_time] + ([started_at] if started_at else [])
-    return recorded[-1][-1] / (max(times) - min(times)) if max(times) > min(times) else None
+    return (recorded[-1][-1] - first) / (max(times) - min(times)) if max(times) > min(times) else None
 
 
 class _FromLog(NamedTuple):

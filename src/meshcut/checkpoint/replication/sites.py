@@ -11,9 +11,11 @@ from meshcut.checkpoint.disk import Disk, publish
 from meshcut.checkpoint.etcd_settings import remembered_etcd
 from meshcut.checkpoint.shards.shards import Shards
 from meshcut.errors import MeshcutError
-from meshcut.storage import Medium, medium_of
+from meshcut.storage import Medium, drive_of, medium_of
 
 DIRECTORY_ID_FILE = "directory-id"
+ON_DRIVE = "\0"
+"""In an agent's account of its domain, this parts its host's name from its drive's. No flag can hold it."""
 
 
 def default_failure_domain(run_dir: str | Path, machine: str, is_rehearsal: bool) -> str:
@@ -24,6 +26,13 @@ def default_failure_domain(run_dir: str | Path, machine: str, is_rehearsal: bool
     if is_rehearsal:
         return f"{machine}:{os.path.abspath(run_dir)}"
     return socket.gethostname() if medium_of(Path(run_dir, "shards")) is Medium.LOCAL_DISK else ""
+
+
+def claimed_domain(declared: str | None, run_dir: str | Path, machine: str, is_rehearsal: bool) -> str:
+    """Returns what an agent tells the leader. A host's name comes with its drive, which containers may share."""
+    domain = declared or default_failure_domain(run_dir, machine, is_rehearsal)
+    is_hosts = domain and not (declared or is_rehearsal)
+    return f"{domain}{ON_DRIVE}{drive_of(Path(run_dir, 'shards'))}" if is_hosts else domain
 
 
 def has_local_copies(run_dir: str | Path) -> bool:
@@ -46,7 +55,7 @@ def identify_directory(shards: Shards) -> str:
             publish(Disk(), path, [secrets.token_hex(16).encode()], replace=False)
     try:
         status = os.stat(shards.run_dir)
-        name = f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}:{status.st_dev}"
+        name = drive_of(shards.run_dir)
     except OSError:
         return ""
     with contextlib.suppress(OSError):

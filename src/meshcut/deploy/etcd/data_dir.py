@@ -8,6 +8,8 @@ kept-TIME/        is replaced data that may hold something that the cluster lack
 """
 
 import contextlib
+import fcntl
+import os
 import shutil
 import time
 from dataclasses import dataclass
@@ -30,6 +32,17 @@ class DataDir:
     def is_rejoining(self) -> bool:
         """Returns whether a rejoin has begun, and the member has not yet caught up."""
         return (self.path / "rejoining").exists()
+
+    def is_in_use(self) -> bool:
+        """Returns whether a `meshcut etcd` has locked the directory."""
+        directory = os.open(self.path, os.O_RDONLY)
+        try:
+            fcntl.flock(directory, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        finally:
+            os.close(directory)
+        return False
 
     def log_end(self) -> wal.LogEnd:
         """Returns what this member tells the others about its log."""

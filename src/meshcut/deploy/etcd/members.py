@@ -28,6 +28,7 @@ journal/etcd.md explains why etcd's own tools do not suffice for the second.
 
 import base64
 import contextlib
+import errno
 import functools
 import re
 import shutil
@@ -132,12 +133,15 @@ class Members:
         say = functools.cache(say)  # Each thing is said once, however long this member waits.
         founders = {member_name(me)} if new and data.is_empty() else None
         may_have_data: set[Address] = set()
+        was_empty = data.is_empty()
         while True:
             end = self.log_end(data)
             if end.exists and not has_log:
                 end = NO_LOG
             with serving_log_end(end, listen_address(me), self.tls, founders, origin) as approvers:
                 while True:
+                    if was_empty and not data.is_empty() and not data.is_rejoining():
+                        raise OSError(errno.ESTALE, "a disk has been mounted there", str(data_dir))
                     if has_majority(cluster):
                         with contextlib.suppress(LogUnavailable):
                             if not (end.has_runs and self._was_founded_without(me, cluster)):
@@ -158,7 +162,7 @@ class Members:
                     time.sleep(0.3)
             founders = origin = None  # There is a cluster already.
             with contextlib.suppress(LogUnavailable):
-                if command := self._rejoin(cluster, me, data, say):
+                if command := self._rejoin(cluster, me, data, say, writer):
                     return command
             time.sleep(0.3)
 
@@ -394,7 +398,9 @@ class Members:
         """The files with which a member proves itself, and checks others."""
         return tls_files(Etcd.of((), "", self.credentials), [address.host for address in self.addresses])
 
-    def _rejoin(self, cluster: EtcdCluster, me: Address, data: DataDir, say: Callable[[str], None]) -> list[str] | None:
+    def _rejoin(
+        self, cluster: EtcdCluster, me: Address, data: DataDir, say: Callable[[str], None], writer: str | None = None
+    ) -> list[str] | None:
         """Replaces this member by a new one with no data. Returns the command that runs it, or None if it must wait.
 
         It tries each step once. If the others have lost their majority, they need this member to wait with them.
@@ -415,7 +421,7 @@ class Members:
         unlisted = [member for member in listed.members if self._peer_urls.isdisjoint(member.peer_urls)]
         if not former and len(unlisted) == 1:  # This member is the replacement, at a new address, for a lost machine.
             former, address = unlisted[0], Address.parse(unlisted[0].peer_urls[0].partition("://")[2])
-            if _is_listening(address):
+            if writer not in former.peer_urls and _is_listening(address):  # If its data is here, a stranger listens.
                 say(f"The member on {address.host} is not among --members, but is running. Stop it to replace it.")
                 return None
         say("The other members have gone on without this one. It rejoins as a new member, and catches up.")

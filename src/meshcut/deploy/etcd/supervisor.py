@@ -2,9 +2,11 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import queue
+import re
 import signal
 import socket
 import subprocess
@@ -28,6 +30,8 @@ RELEASE_S = 5.0
 """How long a predecessor that has just been killed may take to release the directory and the ports."""
 
 _PR_SET_PDEATHSIG = 1
+_WITHHELD = re.compile(r"(?i:.*_proxy)|ETCD_(?!UNSUPPORTED_ARCH).*|GRPC_.*")
+"""The variables that etcd does not get. It would call its peers through a web proxy, and take ETCD_* for flags."""
 
 
 def run_member(cluster: Members, me: Address, data_dir: Path, new: bool, say: Callable[[str], None]) -> None:
@@ -55,6 +59,9 @@ def run_member(cluster: Members, me: Address, data_dir: Path, new: bool, say: Ca
                 if is_damaged:
                     news = "etcd's data is damaged, so this member's disk counts as empty."
             except OSError as error:
+                if error.errno == errno.ESTALE:  # The lock is on a directory that is no longer at this path.
+                    stack.close()
+                    is_claimed = False
                 place = error.filename or data_dir
                 news = f"Cannot use {place}: {error.strerror or error}. This member tries again until it can."
             time.sleep(PAUSE_S)
@@ -76,7 +83,7 @@ def run_trial_cluster(cluster: Members, data_dir: Path, say: Callable[[str], Non
     """Keeps every member running on this machine, and founds the cluster unless most of them have run before."""
     directories = _trial_directories(cluster, data_dir)
     new = sum(not DataDir(directory).is_empty() for directory in directories.values()) <= len(directories) // 2
-    errors: queue.SimpleQueue[Exception] = queue.SimpleQueue()
+    errors: queue.Queue[Exception] = queue.Queue()
 
     def keep_running(me: Address) -> None:
         try:
@@ -131,7 +138,10 @@ def _started(
             sockets = stack.enter_context(proxy.proxying(listen_address(me), cluster.tls))
             command = [*command, *proxy.LISTEN_FLAGS]
         directory = sockets.path if sockets else None
-        etcd = subprocess.Popen(command, cwd=directory, preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL))
+        environment = {name: value for name, value in os.environ.items() if not _WITHHELD.fullmatch(name)}
+        etcd = subprocess.Popen(
+            command, cwd=directory, env=environment, preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        )
         stack.callback(etcd.wait)
         stack.callback(etcd.kill)
         yield etcd, sockets

@@ -119,6 +119,11 @@ def count_voters(data_dir: Path) -> int:
 
     It returns 0 if the member is not yet among them.
     """
+    return len(voter_urls(data_dir))
+
+
+def voter_urls(data_dir: Path) -> list[str]:
+    """Returns the peer URLs of those voters."""
     me, changes = _membership(data_dir)
     voters: dict[int, list[str]] = {}
     for change in changes:
@@ -129,7 +134,7 @@ def count_voters(data_dir: Path) -> int:
             urls = json.loads(change[_CHANGE_DETAILS])["peerURLs"]
             if urls not in voters.values():  # etcd logs a second addition at one address, and then refuses it.
                 voters[change[_CHANGE_MEMBER]] = urls
-    return len(voters) if me in voters else 0
+    return [urls[0] for urls in voters.values()] if me in voters else []
 
 
 def writer_url(data_dir: Path) -> str | None:

@@ -5,6 +5,7 @@ pods, one at a time. Detecting faults and recovering stay with Meshcut, so the o
 """
 
 import base64
+import functools
 import gzip
 import os
 import re
@@ -15,7 +16,7 @@ from typing import Any, NamedTuple
 
 from meshcut.deploy.kubernetes import pod
 from meshcut.deploy.roles import COORDINATORS, Submission, job_name
-from meshcut.deploy.variables import SETTINGS
+from meshcut.deploy.variables import public
 from meshcut.errors import BadInput
 from meshcut.rpc import Secret
 from meshcut.storage import bucket_url
@@ -65,6 +66,8 @@ class Workload:
     volumes: Sequence[Volume] = ()
     variables: Mapping[str, str] = field(default_factory=dict, repr=False)
     namespace: str | None = None
+    named: Sequence[str] = ()
+    """The variables that --env has named."""
 
     @property
     def name(self) -> str:
@@ -80,7 +83,7 @@ class Workload:
     @property
     def private_names(self) -> list[str]:
         """The variables whose values are only in the Secret."""
-        return [name for name in self.variables if not name.startswith(SETTINGS)]
+        return [name for name in self.variables if name not in public(self.variables, self.named)]
 
     @property
     def uses_nodes_directory(self) -> bool:
@@ -88,11 +91,13 @@ class Workload:
         run_dir = self.run.run_dir
         return not bucket_url(run_dir) and not any(Path(run_dir).is_relative_to(one.path) for one in self.volumes)
 
-    @property
+    @functools.cached_property
     def sources(self) -> dict[str, str]:
-        """The job's files that lie on a volume, where they can be edited, by the keys of their texts in the Secret."""
-        editable = [file for file in self.run.sources if any(Path(file).is_relative_to(v.path) for v in self._shared())]
-        return {pod.source_key(number): file for number, file in enumerate(editable)}
+        """The job's files whose texts are in the Secret, by their keys. Those of the image are, if there is room."""
+        files = list(self.run.code.texts)
+        if sum(len(gzip.compress(text)) for text in self.run.code.texts.values()) > MOST_SOURCE_BYTES:
+            files = list(filter(self._is_shared, files))
+        return {pod.source_key(number): file for number, file in enumerate(files)}
 
     def service(self) -> Manifest:
         """Returns the Service. Pods must find each other before any is ready."""
@@ -124,8 +129,16 @@ class Workload:
     def _shared(self) -> list[Volume]:
         return [*self.volumes, *[Volume(str(self.run.run_dir), None)] * self.uses_nodes_directory]
 
+    def _is_shared(self, path: str) -> bool:
+        return any(Path(path).is_relative_to(volume.path) for volume in self._shared())
+
+    def _in_pod(self, path: str) -> str:
+        """The image has the working directory's files under its own."""
+        is_in_image = not self._is_shared(path) and Path(path).is_relative_to(os.getcwd())
+        return os.path.relpath(path) if is_in_image else path
+
     def _source_texts(self) -> dict[str, bytes]:
-        texts = {key: gzip.compress(Path(file).read_bytes()) for key, file in self.sources.items()}
+        texts = {key: gzip.compress(self.run.code.texts[file]) for key, file in self.sources.items()}
         if (size := sum(map(len, texts.values()))) > MOST_SOURCE_BYTES:
             raise BadInput(
                 f"The job's code on its volumes takes {size:,} bytes when compressed, and a Secret has room for "
@@ -164,6 +177,7 @@ class Workload:
             "image": self.image,
             "command": ["python", "-P", "-m", pod.__name__],
             "args": [_literally(word) for word in self._arguments()],
+            **({"workingDir": os.getcwd()} if self._is_shared(os.getcwd()) else {}),
             "env": self._environment(),
             "resources": {"requests": {"cpu": run.machine_cpus, **limits}, "limits": limits},
             "volumeMounts": [{"name": name, "mountPath": path} for name, path, _ in mounts],
@@ -196,7 +210,10 @@ class Workload:
         return [
             *("--workers", str(run.workers_per_machine), "--engine", run.engine, "--run-dir", str(run.run_dir)),
             *("--secret-file", str(SECRET_FILE), "--coordinators", ",".join(self._coordinators())),
-            *(f"--source={file}" for file in self.sources.values()),
+            *(f"--source={self._in_pod(file)}" for file in self.sources.values()),
+            *(f"--folder={self._in_pod(folder)}" for folder in run.code.folders),
+            *(f"--digest={name}={digest}" for name, digest in run.code.digests.items()),
+            *("--run-id", run.run_id, "--submitted-at", str(run.code.time or 0)),
             *("--", *run.train_arguments),
         ]
 

@@ -13,9 +13,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+from meshcut.deploy.kubernetes.image import check_image
+from meshcut.deploy.mandate import Mandate
 from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
 from meshcut.errors import MeshcutError
-from meshcut.job.submitted import offer
+from meshcut.job.submitted import SubmittedCode
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 
@@ -40,7 +42,9 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
     if own is None:
         return subprocess.Popen([*MESHCUT, *command])
     packed = {file: args.secret_file.with_name(source_key(number)) for number, file in enumerate(args.source)}
-    submitted = offer({file: gzip.decompress(path.read_bytes()) for file, path in packed.items()})
+    texts = {file: gzip.decompress(path.read_bytes()) for file, path in packed.items()}
+    code = SubmittedCode(texts, args.submitted_at, tuple(args.folder), dict(each.split("=") for each in args.digest))
+    submitted = code.offer() | Mandate(args.run_id).offer()
     with open_listener(Address(host, Address.parse(own).port)) as listener:
         environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}
         return subprocess.Popen([*MESHCUT, *command], pass_fds=[listener.fileno()], env=environment)
@@ -49,16 +53,26 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
 def run(args: argparse.Namespace) -> int:
     """Runs the command to its end, and returns the pod's exit code."""
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
-    process = start(args)
-    signal.signal(signal.SIGTERM, lambda number, _: _pass_on(number, process.pid))
-    while (ended := os.wait())[0] != process.pid:  # A container's first process inherits every orphan.
-        pass
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    code, own = os.waitstatus_to_exitcode(ended[1]), _own_address(args)
+    try:
+        check_image(args.run_dir, args.secret_file.read_bytes() + str(args.submitted_at).encode())
+    except MeshcutError as error:
+        say(str(error))
+        code = error.exit_code
+    else:
+        code = _wait_for(start(args))
+    own = _own_address(args)
     if own and Report(code).is_diagnosis and not any(is_listening(one) for one in args.coordinators if one != own):
         say(f"this coordinator ended with {code}, and no other is running, so the Job fails.")
         return RUN_FAILED
     return code if code >= 0 else 128 - code
+
+
+def _wait_for(process: subprocess.Popen[bytes]) -> int:
+    signal.signal(signal.SIGTERM, lambda number, _: _pass_on(number, process.pid))
+    while (ended := os.wait())[0] != process.pid:  # A container's first process inherits every orphan.
+        pass
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    return os.waitstatus_to_exitcode(ended[1])
 
 
 def _pass_on(number: int, pid: int) -> None:
@@ -77,6 +91,10 @@ def main() -> int:
         parser.add_argument(flag, type=kind, required=True)
     parser.add_argument("--coordinators", type=lambda text: text.split(","), required=True)
     parser.add_argument("--source", action="append", default=[], help="a file that is read as it was submitted")
+    parser.add_argument("--folder", action="append", default=[], help="no other file there may have been edited since")
+    parser.add_argument("--digest", action="append", default=[], help="MODULE=HASH, wherever the pod finds that module")
+    parser.add_argument("--submitted-at", type=float)
+    parser.add_argument("--run-id", default="")
     parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return run(parser.parse_args())

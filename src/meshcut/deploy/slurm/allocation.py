@@ -28,14 +28,13 @@ import msgspec
 
 from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
-from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.storages.directories import etcd_log
+from meshcut.deploy.mandate import describe_absence, side_log
 from meshcut.deploy.roles import say
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError
 from meshcut.runtime.protocol.policy import Policy
-from meshcut.storage import bucket_url
 
 MOST_WASTED = 5
 """A job ends once this many allocations in a row have committed nothing."""
@@ -75,16 +74,16 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             return checkpoint.CommitLog(etcd_log(self.etcd), etcd_name=self.etcd.name)
         return checkpoint.open_log(self.run_dir)
 
+    def check_is(self, run_id: str) -> None:
+        """Raises MeshcutError if a run was submitted, and the log is not that run's."""
+        if run_id and (found := self.open_log().run_id) != run_id:
+            raise MeshcutError(describe_absence(checkpoint.storage_of(self.run_dir, self.etcd), run_id, found))
+
     def open_records(self) -> EntryStore:
         """Opens the list of allocations."""
         if self.etcd:
             return etcd_log(msgspec.structs.replace(self.etcd, name=f"{self.etcd.name} under Slurm"))
-        if url := bucket_url(self.run_dir):
-            from meshcut.checkpoint.storages.bucket import BucketLog  # These need an extra.
-            from meshcut.cloud.bucket import Bucket
-
-            return BucketLog(Bucket(url) / "allocations")
-        return FileLog(Path(self.run_dir, "allocations"), checkpoint.Disk())
+        return side_log(self.run_dir, "allocations")
 
     def job_elsewhere(self) -> str | None:
         """Describes the job that last had this run's log in etcd, if it is still queued with another directory."""

@@ -4,6 +4,7 @@ Slurm only queues and places the run. Detecting faults and recovering stay with 
 where Slurm takes minutes. The script only runs job.py, which starts Meshcut on every node.
 """
 
+import contextlib
 import os
 import re
 import secrets
@@ -11,6 +12,7 @@ import shlex
 import signal
 import subprocess
 import sys
+import zlib
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
@@ -29,6 +31,8 @@ WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
 _ERRAND_NAME = "meshcut-nodes-for-"
 _FILTERS = ("SQUEUE_", "SINFO_", "SCANCEL_")
 """Variables with these prefixes hold a user's own filters and formats."""
+_OF_CLIENT = ("SLURM_CONF", "SLURM_CLUSTERS", "SLURM_JWT", "SLURM_SACK_")
+"""These say how to reach Slurm. Inside a job, the other SLURM_* describe that job, and a new one must not get them."""
 _RUNNING_STATES = ("RUNNING", "CONFIGURING", "RESIZING", "SIGNALING", "STOPPED", "SUSPENDED")
 _UP_STATE = re.compile(r"(idle|mixed|allocated|completing|planned|reserved|maint|blocked|degraded)[-+~#%!$@^?]*")
 """The states, as sinfo spells them, of a node that will take jobs with nobody's help. A `*` marks a silent one."""
@@ -68,6 +72,18 @@ def folder_of(run_dir: str | Path) -> Path:
     return Path.cwd() / job_name(run_dir) if bucket_url(run_dir) else Path(run_dir)
 
 
+def path_hash(run_dir: str | Path) -> str:
+    """Returns a word that follows from the path alone, whatever is mounted there."""
+    return f"{zlib.crc32(os.fsencode(run_dir)):08x}"
+
+
+def script_names_etcd(run_dir: str | Path) -> bool:
+    """Returns whether a run's batch script keeps the commit log in etcd."""
+    with contextlib.suppress(OSError):
+        return bool(re.search(rb" '?--etcd[ =]", (folder_of(run_dir) / SCRIPT_NAME).read_bytes()))
+    return False
+
+
 def batch_script(request: Request) -> str:
     """Returns the text of the script to give to sbatch."""
     # Slurm refuses these beside our own ways of asking for the same.
@@ -97,6 +113,7 @@ def batch_script(request: Request) -> str:
         + ["--keep-nodelist"] * bool(request.named_nodes)
         + [f"--failure-domain={request.failure_domain}"] * bool(request.failure_domain),
         ["--run-dir", str(request.run_dir), "--secret-file", str(request.secret_file), "--engine", request.engine],
+        *[["--submitted-as", path_hash(request.run_dir)]] * bool(request.run_id),
         ["--", *request.train_arguments],
     ]
     return "\n".join(
@@ -240,6 +257,11 @@ def cluster_nodes() -> dict[str, bool]:
 def ask_slurm(*command: str, timeout_s: float | None = None, **variables: str) -> str:
     """Runs one of Slurm's commands with these variables set, and returns what it printed."""
     environment = {name: value for name, value in os.environ.items() if not name.startswith(_FILTERS)} | variables
+    if command[0] == "sbatch" and "SLURM_JOB_ID" in environment:
+        inherited = {name for name in environment if name.startswith(("SLURM_", "SRUN_"))}
+        environment = {
+            name: environment[name] for name in environment if name not in inherited or name.startswith(_OF_CLIENT)
+        }
     # A job that is requeued gets SIGTERM in every process. The command inherits this mask, and so is not cut short.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     try:

@@ -15,6 +15,7 @@ import argparse
 import contextlib
 import math
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -30,8 +31,9 @@ from meshcut import checkpoint
 from meshcut.deploy.roles import COORDINATORS, Report, Roles, say
 from meshcut.deploy.slurm import node as slurm_node
 from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of
-from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm
+from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm, path_hash
 from meshcut.deploy.slurm.node import Orders
+from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.errors import MeshcutError
 
 SETTLE_S = 15.0
@@ -43,6 +45,9 @@ OLD_STEPS_S = 5.0
 """Slurm numbers each allocation's steps from 0, and takes the end of an old one for that of a new one. So the steps of
 a predecessor that has just left get this long to end."""
 POLL_S = 0.05
+
+_STEP_OPTION = re.compile("SLURM_(CPU_BIND|MEM_BIND|GPU_BIND|DISTRIBUTION|LABELIO|STD(IN|OUT|ERR)MODE)")
+"""srun takes these variables for options. sbatch passes them on from a shell that another srun has started."""
 
 T = TypeVar("T")
 
@@ -59,7 +64,10 @@ class _JobStep:
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         cpus = os.environ.get("SLURM_CPUS_PER_TASK", "1")
         place = ["--no-kill", "--nodes=1", "--ntasks=1", f"--nodelist={node}", f"--cpus-per-task={cpus}"]
-        self._srun = subprocess.Popen(["srun", *place, *command], bufsize=0, stdin=subprocess.PIPE, stdout=self._output)
+        environment = {name: value for name, value in os.environ.items() if not _STEP_OPTION.match(name)}
+        self._srun = subprocess.Popen(
+            ["srun", *place, *command], bufsize=0, stdin=subprocess.PIPE, stdout=self._output, env=environment
+        )
 
     @property
     def has_exited(self) -> bool:
@@ -107,6 +115,7 @@ class _Script:
         run = SubmittedRun.of(args.train, args.run_dir, args.secret_file)
         self._allocation = Allocation(run, job, restarts_of(job), nodes, bool(run.etcd) and not args.keep_nodelist)
         self._roles = Roles(tuple(args.train), args.run_dir, args.engine, args.workers)
+        self._submitted = Submitted()
         self._coordinators: list[_JobStep] = []
         self._steps: list[_JobStep] = []
         self._may_shrink = any(argument.startswith("--min-workers") for argument in args.train)
@@ -116,6 +125,7 @@ class _Script:
     def run(self) -> int:
         """Runs the allocation to its end, and returns the batch script's exit code."""
         try:
+            self._with_log(self._find_submitted)
             self._with_log(self._allocation.begin)
             if os.environ.get(WAS_KILLED_VARIABLE):
                 raise _Unfinished("the program that its batch script runs was killed")
@@ -134,6 +144,14 @@ class _Script:
         if report.result:
             print(report.result, flush=True)
         return report.exit_code or 0
+
+    def _find_submitted(self) -> None:
+        """Reads what was submitted, unless the user has given the script another run directory since."""
+        run = self._allocation.run
+        if self._args.submitted_as == path_hash(run.run_dir):
+            storage = checkpoint.storage_of(run.run_dir, run.etcd)
+            self._submitted = Submitted.read(storage, self._args.secret_file, self._allocation.job)
+            run.check_is(self._submitted.run_id)
 
     def _on_signal(self, *_: object) -> None:
         self._was_signalled = True  # Every step gets it too, and needs the time to commit.
@@ -196,7 +214,8 @@ class _Script:
         self._pause()
         for step in self._steps:
             command = self._roles.command(list(addresses.values()), addresses.get(step.node))
-            step.tell(Orders(command, self._allocation.record_at))
+            submitted = self._submitted if step.node in addresses else None
+            step.tell(Orders(command, self._allocation.record_at, submitted))
         self._coordinators = [step for step in self._steps if step.node in addresses]
 
     def _await_end(self) -> Report:
@@ -258,6 +277,7 @@ def main() -> int:
         parser.add_argument(flag, type=kind, required=True)
     parser.add_argument("--spares", type=int, default=0)
     parser.add_argument("--failure-domain", help="a word that the shell of each node expands")
+    parser.add_argument("--submitted-as", help="a hash of the --run-dir in which `meshcut submit` has begun the run")
     parser.add_argument("--keep-nodelist", action="store_true", help="do not ask for the nodes that hold the shards")
     parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:

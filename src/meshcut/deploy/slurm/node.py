@@ -23,8 +23,10 @@ from collections.abc import Sequence
 
 import msgspec
 
+from meshcut.deploy.mandate import Mandate
 from meshcut.deploy.roles import COORDINATOR_PORTS, COORDINATORS, MESHCUT, Report, find_result, say, with_own_domain
 from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, Superseded, address_of
+from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
@@ -42,6 +44,8 @@ class Orders(msgspec.Struct, frozen=True):
     arguments: list[str]
     """Those of `meshcut`, to which the node adds its own."""
     record_at: int | None
+    submitted: Submitted | None
+    """Only a coordinator needs it."""
 
 
 class _Node:
@@ -50,7 +54,7 @@ class _Node:
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         self._process: subprocess.Popen[bytes] | None = None
         self._was_stopped = False
-        self._orders: queue.SimpleQueue[Orders | None] = queue.SimpleQueue()
+        self._orders: queue.Queue[Orders | None] = queue.Queue()
         self._has_news = threading.Event()
         self._may_leave = threading.Event()
 
@@ -62,7 +66,7 @@ class _Node:
         if (orders := self._orders.get()) is None:
             return
         self._allocation.record_at = orders.record_at
-        process = self._start(orders.arguments, listener)
+        process = self._start(orders, listener)
         start_helper("successor", lambda: self._watch_for_successor(process))
         code = self._await_exit(process)
         _tell_script(Report(code, self._was_stopped, find_result(self._output) if code == 0 else ""))
@@ -80,8 +84,10 @@ class _Node:
         _tell_script("")
         return None
 
-    def _start(self, arguments: Sequence[str], listener: socket.socket | None) -> subprocess.Popen[bytes]:
+    def _start(self, orders: Orders, listener: socket.socket | None) -> subprocess.Popen[bytes]:
         """Starts the command. Only it keeps the port, so that callers are refused once it has ended."""
+        arguments, submitted = orders.arguments, orders.submitted
+        given = submitted.code.offer() | Mandate(submitted.run_id, waits=False).offer() if submitted else {}
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []
             self._process = subprocess.Popen(
@@ -89,7 +95,7 @@ class _Node:
                 stdin=subprocess.DEVNULL,
                 stdout=self._output,
                 pass_fds=fds,
-                env=os.environ | ({LISTENER_VARIABLE: str(fds[0])} if fds else {}),
+                env=os.environ | given | ({LISTENER_VARIABLE: str(fds[0])} if fds else {}),
             )
         if self._was_stopped or self._may_leave.is_set():
             self._process.terminate()

@@ -1,16 +1,19 @@
 """Queues a planned run with Slurm, after the checks that only Slurm needs."""
 
+import contextlib
 import dataclasses
 import shutil
 import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from meshcut import rpc
-from meshcut.deploy.roles import Submission, flag_value, make_run_directory
+from meshcut import checkpoint, rpc
+from meshcut.deploy.mandate import begin_run
+from meshcut.deploy.roles import Submission, make_run_directory
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.deploy.slurm.holders import Holders, describe_wait
+from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.deploy.slurm.watcher import Watcher
 from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.permissions import is_open_to_strangers, no_follow
@@ -43,7 +46,7 @@ def request_for(
     request = slurm.Request(
         **vars(dataclasses.replace(planned, copies=run.copies())),
         secret_file=secret_file,
-        has_shared_directory=flag_value(planned.train_arguments, "--etcd") is None,
+        has_shared_directory=run.etcd is None,
         sbatch_options=sbatch_options,
     )
     _check_size(request)
@@ -53,15 +56,24 @@ def request_for(
 def queue(request: slurm.Request) -> str:
     """Writes the run's files, queues its script, starts its watcher, and returns the job's number."""
     run = SubmittedRun.of(request.train_arguments, request.run_dir, request.secret_file)
-    folder, text = slurm.folder_of(request.run_dir), slurm.batch_script(request)
+    slurm.batch_script(request)  # It may refuse.
     refuse_if_queued(request.run_dir)  # Planning may have taken minutes.
     if other := run.job_elsewhere():
         raise BadInput(f"This run's log is in use by Slurm job {other}. Cancel it, or choose another --etcd-name.")
     if request.secret_file.exists():
         rpc.Secret.read(request.secret_file)
-    make_run_directory(folder)
+    make_run_directory(slurm.folder_of(request.run_dir))
     with no_refusals():
-        job = slurm.submit(script := _write_files(request, text))
+        rpc.Secret.read_or_create(request.secret_file)
+        storage = checkpoint.storage_of(run.run_dir, run.etcd)
+        request = dataclasses.replace(request, run_id=begin_run(storage))
+        script, job = _write_files(request, storage), "none"
+        Submitted(request.run_id, request.code).write(storage, request.secret_file)
+        try:
+            job = slurm.submit(script)
+        finally:
+            with contextlib.suppress(checkpoint.LogUnavailable):  # The job is queued, and needs no number.
+                Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
     Watcher(run, job, request.nodes, bool(run.etcd) and not request.named_nodes, str(script)).start()
     return job
 
@@ -104,13 +116,13 @@ def _with_holders(request: slurm.Request, run: SubmittedRun, dry_run: bool) -> s
     return dataclasses.replace(request, holders=holders)
 
 
-def _write_files(request: slurm.Request, text: str) -> Path:
-    """Writes the secret and the batch script, and returns the script's path."""
+def _write_files(request: slurm.Request, storage: checkpoint.Storage) -> Path:
+    """Writes the note of any etcd and the batch script, and returns the script's path."""
     script = slurm.folder_of(request.run_dir) / slurm.SCRIPT_NAME
     try:
-        rpc.Secret.read_or_create(request.secret_file)
+        storage.remember()
         with open(script, "w", opener=no_follow) as file:
-            file.write(text)
+            file.write(slurm.batch_script(request))
     except OSError as error:
         raise BadInput(f"Cannot write {script}: {error.strerror}. Choose another --run-dir.") from None
     return script

@@ -2,8 +2,10 @@
 
 import collections
 import contextlib
+import os
 import re
 import shlex
+import signal
 import subprocess
 import threading
 from collections.abc import Callable
@@ -27,6 +29,8 @@ SSH_OPTIONS = (
     "ServerAliveCountMax=6",
 )
 HEARTBEAT_S = 2.0
+ANSWER_PATIENCE_S = 60.0
+"""How long a host has for a question. Its SSH server may be well while its login waits for a dead mount."""
 
 
 class Host(msgspec.Struct, frozen=True):
@@ -91,13 +95,27 @@ class Call(contextlib.AbstractContextManager["Call"]):
         start_helper("ssh-send", lambda: self._send(request))
         self._listener = start_helper("ssh-listen", lambda: self._listen(hear))
 
-    def answer(self, kind: type[T]) -> T | None:
-        """Waits for the host's answer, and returns None if the connection ends without one."""
+    def answer(self, kind: type[T], patience_s: float | None = None) -> T | None:
+        """Waits for the host's answer, and returns None if the connection ends without one, or the time is up."""
         assert self._ssh.stdout
-        for line in self._ssh.stdout:
-            with contextlib.suppress(msgspec.DecodeError):
-                return msgspec.json.decode(line.partition(remote.ANSWER_MARK)[2], type=kind)
+        is_over, is_late = threading.Event(), threading.Event()
+
+        def watch() -> None:
+            if not is_over.wait(patience_s):
+                is_late.set()
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(self._ssh.pid, signal.SIGKILL)  # --ssh may name a script, whose children hold the pipe.
+
+        start_helper("ssh-deadline", watch)
+        try:
+            for line in self._ssh.stdout:
+                with contextlib.suppress(msgspec.DecodeError):
+                    return msgspec.json.decode(line.partition(remote.ANSWER_MARK)[2], type=kind)
+        finally:
+            is_over.set()
         self._listener.join(HEARTBEAT_S)
+        if is_late.is_set():
+            self.last_words = f"nothing came in {patience_s:.0f} s, so its login or a mount may be stuck"
         return None
 
     def hang_up(self) -> None:

@@ -9,6 +9,7 @@ faults, spares and a smaller mesh are the leader's business, so no number of los
 """
 
 import contextlib
+import dataclasses
 import json
 import os
 import queue
@@ -19,15 +20,20 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from meshcut import checkpoint
+from meshcut.checkpoint.locks import in_use
+from meshcut.deploy.mandate import begin_run, refuse_another_run
 from meshcut.deploy.roles import COORDINATORS, Report, Submission, flag_value, make_run_directory, say
 from meshcut.deploy.ssh.connection import Connection, kept
-from meshcut.deploy.ssh.hosts import Host
-from meshcut.deploy.ssh.remote import Orders
-from meshcut.deploy.ssh.services import HostedRun, choose_members
-from meshcut.deploy.ssh.survey import Survey, refuse
-from meshcut.deploy.variables import SETTINGS
-from meshcut.errors import BadInput
+from meshcut.deploy.ssh.holdings import Holding, holding_of
+from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
+from meshcut.deploy.ssh.placement import LogSites
+from meshcut.deploy.ssh.remote import Begin, Orders
+from meshcut.deploy.ssh.services import HostedRun
+from meshcut.deploy.ssh.survey import Survey, ask, only_run, refuse, runs_held
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.os.processes import allow_many_files
 from meshcut.runtime.os.supervisor import Interrupted, Signals
@@ -41,41 +47,64 @@ Plan = Callable[[Sequence[str], Sequence[str]], Submission]
 first there."""
 
 
+@dataclasses.dataclass(frozen=True)
+class Wishes:
+    """What the command line says, before anything is planned."""
+
+    hosts: Sequence[Host]
+    run_dir: str
+    arguments: Sequence[str] = ()
+    """Those of `meshcut train`."""
+    files: Mapping[str, bytes] = dataclasses.field(default_factory=dict)
+    """The Python files among them."""
+    variables: Mapping[str, str] = dataclasses.field(default_factory=dict, repr=False)
+    settings: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    """Those of the variables that are no secret."""
+    secret_file: Path | None = None
+    labs_etcd: checkpoint.Etcd | None = None
+    failure_domain: str | None = None
+    grace_s: float = 0.0
+
+
 class Launch:
     """One run on a list of hosts. Making it surveys them, and refuses those that could not start."""
 
-    def __init__(
-        self,
-        hosts: Sequence[Host],
-        run_dir: str,
-        arguments: Sequence[str],
-        variables: Mapping[str, str],
-        secret_file: Path | None,
-        has_domains: bool,
-        grace_s: float,
-    ) -> None:
+    def __init__(self, wishes: Wishes) -> None:
         allow_many_files()
-        self._variables, self._secret_file, self._grace_s = dict(variables), secret_file, grace_s
-        files = [os.path.abspath(word) for word in arguments if word.endswith(".py") and os.path.isfile(word)]
-        self._survey = found = Survey.take(hosts, run_dir, files)
-        may_shrink = flag_value(arguments, "--min-workers") is not None
+        self._wishes, run_dir, has_domains = wishes, wishes.run_dir, wishes.failure_domain is not None
+        self._survey = found = Survey.take(wishes.hosts, run_dir, list(wishes.files), wishes.failure_domain)
+        may_shrink = flag_value(wishes.arguments, "--min-workers") is not None
         if not (may_shrink and found.facts):
             refuse(iter(found.silent.items()))
+        if found.may_be_local and not wishes.labs_etcd:
+            why = f"One host alone cannot show whether the hosts share {run_dir}."
+            refuse((host, f"{problem} {why}") for host, problem in found.silent.items())
         self._hosts = (*found.hosts, *found.silent)
         leaders = list(found.facts.items())[:COORDINATORS]
         self._coordinators = {host: str(Address(facts.address, facts.port)) for host, facts in leaders}
+        self._domains = {} if has_domains else _domains_of_guests(found)
+        refuse(found.lacks_to_start(wishes.files, (), has_domains))
 
-        self._earlier, self._note = HostedRun.find(run_dir), None
-        earlier_members = self._earlier.members if self._earlier else ()
-        has_labs_etcd = flag_value(arguments, "--etcd") is not None
-        runs_etcd = bool(found.has_local_disks or earlier_members) and not has_labs_etcd
-        refuse(found.lacks_to_start(files, (), has_domains))
-        members = choose_members(found, earlier_members) if runs_etcd else ()
-        refuse(found.lacks_to_start(files, [member.host for member in members], has_domains))
-        if members or not (found.is_seen_here or has_labs_etcd):
-            path = secret_file or (self._earlier.secret_file if self._earlier else Path(run_dir, "secret"))
-            settings = {name: value for name, value in variables.items() if name.startswith(SETTINGS)}
-            self._note = HostedRun(run_dir, self._hosts, os.path.abspath(path), settings, members)
+        self._earlier = earlier = HostedRun.read(run_dir)
+        self._run_id, self._note = _identify(found, earlier), None
+        noted = earlier.members if earlier else ()
+        self._sites = sites = LogSites(run_dir, {} if bucket_url(run_dir) else found.with_domains(self._domains), noted)
+        has_runs = any(disk.has_runs for disk in sites.disks.values())
+        self._is_new = not (self._run_id or has_runs or (earlier and not sites.disks))
+        runs_etcd = bool(found.has_local_disks or noted or sites.disks) and not wishes.labs_etcd
+        members = sites.choose(may_found=self._is_new, adds_hosts=True) if runs_etcd else ()
+        refuse(found.lacks_to_start(wishes.files, [member.host for member in members], has_domains))
+        if wishes.labs_etcd:
+            refuse_another_run(checkpoint.storage_of(run_dir, wishes.labs_etcd), self._run_id)
+        elif earlier and not members and not runs_held(found.facts, run_dir):
+            raise BadInput(
+                f"The run in {run_dir} was on {', '.join(host.name for host in earlier.hosts)}, and none of these "
+                "hosts holds it. List those, with their disks mounted. For a new run, choose another --run-dir."
+            )
+        if members or earlier or not found.is_seen_here:
+            path = wishes.secret_file or (earlier.secret_file if earlier else Path(run_dir, "secret"))
+            note = HostedRun(run_dir, self._hosts, os.path.abspath(path), dict(wishes.settings), members)
+            self._note = replace(note, run_id=self._run_id, has_labs_etcd=bool(wishes.labs_etcd))
 
     def run(self, plan: Plan) -> Report:
         """Runs it to its end, and returns the report with which the command is to end."""
@@ -91,17 +120,54 @@ class Launch:
         if (note := self._note) is None:
             planned = self._checked(plan((), ()))
             with _only_submission(str(planned.run_dir)) if self._survey.is_own_here else contextlib.nullcontext():
-                yield planned
+                yield dataclasses.replace(planned, run_id=self._begin(self._wishes.labs_etcd))
             return
         run = None
-        if not (self._earlier and self._earlier.members):
+        if note.has_labs_etcd:
+            run = self._checked(plan((), ()))
+        elif self._is_new or not note.members:
             with tempfile.TemporaryDirectory() as scratch:
                 run = self._checked(plan(note.etcd_flags, ["--run-dir", scratch, "--rehearsal"]))
         with _only_submission(note.run_dir):
+            if HostedRun.read(note.run_dir) != self._earlier:
+                raise BadInput(f"Another submission has used {note.run_dir} meanwhile. Run the command again.")
             Secret.read_or_create(note.secret_file)
-            note.write()
-            with note.running_etcd(self._grace_s, list(self._coordinators.values())):
-                yield run or self._checked(plan(note.etcd_flags, [*note.etcd_flags, "--secret-file", note.secret_file]))
+            note = note if self._is_new else self._with_members_spread(note)
+            with self._running_etcd(note):
+                run = run or self._checked(plan(note.etcd_flags, [*note.etcd_flags, "--secret-file", note.secret_file]))
+                self._note = replace(note, run_id=self._begin(note.etcd if note.members else self._wishes.labs_etcd))
+                _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
+                yield dataclasses.replace(run, run_id=self._note.run_id)
+
+    def _running_etcd(self, note: HostedRun) -> contextlib.AbstractContextManager[None]:
+        """A member may be replaced before the run can be checked, so the earlier note must lead to it from now on."""
+        if self._earlier and set(note.members) - set(self._earlier.members):
+            moved = replace(self._earlier, run_dir=note.run_dir, members=note.members)
+            self._earlier = _with_hosts(moved, [member.host for member in note.members])
+            self._earlier.write()
+        coordinators = list(self._coordinators.values())
+        return note.running_etcd(self._sites.is_running, self._is_new, self._wishes.grace_s, coordinators)
+
+    def _with_members_spread(self, note: HostedRun) -> HostedRun:
+        """Moves members of etcd that share a failure domain to free ones, one at a time."""
+        for _ in note.members[1:]:
+            if members := self._sites.spread(note.members):
+                with self._running_etcd(note := replace(note, members=members)):
+                    say(f"etcd is now on {', '.join(member.host.name for member in members)}.")
+                facts, _ = ask(self._survey.hosts, run_dirs=[note.run_dir], domain=self._wishes.failure_domain)
+                facts = dataclasses.replace(self._survey, facts=self._survey.facts | facts).with_domains(self._domains)
+                self._sites = LogSites(note.run_dir, facts, members)
+        return note
+
+    def _begin(self, etcd: checkpoint.Etcd | None) -> str:
+        """Returns the run's id. A new run's log is begun by whoever can write it."""
+        run_dir, first = self._wishes.run_dir, self._hosts[0]
+        if self._run_id or etcd or self._survey.is_own_here:
+            return self._run_id or begin_run(checkpoint.storage_of(run_dir, etcd))
+        with Call(first, Begin(run_dir)) as call:
+            if run_id := call.answer(str, ANSWER_PATIENCE_S):
+                return run_id
+        raise MeshcutError(f"{first.name} cannot begin the run: {call.last_words}")
 
     def _checked(self, run: Submission) -> Submission:
         if len(self._survey.facts) < run.fewest_machines:
@@ -111,17 +177,26 @@ class Launch:
         return run
 
     def _keep(self, run: Submission, signals: Signals) -> Report:
-        path = self._note.secret_file if self._note else self._secret_file
+        path = self._note.secret_file if self._note else self._wishes.secret_file
         key = (Secret.read_or_create(path) if path else Secret.generate()).key
-        ends: queue.SimpleQueue[tuple[Connection, Report]] = queue.SimpleQueue()
-        sources = {file: Path(file).read_bytes() for file in run.sources}
+        ends: queue.Queue[tuple[Connection, Report]] = queue.Queue()
+
+        reports: list[Report] = []
 
         def connect(host: Host) -> Connection:
             arguments = _arguments(run, host, self._coordinators)
-            texts = sources if host in self._coordinators else {}
-            orders = Orders(host.name, arguments, key, self._variables, os.getcwd(), run.warning_s, sources=texts)
-            return Connection(host, orders, lambda *end: ends.put(end))
+            arguments += ["--failure-domain", self._domains[host]] if host in self._domains else []
+            orders = Orders(host.name, arguments, key, dict(self._wishes.variables), os.getcwd(), run.warning_s)
+            if host in self._coordinators:
+                orders = replace(orders, code=run.code, run_id=run.run_id)
+            return Connection(host, orders, on_end)
 
+        def on_end(connection: Connection, report: Report) -> None:
+            reports.append(report)
+            ends.put((connection, report))
+
+        for risk in filter(None, self._risks()):
+            say(f"warning: {risk}")
         spares = max(len(self._hosts) - run.machines, 0)
         place = "their own disks" if self._survey.has_local_disks else run.run_dir
         say(f"starting on {len(self._hosts)} hosts, {spares} of them spare, with the commits in {place}.")
@@ -135,9 +210,66 @@ class Launch:
             deadline = time.monotonic() + SETTLE_S * end.has_ended_well
             while not all(one.report for one in connections) and time.monotonic() < deadline:
                 time.sleep(0.05)
-        results = [one.report.result for one in leaders if one.report and one.report.result]
-        latest = max(results, key=lambda result: json.loads(result)["committed_step"] or 0, default="")
-        return Report(end.exit_code, result=end.result or ("" if end.is_diagnosis else latest))
+        if self._note and any(report.progress.committed_step for report in reports):
+            with contextlib.suppress(OSError):  # A commit follows the copying of all earlier ones to these hosts.
+                self._note.write()
+        return conclusion(end, reports)
+
+    def _risks(self) -> Iterator[str]:
+        if self._note:
+            yield self._sites.describe_risk(self._note.members)
+        if self._domains and self._survey.guests == [self._survey.hosts]:
+            yield (
+                f"all hosts keep {self._wishes.run_dir} on one drive, so its loss would take every commit. "
+                "Add hosts with drives of their own, or use a bucket."
+            )
+
+
+def _identify(found: Survey, earlier: HostedRun | None) -> str:
+    """Returns the id of the run that the hosts, the note and this machine know at the path, or "" if none does."""
+    run_dir, holders = found.run_dir, runs_held(found.facts, found.run_dir)
+    here = Holding() if found.is_seen_here else holding_of(run_dir)
+    if here.has_log:
+        raise BadInput(
+            f"{run_dir} holds a run on this machine, and the hosts do not see it. "
+            "Put it on a file system that they share, or choose another --run-dir."
+        )
+    if any(held.is_live for held in found.holdings.values()):
+        raise in_use(run_dir)
+    for run_id in {*here.runs, earlier.run_id if earlier else ""} - {""}:
+        holders[run_id].append("this machine")
+    if earlier and not earlier.run_id:
+        listed = {host.name for host in (*found.hosts, *found.silent)}
+        facts, _ = ask([host for host in earlier.hosts if host.name not in listed], run_dirs=[run_dir])
+        for run_id, names in runs_held(facts, run_dir).items():
+            holders[run_id] += names
+    return only_run(run_dir, holders)
+
+
+def _domains_of_guests(found: Survey) -> dict[Host, str]:
+    """Returns one failure domain for the hosts of each drive. If there is no other drive, each host must do for one."""
+    if found.guests == [found.hosts]:
+        return {host: host.name for host in (*found.hosts, *found.silent)}
+    return {host: f"drive-of-{hosts[0].name}" for hosts in found.guests for host in hosts}
+
+
+def _with_hosts(note: HostedRun, hosts: Sequence[Host]) -> HostedRun:
+    names = {host.name for host in note.hosts}
+    return replace(note, hosts=(*note.hosts, *(host for host in hosts if host.name not in names)))
+
+
+def conclusion(end: Report, reports: Sequence[Report]) -> Report:
+    """Returns the command's report, now that all hosts have given theirs. A stop that has lost steps is a failure."""
+    results = {json.loads(report.result)["committed_step"] or 0: report.result for report in reports if report.result}
+    latest = results[max(results)] if results else ""
+    committed = max([0, *results, *(report.progress.committed_step for report in reports)])
+    reported = max((report.progress for report in (end, *reports)), key=lambda progress: progress.time).step
+    if (end.exit_code or 0) > 128 and reported > committed:
+        raise MeshcutError(
+            f"The run has stopped, but its last steps could not be saved: it had reached step {reported}. The hosts' "
+            "output above says why. Mend that, and run the same command to resume from the last commit."
+        )
+    return Report(end.exit_code, result=end.result or ("" if end.is_diagnosis else latest))
 
 
 def _only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:

@@ -6,6 +6,7 @@ it, so a lost connection, a killed `meshcut submit` and Ctrl-C all leave no proc
 """
 
 import contextlib
+import fcntl
 import hashlib
 import importlib.metadata
 import os
@@ -18,20 +19,25 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 import psutil
 
+from meshcut import checkpoint
+from meshcut.checkpoint.locks import open_lock_file
 from meshcut.deploy import roles
+from meshcut.deploy.mandate import Mandate, begin_run
 from meshcut.deploy.roles import Report
-from meshcut.errors import BadInput
-from meshcut.job.submitted import offer
+from meshcut.deploy.ssh.holdings import Holding, holding_of, taken_etcd_ports
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.job.submitted import SubmittedCode
+from meshcut.permissions import make_own_directory
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import network_towards, open_listener
-from meshcut.storage import Medium, medium_of
+from meshcut.storage import Medium, cache_folder, drive_of, medium_of
 from meshcut.threads import start_helper
 
 ANSWER_MARK = b"meshcut answers: "
@@ -49,6 +55,15 @@ class Question(msgspec.Struct, frozen=True, tag=True):
     """The address that the user has given for the host."""
     towards: str | None = None
     """Another host. If SSH has arrived by loopback, the address is the one from which that host is reached."""
+    run_dirs: tuple[str, ...] = ()
+    domain: str | None = None
+    """The word of --failure-domain, for the host's shell to expand."""
+
+
+class Begin(msgspec.Struct, frozen=True, tag=True):
+    """Has a host begin the run in a directory, unless there is one. The answer is its id."""
+
+    run_dir: str
 
 
 class Mark(msgspec.Struct, frozen=True, tag=True):
@@ -73,6 +88,14 @@ class Facts(msgspec.Struct, frozen=True):
     paths: dict[str, str]
     """Those that exist, each with a checksum if it is a file."""
     media: dict[str, Medium]
+    holdings: dict[str, Holding] = {}
+    """What each of the question's run directories holds."""
+    drives: dict[str, str] = {}
+    """The file system of each."""
+    taken_ports: frozenset[int] = frozenset()
+    """The ports that etcd cannot have."""
+    host_name: str = ""
+    domain: str = ""
 
 
 class Orders(msgspec.Struct, frozen=True, tag=True):
@@ -89,8 +112,10 @@ class Orders(msgspec.Struct, frozen=True, tag=True):
     outlasts: tuple[str, ...] = ()
     """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone."""
     secret_flag: str = "--secret-file"
-    sources: dict[str, bytes] = {}
-    """The text that each of the job's files had when the run was submitted."""
+    code: SubmittedCode = msgspec.field(default_factory=SubmittedCode)
+    run_id: str = ""
+    turn: list[str] | None = None
+    """What it has in common with the commands that must have left before it starts. By default, all its arguments."""
 
     def __repr__(self) -> str:
         return f"Orders({self.machine!r}, {self.arguments!r}, ...)"
@@ -108,16 +133,23 @@ def _facts(question: Question) -> Facts:
             versions[package] = importlib.metadata.version(package)
     for path in question.paths:
         with contextlib.suppress(OSError):
-            paths[path] = "" if os.path.isdir(path) else checksum_of(path)
-    media = {path: medium_of(path) for path in question.paths}
+            paths[path] = "" if os.path.isdir(path) else checksum_of(Path(path).read_bytes())
+    media = {path: medium_of(path) for path in question.run_dirs}
     has_etcd, gpus = bool(shutil.which("etcd")), len(list(Path("/dev").glob("nvidia[0-9]*")))
     boot, memory_bytes = Path("/proc/sys/kernel/random/boot_id").read_text(), psutil.virtual_memory().total
-    return Facts(address, boot, _free_port(address), versions, has_etcd, memory_bytes, gpus, paths, media)
+    return Facts(
+        *(address, boot, _free_port(address), versions, has_etcd, memory_bytes, gpus, paths, media),
+        holdings={path: holding_of(path) for path in question.run_dirs},
+        drives={path: drive_of(path) for path in question.run_dirs},
+        taken_ports=taken_etcd_ports(address) if question.run_dirs else frozenset(),
+        host_name=socket.gethostname(),
+        domain=roles.with_own_domain(["--failure-domain", question.domain])[1] if question.domain else "",
+    )
 
 
-def checksum_of(path: str) -> str:
+def checksum_of(text: bytes) -> str:
     """Returns the checksum by which two hosts' files are compared."""
-    return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+    return hashlib.sha256(text).hexdigest()
 
 
 def _free_port(host: str) -> int:
@@ -150,14 +182,18 @@ def _run(orders: Orders) -> Report:
 
     start_helper("submitter", listen)
     with _turn(orders, must_leave), tempfile.TemporaryFile() as output:
+        is_coordinator, progress = orders.arguments[0] == "train", processes.MemoryFile("progress")
+        if is_coordinator:
+            _await_paths([orders.directory, *list(orders.code.texts)[:1]], must_leave)
         if must_leave.is_set():
             return Report(was_stopped=True)
         orphans.adopt()
         secret = orders.secret_flag, roles.secret_in_memory(orders.key)
+        mandate = Mandate(orders.run_id, progress_path=progress.path)
         process = subprocess.Popen(
             [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
             cwd=orders.directory if os.path.isdir(orders.directory) else None,
-            env=os.environ | orders.variables | offer(orders.sources),
+            env=os.environ | orders.variables | orders.code.offer() | (mandate.offer() if is_coordinator else {}),
             stdin=subprocess.DEVNULL,
             stdout=output if "--json" in orders.arguments else sys.stderr,
             preexec_fn=processes.die_with_parent,
@@ -168,21 +204,45 @@ def _run(orders: Orders) -> Report:
         _stop(process, orders)
         orphans.end_children()
         output.seek(0)
-        result = roles.find_result(output) if orders.arguments[0] == "train" else output.read().decode()
-        return Report(process.returncode, was_stopped, result)
+        result = roles.find_result(output) if is_coordinator else output.read().decode()
+        reached = msgspec.json.decode(Path(progress.path).read_bytes() or b"{}", type=roles.Progress)
+        return Report(process.returncode, was_stopped, result, reached)
+
+
+def _await_paths(paths: Sequence[str], must_leave: threading.Event) -> None:
+    """Waits for the working directory and the job's file, which may not be mounted yet. Others must not stand in."""
+    for path in paths:
+        if not os.path.exists(path):
+            roles.say(f"waiting for {path}, which was there when the run was submitted.")
+        while not (os.path.exists(path) or must_leave.wait(1.0)):
+            pass
 
 
 @contextlib.contextmanager
 def _turn(orders: Orders, must_leave: threading.Event) -> Iterator[None]:
-    """Waits until the same command of an earlier connection has left. The lock is a socket's name, not a file."""
-    name = hashlib.sha256(msgspec.json.encode([orders.key, orders.machine, orders.arguments])).hexdigest()
-    with socket.socket(socket.AF_UNIX) as lock:
-        while not must_leave.is_set():
-            with contextlib.suppress(OSError):
-                lock.bind(f"\0meshcut-{name}")
-                break
-            time.sleep(POLL_S)
+    """Waits until the same command of an earlier connection has left, by a lock on one byte of a private file.
+
+    If the user has no place for that file, the command starts at once, and is started again if it finds the other.
+    """
+    name = hashlib.sha256(msgspec.json.encode([orders.key, orders.machine, orders.turn or orders.arguments])).digest()
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError, BadInput):
+            make_own_directory(folder := Path(os.environ.get("XDG_RUNTIME_DIR") or cache_folder("turns")), 0o700)
+            stack.callback(os.close, file := open_lock_file(folder / "meshcut-turns"))
+            while not must_leave.is_set():
+                with contextlib.suppress(BlockingIOError, PermissionError):
+                    fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, int.from_bytes(name[:7]))
+                    break
+                time.sleep(POLL_S)
         yield
+
+
+def _begin(run_dir: str) -> str:
+    try:
+        roles.make_run_directory(run_dir)
+        return begin_run(checkpoint.storage_of(run_dir))
+    except MeshcutError as error:
+        sys.exit(" ".join(str(error).split()))
 
 
 def _stop(process: subprocess.Popen[bytes], orders: Orders) -> None:
@@ -205,11 +265,13 @@ def _answer(answer: object) -> None:
 def main() -> None:
     """Carries out the one request. A shell that is not interactive has a short PATH, so the environment's is added."""
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
-    match msgspec.json.decode(sys.stdin.buffer.readline() or b"null", type=Question | Mark | Orders | None):
+    match msgspec.json.decode(sys.stdin.buffer.readline() or b"null", type=Question | Mark | Begin | Orders | None):
         case Question() as question:
             _answer(_facts(question))
         case Mark() as mark:
             _keep_mark(mark)
+        case Begin(run_dir):
+            _answer(_begin(run_dir))
         case Orders() as orders:
             _answer(_run(orders))
 

@@ -2,46 +2,41 @@
 
 No process outlives `meshcut submit`. So it leaves a note, DIR/hosts.json, from which a later command can start etcd
 again for as long as it needs it. If the members are running already, it simply uses those.
+
+The note says which run it is, by its id, and whom to ask. Where the run is now, only the hosts' disks can say.
 """
 
 import contextlib
 import os
 import queue
 import time
-import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
-from meshcut.checkpoint import Disk, Etcd, LogUnavailable
+from meshcut.checkpoint import Damaged, Disk, Etcd, LogUnavailable, Unreachable, storage_of
 from meshcut.checkpoint.disk import publish
+from meshcut.deploy.mandate import refuse_another_run
 from meshcut.deploy.roles import COORDINATORS, Report, is_listening, say
 from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.connection import Connection, kept
-from meshcut.deploy.ssh.hosts import Call, Host
-from meshcut.deploy.ssh.remote import Orders
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.deploy.ssh.holdings import holding_of
+from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
+from meshcut.deploy.ssh.placement import ETCD_MEMBERS, LogSites, Member
+from meshcut.deploy.ssh.remote import Facts, Orders
+from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.permissions import is_trusted, refuse_if_exposed
 from meshcut.rpc import Address, Secret
-from meshcut.storage import bucket_url
+from meshcut.storage import HOSTS_NOTE, bucket_url
 
-NOTE_NAME = "hosts.json"
 START_PATIENCE_S = 120.0
 LAST_MEMBER_PATIENCE_S = 60.0
-ETCD_PORTS = range(12000, 20000, 2)
-"""A run's follows from its path, so that another machine finds the same members if the note is lost."""
 
 _ON_HOST_VARIABLE = "MESHCUT_ON_HOST"
 """It keeps a host from following a copy of the note, back to itself."""
-
-
-class Member(msgspec.Struct, frozen=True):
-    """A host that runs a member of etcd. Its address must stay the same from one command to the next."""
-
-    host: Host
-    address: str
 
 
 class HostedRun(msgspec.Struct, frozen=True):
@@ -49,31 +44,64 @@ class HostedRun(msgspec.Struct, frozen=True):
 
     run_dir: str
     hosts: tuple[Host, ...]
+    """Those of the latest submission, and then any earlier ones whose shards may still be needed."""
     secret_file: str
     settings: dict[str, str]
     """The variables that the run was given and that hold no credentials."""
     members: tuple[Member, ...] = ()
-    """It has none if the hosts share the directory."""
+    """It has none if the hosts share the directory, or use a lab's etcd."""
     etcd_name: str = "run"
+    run_id: str = ""
+    """The notes of earlier releases lack it. Theirs is the one run that their hosts hold."""
+    has_labs_etcd: bool = False
 
     @staticmethod
-    def find(run_dir: str | Path) -> "HostedRun | None":
+    def read(run_dir: str | Path) -> "HostedRun | None":
         """Reads a directory's note. It names programs to run, so one that another user has written is passed over."""
-        if bucket_url(run_dir) or not os.path.isfile(path := Path(run_dir, NOTE_NAME)):
+        if bucket_url(run_dir) or _ON_HOST_VARIABLE in os.environ:
             return None
-        if _ON_HOST_VARIABLE in os.environ or os.path.exists(Path(run_dir, "log")):
+        if not os.path.isfile(path := Path(run_dir, HOSTS_NOTE)):
             return None
         refuse_if_exposed(path)
         try:
-            return msgspec.json.decode(path.read_bytes(), type=HostedRun) if is_trusted(path.stat().st_uid) else None
+            if not is_trusted(path.stat().st_uid):
+                return None
+            note = msgspec.json.decode(path.read_bytes(), type=HostedRun)
         except (OSError, msgspec.DecodeError) as error:
             raise MeshcutError(
                 f"Cannot read {path}: {error}. Restore it, or say where the log is with --etcd."
             ) from None
+        if (secret := Path(note.secret_file)).is_relative_to(note.run_dir):  # The directory may have been renamed.
+            return replace(note, secret_file=os.path.abspath(Path(run_dir, secret.relative_to(note.run_dir))))
+        return note
+
+    @staticmethod
+    def find(run_dir: str | Path) -> "FoundRun | None":
+        """Asks the hosts for the run that a directory's note names. It returns None if the run is to be read here."""
+        if not (note := HostedRun.read(run_dir)) or note.has_labs_etcd:
+            return None
+        here = holding_of(path := os.path.abspath(run_dir))
+        if here.has_log and note.run_id in here.runs:
+            return None
+        is_reused = os.path.exists(note.run_dir) and not os.path.samefile(note.run_dir, path)
+        places = list(dict.fromkeys([path] if is_reused and not note.run_id else [path, note.run_dir]))
+        facts, silent = survey.ask(note.hosts, run_dirs=places)
+        held = {place: survey.runs_held(facts, place) for place in places}
+        place = next((at for at, runs in held.items() if (note.run_id in runs if note.run_id else runs)), path)
+        run_id = note.run_id or survey.only_run(place, held[place])
+        if here.has_log:
+            if run_id in here.runs or not (run_id or note.members):
+                return None
+            raise BadInput(
+                f"{path} holds a run of its own, and a note of another on {note.hosts[0].name}. To reach that one, "
+                f"move {HOSTS_NOTE} and the secret to a new directory, and name that."
+            )
+        own = {host: each for host, each in facts.items() if set(each.holdings[place].runs) <= {run_id}}
+        return FoundRun(replace(note, run_dir=place, run_id=run_id), own, silent)
 
     def write(self) -> None:
         """Stores the note durably."""
-        publish(Disk(), Path(self.run_dir, NOTE_NAME), [msgspec.json.format(msgspec.json.encode(self))], replace=True)
+        publish(Disk(), Path(self.run_dir, HOSTS_NOTE), [msgspec.json.format(msgspec.json.encode(self))], replace=True)
 
     @property
     def etcd(self) -> Etcd:
@@ -86,12 +114,17 @@ class HostedRun(msgspec.Struct, frozen=True):
         return ["--etcd", ",".join(self.etcd.endpoints), "--etcd-name", self.etcd_name] if self.members else []
 
     @contextlib.contextmanager
-    def running_etcd(self, grace_s: float = 0.0, outlasts: Sequence[str] = ()) -> Iterator[None]:
-        """Keeps the members running during the block, which begins once they can take the run's entries."""
+    def running_etcd(
+        self, is_running: bool, founds: bool = False, grace_s: float = 0.0, outlasts: Sequence[str] = ()
+    ) -> Iterator[None]:
+        """Keeps the members running during the block, which begins once they can take this run's entries.
+
+        Only for a new run may they found a cluster, and only once. Later, empty directories mean missing disks.
+        """
         if not self.members:
             yield
             return
-        from meshcut.checkpoint.etcd.client import EtcdLog  # These need an extra.
+        from meshcut.checkpoint.etcd.client import EtcdLog, WrongCredentials, holds_runs  # These need an extra.
         from meshcut.deploy.etcd.members import Members, has_majority
 
         cluster = Members(tuple(Address.parse(member.address) for member in self.members), Path(self.secret_file))
@@ -99,58 +132,42 @@ class HostedRun(msgspec.Struct, frozen=True):
 
         def is_up() -> bool:
             """The last member rejoins after the others have started, and etcd pauses while it does."""
-            enough = any if time.monotonic() > began_at + LAST_MEMBER_PATIENCE_S else all
-            with contextlib.suppress(LogUnavailable):
+            enough = any if is_running or time.monotonic() > began_at + LAST_MEMBER_PATIENCE_S else all
+            try:
                 if enough(has_majority(cluster.client([member])) for member in cluster.addresses):
                     EtcdLog(self.etcd).await_founding()
                     return True
+                if is_running:
+                    holds_runs(cluster.client(cluster.addresses))
+            except WrongCredentials:
+                raise BadInput(f"{self.run_dir} is in use by a submission with another secret. Stop that.") from None
+            except LogUnavailable:
+                pass
             return False
 
         everyone = ",".join(member.address for member in self.members)
-        command = ["etcd", f"{self.run_dir}/etcd", "--members", everyone, "--new"]
-        commands = {member.host: [*command, "--me", member.address] for member in self.members}
-        with self._serving("etcd", commands, is_up, grace_s=grace_s, outlasts=tuple(outlasts)):
+        command = ["etcd", f"{self.run_dir}/etcd", "--members", everyone, *["--new"] * founds]
+        is_whole = len(self.members) == ETCD_MEMBERS  # If not, another command is running the rest.
+        commands = {member.host: [*command, "--me", member.address] for member in self.members if is_whole}
+        more = {"grace_s": grace_s, "outlasts": tuple(outlasts), "turn": command[:2]}
+        with self.serving("etcd", commands, is_up, **more) as connections:
+            for each in connections:
+                each.orders = replace(each.orders, arguments=[one for one in each.orders.arguments if one != "--new"])
+            refuse_another_run(storage_of(self.run_dir, self.etcd), self.run_id)
             yield
 
-    def status(self) -> str:
-        """Returns the JSON of `meshcut status` from a coordinator's host, since those have the whole history."""
-        arguments, problem = ["status", self.run_dir, "--json", *self.etcd_flags], ""
-        with self.running_etcd():
-            for host in self.hosts[: COORDINATORS + 1]:
-                with Call(host, self._orders(host, arguments, secret_flag="--etcd-tls")) as call:
-                    if (report := call.answer(Report)) and report.result:
-                        return report.result
-                problem = problem or f"{host.name}: {call.last_words}"
-        raise MeshcutError(f"The run is on other machines, and none of them gives its status. {problem}")
-
-    @contextlib.contextmanager
-    def reached(self) -> Iterator[dict[str, Any]]:
-        """Has the hosts offer the log and their shards, and yields the arguments of `read_saved` that lead there."""
-        if not self.members:
-            raise BadInput(f"{self.run_dir} is on the hosts' file system. Export it on {self.hosts[0].name}.")
-        facts, silent = survey.ask(self.hosts, [self.run_dir])
-        for host, why in silent.items():
-            say(f"{host.name} {why}")
-        servers = {host: Address(one.address, one.port) for host, one in facts.items() if self.run_dir in one.paths}
-        commands = {host: ["serve", self.run_dir, "--listen", str(address)] for host, address in servers.items()}
-
-        def are_up() -> bool:
-            return all(is_listening(str(address)) for address in servers.values())
-
-        with self.running_etcd(), self._serving("`meshcut serve`", commands, are_up):
-            yield {"etcd": self.etcd, "secret": Secret.read(self.secret_file), "servers": list(servers.values())}
-
-    def _orders(self, host: Host, arguments: list[str], **more: Any) -> Orders:
+    def orders(self, host: Host, arguments: list[str], **more: Any) -> Orders:
+        """Returns the orders that run one of Meshcut's commands on a host, with the run's secret and settings."""
         return Orders(
             host.name, arguments, Secret.read(self.secret_file).key, self.settings | {_ON_HOST_VARIABLE: "1"}, **more
         )
 
     @contextlib.contextmanager
-    def _serving(
+    def serving(
         self, what: str, commands: dict[Host, list[str]], is_up: Callable[[], bool], **more: Any
-    ) -> Iterator[None]:
+    ) -> Iterator[list[Connection]]:
         """Runs a server on each of these hosts during the block, which begins once `is_up`."""
-        failures: queue.SimpleQueue[str] = queue.SimpleQueue()
+        failures: queue.Queue[str] = queue.Queue()
 
         def on_end(connection: Connection, report: Report) -> None:
             news = f"{what} on {connection.host.name} {report}: {connection.last_words}"
@@ -159,7 +176,7 @@ class HostedRun(msgspec.Struct, frozen=True):
             if not report.was_stopped:
                 say(news)
 
-        orders = {host: self._orders(host, command, **more) for host, command in commands.items()}
+        orders = {host: self.orders(host, command, **more) for host, command in commands.items()}
         with kept(Connection(host, each, on_end, is_quiet=True) for host, each in orders.items()) as connections:
             deadline = time.monotonic() + START_PATIENCE_S
             while not is_up():
@@ -167,26 +184,74 @@ class HostedRun(msgspec.Struct, frozen=True):
                     words = "".join(f"\n  {one.host.name}: {one.last_words}" for one in connections)
                     raise MeshcutError(
                         f"{what} has not started. These hosts must all be up, and their ports open to each other and "
-                        f"to this machine. They last said:{words}"
+                        f"to this machine. Mend that, and run the command again. They last said:{words}"
                     )
                 time.sleep(0.1)
-            yield
+            yield connections
 
 
-def choose_members(found: survey.Survey, earlier: Sequence[Member]) -> tuple[Member, ...]:
-    """Returns the members of etcd: the earlier ones that are still listed, and in place of the rest the first hosts."""
-    listed = {host.name: host for host in (*found.hosts, *found.silent)}
-    names = {member.host.name for member in earlier}
-    port = ETCD_PORTS[zlib.crc32(os.fsencode(found.run_dir)) % len(ETCD_PORTS)]
-    fresh = [
-        Member(host, str(Address(facts.address, port))) for host, facts in found.facts.items() if host.name not in names
-    ]
-    staying = [Member(listed[one.host.name], one.address) for one in earlier if one.host.name in listed]
-    if earlier and len(staying) <= len(earlier) // 2:
-        raise BadInput(f"The run's commit log is on {', '.join(sorted(names))}. List at least two of them in --hosts.")
-    if len(members := (*staying, *fresh)[: survey.ETCD_MEMBERS]) < survey.ETCD_MEMBERS:
-        raise BadInput(
-            f"The hosts do not share {found.run_dir}, and a run on their own disks needs three of them to survive the "
-            "loss of one. Add a host, or use a shared directory or a bucket."
-        )
-    return members
+class FoundRun(msgspec.Struct, frozen=True):
+    """A noted run, and what its hosts have just said of it."""
+
+    note: HostedRun
+    """Its `run_dir` is the path at which the hosts have the run."""
+    facts: dict[Host, Facts]
+    """The hosts that have answered, and hold no other run there."""
+    silent: dict[Host, str]
+
+    @property
+    def is_live(self) -> bool | None:
+        """Whether a host is training, or None if only one that is silent could be."""
+        is_live = any(facts.holdings[self.note.run_dir].is_live for facts in self.facts.values())
+        return is_live or (None if self.silent.keys() & self.note.hosts[:COORDINATORS] else False)
+
+    def status(self) -> str:
+        """Returns the JSON of `meshcut status` from a coordinator's host, since those have the whole history."""
+        problem = "".join(f"\n  {host.name} {why}" for host, why in self.silent.items())
+        with self._with_log() as note:
+            arguments = ["status", note.run_dir, "--json", *note.etcd_flags]
+            hosts = self._holders() or (list(self.facts) if note.members else [])
+            hosts.sort(key=lambda host: not self.facts[host].holdings[note.run_dir].is_live)
+            for host in hosts[: COORDINATORS + 1]:
+                with Call(host, note.orders(host, arguments, secret_flag="--etcd-tls")) as call:
+                    if (report := call.answer(Report, 2 * ANSWER_PATIENCE_S)) and report.result:
+                        return report.result
+                problem += f"\n  {host.name}: {call.last_words}"
+        problem = problem or f" None holds it at {self.note.run_dir}. Check that their disks are mounted."
+        raise MeshcutError(f"The run is on other machines, and none of them gives its status.{problem}")
+
+    @contextlib.contextmanager
+    def reached(self) -> Iterator[dict[str, Any]]:
+        """Has the hosts offer the log and their shards, and yields the arguments of `read_saved` that lead there."""
+        run_dir = self.note.run_dir
+        if not self.note.members:
+            raise BadInput(f"{run_dir} is on the hosts' file system. Export it on {self.note.hosts[0].name}.")
+        for host, why in self.silent.items():
+            say(f"{host.name} {why}")
+        servers = {host: Address(self.facts[host].address, self.facts[host].port) for host in self._holders()}
+        commands = {host: ["serve", run_dir, "--listen", str(address)] for host, address in servers.items()}
+
+        def are_up() -> bool:
+            return all(is_listening(str(address)) for address in servers.values())
+
+        with self._with_log() as note, note.serving("`meshcut serve`", commands, are_up):
+            try:
+                yield {"etcd": note.etcd, "secret": Secret.read(note.secret_file), "servers": list(servers.values())}
+            except Damaged:
+                if not self.silent:
+                    raise
+                names = ", ".join(host.name for host in self.silent)
+                raise Unreachable(f"A shard is on none of the hosts that answer. Bring back {names}.") from None
+
+    def _holders(self) -> list[Host]:
+        return [host for host, facts in self.facts.items() if facts.holdings[self.note.run_dir].runs]
+
+    @contextlib.contextmanager
+    def _with_log(self) -> Iterator[HostedRun]:
+        note, sites = self.note, LogSites(self.note.run_dir, self.facts, self.note.members)
+        with contextlib.ExitStack() as stack:
+            with no_refusals():  # No flag of `status` or `export` is at fault.
+                if note.members:
+                    note = replace(note, members=sites.choose(may_found=False, adds_hosts=False))
+                stack.enter_context(note.running_etcd(sites.is_running))
+            yield note

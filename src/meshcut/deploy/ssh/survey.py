@@ -1,6 +1,6 @@
 """Asks every host what it has, and says which host lacks what, before anything is started.
 
-Whether the hosts share the run directory is measured: the first keeps a file there for a moment, and the others look.
+Whether the hosts share the run directory is measured: each keeps a file there for a moment, and the others look.
 """
 
 import collections
@@ -8,12 +8,18 @@ import contextlib
 import importlib.metadata
 import os
 import re
-from collections.abc import Iterator, Sequence
+import socket
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from meshcut.deploy.roles import COORDINATORS, Submission
-from meshcut.deploy.ssh.hosts import Call, Host
+from meshcut.deploy.ssh.holdings import Holding
+from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.remote import Facts, Mark, Question, checksum_of
 from meshcut.errors import BadInput
 from meshcut.runtime.os.addresses import is_loopback
@@ -23,31 +29,61 @@ from meshcut.units import describe_bytes
 CALLS_AT_ONCE = 64
 CALLS_TO_BUSY_SERVER = 4
 """By default sshd hangs up on some callers while ten are logging in, and one jump host may stand before all hosts."""
-ETCD_MEMBERS = 3
 
+T = TypeVar("T")
 Problems = Iterator[tuple[Host, str]]
 
 _HUNG_UP = re.compile("Connection (reset|closed)")
 
 
-def ask(hosts: Sequence[Host], paths: Sequence[str] = ()) -> tuple[dict[Host, Facts], dict[Host, str]]:
+def ask(
+    hosts: Sequence[Host], paths: Sequence[str] = (), run_dirs: Sequence[str] = (), domain: str | None = None
+) -> tuple[dict[Host, Facts], dict[Host, str]]:
     """Returns the facts of the hosts that answer, and why each of the others does not."""
 
     def ask_one(host: Host, towards: str | None = None) -> Facts | str:
-        with Call(host, Question(tuple(paths), host.address, towards)) as call:
-            return call.answer(Facts) or _explain(host, call.last_words)
+        with Call(host, Question(tuple(paths), host.address, towards, tuple(run_dirs), domain)) as call:
+            if (facts := call.answer(Facts, ANSWER_PATIENCE_S)) and len(facts.holdings) < len(run_dirs):
+                return f"has an older Meshcut in {host.python}. Install this machine's version there."
+            return facts or _explain(host, call.last_words)
 
-    with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
-        answers = dict(zip(hosts, pool.map(ask_one, hosts), strict=True))
-    dropped = [host for host, why in answers.items() if isinstance(why, str) and _HUNG_UP.search(why)]
-    with ThreadPoolExecutor(CALLS_TO_BUSY_SERVER) as pool:
-        answers.update(zip(dropped, pool.map(ask_one, dropped), strict=True))
+    answers = _call_each(hosts, ask_one)
     addresses = {host: answer.address for host, answer in answers.items() if isinstance(answer, Facts)}
     if elsewhere := next((address for address in addresses.values() if not is_loopback(address)), None):
         # If this machine is one of the hosts, its own name usually leads to loopback.
         answers |= {host: ask_one(host, elsewhere) for host, address in addresses.items() if is_loopback(address)}
     facts = {host: answer for host, answer in answers.items() if isinstance(answer, Facts)}
     return facts, {host: answer for host, answer in answers.items() if isinstance(answer, str)}
+
+
+def _call_each(hosts: Sequence[Host], call: Callable[[Host], T | str]) -> dict[Host, T | str]:
+    """Calls all hosts at once. A call returns its answer, or a text that says why there is none."""
+    with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
+        answers = dict(zip(hosts, pool.map(call, hosts), strict=True))
+    dropped = [host for host, why in answers.items() if isinstance(why, str) and _HUNG_UP.search(why)]
+    with ThreadPoolExecutor(CALLS_TO_BUSY_SERVER) as pool:
+        answers.update(zip(dropped, pool.map(call, dropped), strict=True))
+    return answers
+
+
+def runs_held(facts: Mapping[Host, Facts], run_dir: str) -> dict[str, list[str]]:
+    """Returns the id of each run that a host has at this path, with the names of those hosts."""
+    holders = collections.defaultdict(list)
+    for host, each in facts.items():
+        for run_id in each.holdings.get(run_dir, Holding()).runs:
+            holders[run_id].append(host.name)
+    return holders
+
+
+def only_run(run_dir: str, holders: Mapping[str, Sequence[str]]) -> str:
+    """Returns the id of the one run that is held, or "" if none is. It raises BadInput if there are several."""
+    if len(holders) > 1:
+        lines = "".join(f"\n  {run_id}: {', '.join(names)}" for run_id, names in holders.items())
+        raise BadInput(
+            f"{run_dir} is not the same run everywhere:{lines}\n"
+            "List only one run's hosts, or move the other's directory away. For a new run, choose another --run-dir."
+        )
+    return next(iter(holders), "")
 
 
 def _explain(host: Host, last_words: str) -> str:
@@ -76,29 +112,41 @@ class Survey:
     facts: dict[Host, Facts]
     """The hosts that have answered, in the user's order. The first are the coordinators."""
     silent: dict[Host, str]
-    mark: str | None
-    """The file that the first host kept beside the run directory. A bucket has none."""
+    marks: dict[Host, str]
+    """The file that each host kept beside the run directory. A bucket has none."""
     is_seen_here: bool
     """Whether this machine reaches the same run directory as the first host."""
     is_own_here: bool
     """Whether it also writes there as the same user, so that the hosts can use what it creates."""
 
     @staticmethod
-    def take(hosts: Sequence[Host], run_dir: str, files: Sequence[str]) -> "Survey":
+    def take(hosts: Sequence[Host], run_dir: str, files: Sequence[str], domain: str | None) -> "Survey":
         """Asks the hosts. `files` are those of this machine that the coordinators need too."""
+        if bucket_url(run_dir):
+            return Survey(run_dir, *ask(hosts, [os.getcwd(), *files]), {}, True, True)
         with contextlib.ExitStack() as stack:
-            mark = None
-            for host in () if bucket_url(run_dir) else hosts[:ETCD_MEMBERS]:
-                if mark := (call := stack.enter_context(Call(host, Mark(run_dir)))).answer(str):
-                    break
-                if call.last_words.startswith("cannot write"):
-                    refuse(iter([(host, f"{call.last_words}. Choose another --run-dir.")]))
-            places = [mark, run_dir, os.path.join(run_dir, "log")] if mark else []
-            facts, silent = ask(hosts, [os.getcwd(), *files, *places])
-            if not (mark or bucket_url(run_dir)):
-                refuse(iter((silent or {hosts[0]: "has only just begun to answer. Try again."}).items()))
-            is_own = mark is None or (os.access(mark, os.W_OK) and os.stat(mark).st_uid == os.getuid())
-            return Survey(run_dir, facts, silent, mark, mark is None or os.path.exists(mark), is_own)
+            calls: dict[Host, Call] = {}
+
+            def mark(host: Host) -> list[str] | str:
+                calls[host] = call = stack.enter_context(Call(host, Mark(run_dir)))
+                if path := call.answer(str, ANSWER_PATIENCE_S):
+                    return [path]
+                return [] if call.last_words.startswith("cannot write") else _explain(host, call.last_words)
+
+            answers = _call_each(hosts, mark)
+            silent = {host: why for host, why in answers.items() if isinstance(why, str)}
+            marks = {host: paths[0] for host, paths in answers.items() if paths and host not in silent}
+            awake = [host for host in hosts if host not in silent]
+            facts, lost = ask(awake, [os.getcwd(), *files, *marks.values()], [run_dir], domain)
+            if not facts:
+                refuse(iter((silent | lost).items()))
+            if (first := next(iter(facts))) not in marks:
+                refuse(iter([(first, f"{calls[first].last_words}. Choose another --run-dir.")]))
+            is_own = os.access(marks[first], os.W_OK) and os.stat(marks[first]).st_uid == os.getuid()
+            found = Survey(run_dir, facts, silent | lost, marks, os.path.exists(marks[first]), is_own)
+            for call in calls.values():
+                call.hang_up()
+            return found
 
     @property
     def hosts(self) -> list[Host]:
@@ -106,11 +154,36 @@ class Survey:
         return list(self.facts)
 
     @property
+    def holdings(self) -> dict[Host, Holding]:
+        """What each of them has in the run directory."""
+        return {host: facts.holdings.get(self.run_dir, Holding()) for host, facts in self.facts.items()}
+
+    @property
     def has_local_disks(self) -> bool:
         """Whether the run directory is another one on each host."""
-        return bool(self.mark) and not all(self.mark in facts.paths for facts in self.facts.values())
+        return bool(self.marks) and len(self._sharing_with(self.hosts[0])) < len(self.facts)
 
-    def lacks_to_start(self, files: Sequence[str], members: Sequence[Host], has_domains: bool) -> Problems:
+    @property
+    def may_be_local(self) -> bool:
+        """Whether nothing shows that the hosts which are silent share the run directory of the one that is not."""
+        if not (self.marks and self.silent) or len(self.facts) > 1 or self.holdings[self.hosts[0]].has_log:
+            return False
+        is_this_machine = self.facts[self.hosts[0]].host_name == socket.gethostname() and not is_rehearsal()
+        return is_this_machine or not self.is_seen_here
+
+    @property
+    def guests(self) -> list[list[Host]]:
+        """The groups of hosts that have directories of their own, on one drive."""
+        by_drive = collections.defaultdict(list)
+        for host, facts in self.facts.items() if self.has_local_disks and not is_rehearsal() else ():
+            by_drive[facts.drives[self.run_dir] or host].append(host)
+        return [hosts for hosts in by_drive.values() if len(hosts) > 1]
+
+    def with_domains(self, domains: Mapping[Host, str]) -> dict[Host, Facts]:
+        """Returns the facts, with these failure domains for hosts that have declared none."""
+        return {host: replace(each, domain=each.domain or domains.get(host, "")) for host, each in self.facts.items()}
+
+    def lacks_to_start(self, files: Mapping[str, bytes], members: Sequence[Host], has_domains: bool) -> Problems:
         """Yields what the hosts lack in software, files and disks. `members` are those that are to run etcd."""
         extras = {"obstore": "cloud"} if bucket_url(self.run_dir) else {"etcd3gw": "etcd"} if members else {}
         machines = len({facts.boot for facts in self.facts.values()})
@@ -126,11 +199,11 @@ class Survey:
                 yield host, f"cannot be reached at {facts.address}. Give its address, as in --hosts HOST=ADDRESS."
             if position < COORDINATORS:
                 yield from ((host, problem) for problem in _missing_files(facts, files))
-        yield from self._unfit_disks(has_domains) if self.mark else ()
+        yield from self._unfit_disks(has_domains) if self.marks else ()
 
     def lacks_to_train(self, run: Submission) -> Problems:
         """Yields what the hosts lack for the plan. Only planning has shown which modules the job imports."""
-        if modules := run.sources[1:]:
+        if modules := dict(list(run.code.texts.items())[1:]):
             coordinators, silent = ask(self.hosts[:COORDINATORS], [os.getcwd(), *modules])
             yield from silent.items()
             for host, facts in coordinators.items():
@@ -143,10 +216,13 @@ class Survey:
             if run.uses_gpus and facts.gpus < run.workers_per_machine:
                 yield host, f"has {facts.gpus} GPUs for {run.workers_per_machine} workers. Lower --workers-per-machine."
 
+    def _sharing_with(self, host: Host) -> list[Host]:
+        return [other for other, facts in self.facts.items() if self.marks.get(host) in facts.paths]
+
     def _unfit_disks(self, has_domains: bool) -> Problems:
-        first, run_dir = self.hosts[0], self.run_dir
-        sharing = [host for host, facts in self.facts.items() if self.mark in facts.paths]
-        has_log = any(os.path.join(run_dir, "log") in facts.paths for facts in self.facts.values())
+        with_log = [host for host, held in self.holdings.items() if held.has_log and host in self.marks]
+        first = max(with_log or self.hosts, key=lambda host: len(self._sharing_with(host)))
+        run_dir, sharing, has_log = self.run_dir, self._sharing_with(first), bool(with_log)
         for host, facts in self.facts.items():
             if host not in sharing and (has_log or len(sharing) > 1):
                 yield host, f"does not see the {run_dir} that {first.name} has. Mount it, or use a bucket."
@@ -160,10 +236,17 @@ class Survey:
                 yield host, f"may have {run_dir} on another machine's disk. Say what fails together: --failure-domain."
 
 
-def _missing_files(facts: Facts, files: Sequence[str]) -> Iterator[str]:
+def _text_of(path: str) -> bytes:
+    with contextlib.suppress(OSError):
+        return Path(path).read_bytes()
+    return b""
+
+
+def _missing_files(facts: Facts, files: Mapping[str, bytes]) -> Iterator[str]:
     for path in (os.getcwd(), *files):
         if path not in facts.paths:
             yield f"lacks {path}. Copy the job's folder to the same path there."
             return
-        if path in files and facts.paths[path] != checksum_of(path):
+        # A file that the hosts share with this machine may have been edited since. They get the submitted text.
+        if path in files and facts.paths[path] not in map(checksum_of, (files[path], _text_of(path))):
             yield f"has another version of {path}. Copy this one there."

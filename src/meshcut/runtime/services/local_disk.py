@@ -34,6 +34,7 @@ from meshcut.runtime.config import (
 from meshcut.runtime.os.addresses import listen_somewhere
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.downloads import fetch_commits
+from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
 from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.services.hand_over import hand_over_all
 from meshcut.runtime.services.healing import Healer
@@ -175,4 +176,5 @@ class LocalDisk:
         else:
             with contextlib.suppress(OSError):
                 problem = problem if await asyncio.to_thread(self._shards.saves) else ""
-        self._service.feed(s.HandedOver(order.attempt, problem))
+        etcd_dir = await asyncio.to_thread(etcd_on_disk, self._setup.run_dir)
+        self._service.feed(s.HandedOver(order.attempt, problem, etcd_dir))

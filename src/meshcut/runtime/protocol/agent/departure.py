@@ -66,6 +66,10 @@ class Departure:
         self._retry_at, self._problem = now + RETRY_S, answer.problem
         if self.twin not in ("", self._machine):
             self.give_up(f"{self.twin} uses the same directory")
+        elif not answer.problem and answer.etcd_dir:
+            self.is_over = True
+            news = f"a member of etcd has its data in {answer.etcd_dir}. Replace that member first"
+            self._say("left", f"has handed over its copies, but its disk must be kept: {news}", keep_disk=True)
         elif not answer.problem:
             self.is_over = True
             self._say("left", "has handed over its copies, and its disk is no longer needed", keep_disk=False)

@@ -10,12 +10,13 @@ distinct domains and in distinct directories. With two copies, racks a and b, an
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import chain
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Machine, Placement
-from meshcut.checkpoint.replication.sites import DIRECTORY_ID_FILE
+from meshcut.checkpoint.replication.sites import DIRECTORY_ID_FILE, ON_DRIVE
 from meshcut.storage import HOW_TO_REHEARSE
 
 MOST_NAMED = 4
@@ -26,7 +27,7 @@ class Site(NamedTuple):
 
     machine: str
     domain: str
-    """Its failure domain, or "" if it has none."""
+    """Its failure domain, or "" if it has none. A host's name is followed by `ON_DRIVE` and its drive's."""
     directory: str
     """The identifier of its run directory, or "" if that is not known."""
 
@@ -37,9 +38,29 @@ def counted_domains(sites: Sequence[Site], copies: int) -> list[str]:
     Agents that share a directory all count for one of their domains. A single copy is safe from no loss, and so may be
     anywhere.
     """
+    sites = _joined_by_drives(sites)
     claims = sorted(((site.domain, site.directory) for site in sites if site.domain and site.directory), reverse=True)
     by_directory = {directory: domain for domain, directory in claims}
     return [by_directory.get(site.directory, site.domain) or (site.machine if copies == 1 else "") for site in sites]
+
+
+def _joined_by_drives(sites: Sequence[Site]) -> list[Site]:
+    """Gives hosts that share a drive one domain, which has the first of their names."""
+    if not any(ON_DRIVE in site.domain for site in sites):
+        return list(sites)
+    parts = [site.domain.partition(ON_DRIVE) for site in sites]
+    joined_to: dict[str, str] = {}
+    first_on: dict[str, str] = {}
+
+    def root(host: str) -> str:
+        while host in joined_to:
+            host = joined_to[host]
+        return host
+
+    for host, _, drive in sorted(parts):
+        if drive and len(pair := {root(host), root(first_on.setdefault(drive, host))}) == 2:
+            joined_to[max(pair)] = min(pair)
+    return [site._replace(domain=root(host)) for site, (host, _, _) in zip(sites, parts, strict=True)]
 
 
 def count(domains: Iterable[str]) -> int:
@@ -65,6 +86,9 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
             f"{text}: {twins[0]} and {twins[1]} use one directory. Give each agent a --run-dir on its own disk. On a "
             f"shared file system, give --copies 1. If the disks are clones, delete {DIRECTORY_ID_FILE} there on each"
         )
+    drive, users = max(_tally(site.domain.partition(ON_DRIVE)[2] for site in sites), key=itemgetter(1), default=("", 0))
+    if users > 1:
+        text += f": {name_some([site.machine for site in sites if site.domain.endswith(drive)])} use one drive"
     if len(sites) < copies:
         return text
     return (

@@ -136,6 +136,8 @@ class HandedOver(Event, frozen=True):
     attempt: int
     problem: str = ""
     """Why some copy on this machine is still needed, if one is."""
+    etcd_dir: str = ""
+    """The data of a member of etcd that is on the same disk."""
 
 
 class ToCoordinator(Effect, frozen=True):

@@ -1,0 +1,38 @@
+"""Holds all pods of a Job to one image. A tag may be pushed again, and a pod that is replaced may pull the new one.
+
+A pod cannot see its image's digest. So the first pod records a hash of the installed packages beside the commit log,
+and every later one compares its own.
+"""
+
+import hashlib
+import importlib.metadata
+import platform
+
+from meshcut import checkpoint
+from meshcut.deploy.mandate import side_log
+from meshcut.deploy.roles import make_run_directory, say
+from meshcut.errors import MeshcutError
+from meshcut.storage import bucket_url, is_rehearsal
+
+
+def check_image(run_dir: str, submission: bytes) -> None:
+    """Raises MeshcutError if an earlier pod of this submission had other packages."""
+    (storage := checkpoint.storage_of(run_dir)).check(is_rehearsal())
+    if not bucket_url(run_dir):
+        make_run_directory(run_dir)
+    name = hashlib.sha256(submission + platform.machine().encode()).hexdigest()[:16]
+    with storage.awaited(say):
+        records, own = side_log(run_dir, f"images/{name}"), _hash_of_packages()
+        if records.read(0) is None:
+            records.create(0, own)
+        if records.read(0) != own:
+            raise MeshcutError(
+                "This pod's image has other packages than the one with which the Job began, so its tag has been pushed "
+                "again. Delete the Job and submit it again, best with the image's digest: --image NAME@sha256:..."
+            )
+
+
+def _hash_of_packages() -> bytes:
+    """A package's RECORD has the hash of each of its files, so a build counts even if it keeps its version."""
+    found = {each.read_text("RECORD") or f"{each.name} {each.version}" for each in importlib.metadata.distributions()}
+    return hashlib.sha256("".join([platform.python_version(), *sorted(found)]).encode()).hexdigest().encode()

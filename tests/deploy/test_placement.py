@@ -1,0 +1,99 @@
+"""Where the members of etcd and the copies go, and when a disk may go."""
+
+import pytest
+
+from meshcut.checkpoint.replication import sites as agents
+from meshcut.deploy.ssh.holdings import Holding, MemberDisk
+from meshcut.deploy.ssh.hosts import Host
+from meshcut.deploy.ssh.placement import LogSites, Member
+from meshcut.deploy.ssh.remote import Facts
+from meshcut.errors import BadInput
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.agent.departure import Departure
+from meshcut.runtime.protocol.coordinator import domains
+from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
+from meshcut.storage import Medium
+
+
+def host(name):
+    return Host(name, None, ("ssh",), "python")
+
+
+def disk(name, voters="abc", term=1):
+    return MemberDisk(f"{name}:12000", tuple(f"{each}:12000" for each in voters), (), (term, 9), 7, True, False)
+
+
+def sites(names, disks=None, racks="", noted="", addresses=None, taken=""):
+    facts = {
+        host(name): Facts(
+            *((addresses or {}).get(name, name), "", 1, {}, True, 0, 0, {}, {}),
+            holdings={"/run": Holding(member=(disks or {}).get(name))},
+            taken_ports=frozenset([12000] * (name in taken)),
+            domain=racks[position : position + 1],
+        )
+        for position, name in enumerate(names)
+    }
+    return LogSites("/run", facts, [Member(host(name), f"{name}:12000") for name in noted])
+
+
+def names(members):
+    return "".join(member.host.name for member in members)
+
+
+WHOLE = {name: disk(name) for name in "abc"}
+
+
+def test_new_members_are_spread_over_the_failure_domains():
+    found = sites("abcde", racks="11123")
+    assert names(members := found.choose(True, True)) == "ade" and not found.describe_risk(members)
+    found = sites("abcd", racks="1112")
+    assert names(members := found.choose(True, True)) == "adb" and "domain 1" in found.describe_risk(members)
+
+
+def test_members_that_share_a_domain_move_one_at_a_time_and_only_while_all_are_whole():
+    found = sites("abcde", WHOLE, racks="11123")
+    assert names(found.spread(found.choose(False, True))) == "abd"
+    found = sites("abcde", {name: disk(name) for name in "ac"}, racks="11123")
+    assert found.spread(found.choose(False, True)) is None
+
+
+def test_the_best_disk_names_the_members_whatever_the_list_or_an_old_note_says():
+    assert names(sites("defabc", WHOLE).choose(False, True)) == "abc"
+    later = WHOLE | {name: disk(name, "ade", term=5) for name in "ade"}
+    assert names(sites("abcde", later, noted="abc").choose(False, True)) == "ade"
+    with pytest.raises(BadInput, match="d:12000: is not listed"):
+        sites("abc", later, noted="abc").choose(False, True)
+
+
+def test_a_silent_member_is_replaced_only_by_a_submission():
+    found = sites("abd", WHOLE, noted="abc")
+    assert names(found.choose(False, adds_hosts=True)) == "abd"
+    with pytest.raises(BadInput, match="c: is not listed, or gives no answer"):
+        found.choose(False, adds_hosts=False)
+
+
+def test_a_member_follows_its_hosts_address_and_leaves_a_port_that_is_taken():
+    members = sites("abc", WHOLE, addresses={"b": "new"}, taken="c").choose(False, False)
+    assert [member.address for member in members] == ["a:12000", "new:12000", "c:12002"]
+    with pytest.raises(BadInput, match="can no longer listen at b:12000"):
+        sites("abd", WHOLE, taken="b").choose(False, True)
+
+
+def test_guests_on_one_drive_are_one_domain_unless_they_declare_their_own(tmp_path, monkeypatch):
+    def site(name, declared=None):
+        monkeypatch.setattr(agents.socket, "gethostname", lambda: name)
+        return domains.Site(name, agents.claimed_domain(declared, tmp_path / name, name, False), name)
+
+    monkeypatch.setattr(agents, "medium_of", lambda _: Medium.LOCAL_DISK)
+    guests = [site("vm2"), site("vm1")]
+    other_drive = domains.Site("vm2b", f"vm2{agents.ON_DRIVE}other", "vm2b")
+    assert domains.counted_domains([*guests, other_drive, site("vm3", "rack")], 2) == ["vm1", "vm1", "vm1", "rack"]
+    assert "vm1, vm2 use one drive" in domains.explain_lack(guests, 2)
+
+
+@pytest.mark.parametrize(("member_on", "keeps"), [("n2", True), ("n1", False)])
+def test_a_disk_that_holds_a_member_of_etcd_is_still_needed(member_on, keeps, tmp_path):
+    (tmp_path / member_on / "etcd" / "member" / "wal").mkdir(parents=True)
+    departure = Departure("n2", effects := [])
+    departure.answered(0.0, s.HandedOver(0, "", etcd_on_disk(str(tmp_path / "n2" / "run"))))
+    assert effects[-1].fields["keep_disk"] is keeps and ("etcd" in effects[-1].fields["reason"]) is keeps

@@ -1,0 +1,95 @@
+"""What was submitted is what runs, whenever it is edited and wherever a machine would find another text."""
+
+import gzip
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+import yaml
+
+from meshcut.deploy.kubernetes import image
+from meshcut.errors import MeshcutError
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.deploy.support import connection_to, needs_hosts, submit
+from tests.runtime.commands import JOB
+from tests.support.ports import free_ports
+
+ONE_HOST = "--workers-per-machine", 4, "--hosts", "a"
+
+
+def editing(path, text):
+    """Returns a line of a job that stands for a user who saves a file while that job is being planned."""
+    return f"open({str(path)!r}, 'w').write({text!r})\n"
+
+
+@needs_hosts
+def test_an_edit_during_planning_is_not_trained(hosts, tmp_path):
+    job, model = tmp_path / "job.py", shutil.copy(JOB, tmp_path / "model.py")
+    job.write_text(f"from model import build\n{editing(job, 'half an edit')}{editing(model, 'half an edit')}")
+    with submit(tmp_path / "run", *ONE_HOST, "--ssh", hosts.ssh, job=job, steps=2) as run:
+        assert run.result()["committed_step"] == 2
+
+
+def test_a_module_that_is_edited_before_the_planning_has_read_it_is_refused(tmp_path):
+    (job := tmp_path / "job.py").write_text(f"{editing(tmp_path / 'model.py', JOB.read_text())}from model import build")
+    with submit(tmp_path / "run", "--dry-run", job=job) as run:
+        assert "model.py has been edited since" in run.refusal()
+
+
+@needs_hosts
+def test_a_restart_does_not_let_in_an_edit_of_a_module_that_is_imported_by_name(hosts, slowly, hurry, tmp_path):
+    late = "        if step == 200:\n            __import__('phase')\n        if hurry and"
+    (job := tmp_path / "job.py").write_text(JOB.read_text().replace("        if hurry and", late))
+    (phase := tmp_path / "phase.py").touch()
+    with submit(tmp_path / "run", *slowly, *ONE_HOST, "--ssh", hosts.ssh, job=job) as run:
+        run.await_event("step")
+        phase.write_text("# Edited.")
+        killed_at = time.time()
+        connection_to(run, "a").kill()
+        run.await_event("coordinator_started", killed_at)
+        hurry.touch()
+        assert run.wait() == 1 and "phase.py has been edited" in run.errors
+
+
+@pytest.mark.parametrize("place", ["volume", "image", "elsewhere in the image"])
+def test_a_pod_trains_the_submitted_text_or_nothing(place, tmp_path, monkeypatch):
+    for name in ("project", "image", "lib", "secret"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "project" / "job.py").write_text("from model import build")
+    shutil.copy(JOB, tmp_path / "project" / "model.py")
+    (tmp_path / "image" / "job.py").write_text("raise KeyError('an older job')")
+    (tmp_path / ("image" if place == "image" else "lib") / "model.py").write_text(f"{JOB.read_text()}# An older one.")
+    monkeypatch.chdir(tmp_path / "project")
+    flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--kubernetes", "--image", "x"
+    said = meshcut("submit", "job.py", *flags, *["--volume", os.getcwd()] * (place == "volume"), "--dry-run")
+    _, job = yaml.safe_load_all(said[said.index("# Written") :])
+    (container,) = job["spec"]["template"]["spec"]["containers"]
+
+    (secret := tmp_path / "secret" / "secret").write_text("x" * 32)
+    for number, name in enumerate(("job.py", "model.py")):
+        secret.with_name(f"source-{number}").write_bytes(gzip.compress((tmp_path / "project" / name).read_bytes()))
+    arguments = container["args"]
+    for flag, value in {"--secret-file": str(secret), "--coordinators": f"127.0.0.1:{free_ports(1)}"}.items():
+        arguments[arguments.index(flag) + 1] = value
+    own = {"JOB_COMPLETION_INDEX": "0", "POD_IP": "127.0.0.1", "NODE_NAME": "n", "PYTHONPATH": str(tmp_path / "lib")}
+    command, folder = [sys.executable, *container["command"][1:], *arguments], container.get("workingDir", "../image")
+    pod = subprocess.run(command, cwd=folder, env=os.environ | own, capture_output=True, text=True)
+    if place == "elsewhere in the image":
+        assert pod.returncode == 70 and "model.py than was submitted" in pod.stderr
+    else:
+        assert pod.returncode == 0 and meshcut_json("status", tmp_path / "run")["committed_step"] == 1, pod.stderr
+
+
+def test_a_pod_whose_image_was_pushed_again_is_refused(tmp_path, monkeypatch):
+    (package := tmp_path / "site" / "lm-1.dist-info").mkdir(parents=True)
+    (package / "RECORD").write_text("lm.py,sha256=first,1")
+    monkeypatch.syspath_prepend(package.parent)
+    for _ in ("the first pod", "another"):
+        image.check_image(str(tmp_path / "run"), b"a Job")
+    (package / "RECORD").write_text("lm.py,sha256=second,1")
+    with pytest.raises(MeshcutError, match="pushed again"):
+        image.check_image(str(tmp_path / "run"), b"a Job")
+    image.check_image(str(tmp_path / "run"), b"the next Job")

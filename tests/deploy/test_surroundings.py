@@ -1,0 +1,161 @@
+"""No variable, stuck login or other user keeps a cluster from starting, and a launcher's reports are true."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import sys
+from pathlib import Path
+from unittest.mock import MagicMock
+
+import psutil
+import pytest
+
+from meshcut import checkpoint
+from meshcut.deploy import mandate
+from meshcut.deploy.roles import MESHCUT
+from meshcut.deploy.slurm import commands
+from meshcut.deploy.ssh import survey
+from meshcut.deploy.ssh.hosts import parse_hosts
+from meshcut.rpc import Address
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.deploy.support import STEPS, needs_hosts, submit
+from tests.runtime.commands import JOB, eventually
+from tests.support.ports import free_ports
+
+
+@pytest.fixture
+def stand_in(tmp_path, monkeypatch):
+    """Puts a shell script on PATH in place of a program."""
+    (tmp_path / "bin").mkdir()
+    monkeypatch.setenv("PATH", str(tmp_path / "bin"), prepend=os.pathsep)
+
+    def write(name, text):
+        (tmp_path / "bin" / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / "bin" / name).chmod(0o755)
+
+    return write
+
+
+def test_a_host_whose_login_is_stuck_counts_as_silent(stand_in, monkeypatch):
+    stand_in("stuck", "sleep 600; true")
+    monkeypatch.setattr(survey, "ANSWER_PATIENCE_S", 1.0)
+    facts, silent = survey.ask(parse_hosts("a", "stuck", sys.executable))
+    assert not facts and "may be stuck" in str(silent)
+
+
+@pytest.mark.needs("etcd")
+def test_etcd_gets_no_web_proxy_and_no_flags_from_the_environment(tmp_path):
+    address = f"127.0.0.1:{free_ports(2)}"
+    command = [*MESHCUT, "etcd", tmp_path / "etcd", "--members", address]
+    given = {"https_proxy": "http://127.0.0.1:9", "ALL_PROXY": "http://127.0.0.1:9", "ETCD_ENABLE_PPROF": "true"}
+
+    def environment():
+        with contextlib.suppress(psutil.Error):
+            return next(
+                (
+                    each.environ()
+                    for each in supervisor.children()
+                    if each.name() == "etcd" and "--version" not in each.cmdline()
+                ),
+                None,
+            )
+
+    with psutil.Popen(command, env=os.environ | given) as supervisor:
+        try:
+            assert not given.keys() & eventually(environment).keys()
+        finally:
+            supervisor.kill()
+
+
+def test_a_submitted_coordinator_waits_for_its_log_with_no_limit(monkeypatch):
+    storage = MagicMock()
+    storage.open_log.side_effect = [*[checkpoint.LogUnavailable("etcd is away")] * 3600, MagicMock(run_id="1d")]
+    monkeypatch.setattr(mandate, "LOOK_EVERY_S", 0.0)
+    mandate.Mandate("1d").await_run(storage)
+    assert storage.open_log.call_count == 3601
+
+
+def test_a_job_inherits_nothing_from_the_slurm_job_that_submits_it(stand_in, monkeypatch):
+    stand_in("sbatch", "env | grep ^SLURM_")
+    for name, value in {"SLURM_JOB_ID": "1", "SLURM_CPU_BIND": "mask_cpu:0x1", "SLURM_CONF": "/lab.conf"}.items():
+        monkeypatch.setenv(name, value)
+    assert commands.submit(Path("job.sbatch")) == "SLURM_CONF=/lab.conf"
+
+
+@pytest.mark.needs("etcd")
+def test_on_the_login_node_status_finds_the_etcd_of_a_slurm_job(stand_in, tmp_path):
+    stand_in("sbatch", "echo 1")
+    stand_in("sinfo", "echo cpu0 idle")
+    stand_in("squeue", "true")
+    with TrialCluster(tmp_path / "etcd", size=1) as etcd:
+        flags = JOB, "--mesh", "data=1,model=1", "--steps", 2, "--copies", 1, "--secret-file", etcd.secret_file
+        flags += "--etcd", etcd.members.endpoints[0], "--etcd-name", "run"
+        meshcut("submit", *flags, "--run-dir", tmp_path / "login", f"--sbatch=--output={tmp_path}/log")
+        meshcut("train", *flags, "--run-dir", tmp_path / "node")
+        stand_in("squeue", "exit 1")
+        status = meshcut_json("status", tmp_path / "login")
+        assert (status["committed_step"], status["live"]) == (2, None)
+        assert checkpoint.remembered_etcd(tmp_path / "login")
+        (tmp_path / "login" / "etcd.json").unlink()
+        assert "last commit  unknown" in meshcut("status", tmp_path / "login", exit_code=1)
+
+
+def test_the_status_of_a_fork_counts_only_its_own_steps(tmp_path):
+    train = "train", JOB, "--mesh", "data=1,model=1", "--run-dir"
+    meshcut(*train, tmp_path / "parent", "--steps", 500)
+    slowly = "--set", f"hurry={tmp_path / 'never'}", "--set", "pace_s=0.1"
+    meshcut(*train, tmp_path / "fork", "--steps", 520, "--fork-from", tmp_path / "parent", *slowly)
+    status = meshcut_json("status", tmp_path / "fork")
+    assert status["steps_missing_from_history"] == 0 and 0 < status["steps_per_hour"] < 2 * 3600 / 0.1
+
+
+def test_whatever_env_names_is_secret_in_a_manifest(tmp_path, monkeypatch):
+    monkeypatch.setenv("MESHCUT_TOKEN", "dummy-token")
+    flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--env", "MESHCUT_TOKEN"
+    said = meshcut("submit", JOB, *flags, "--kubernetes", "--image", "x", "--dry-run")
+    assert "MESHCUT_TOKEN" in said and "dummy-token" not in said
+
+
+@needs_hosts
+@pytest.mark.needs("etcd")
+def test_members_of_etcd_move_when_their_ports_are_taken_and_the_note_has_no_secret(hosts, monkeypatch):
+    monkeypatch.setenv("MESHCUT_TOKEN", "dummy-token")
+    run_dir, flags = hosts.disk / "run", ("--ssh", hosts.ssh, "--hosts", "a,b,c", "--env", "MESHCUT_TOKEN")
+
+    def take_ports(member):
+        host, port = Address.parse(member["address"])
+        for each in (port, port + 1):
+            taken.enter_context(socket.create_server((host, each)))
+
+    with submit(run_dir, *flags, steps=2) as run:
+        run.result()
+    note = (run_dir / "hosts.json").read_text()
+    assert "dummy-token" not in note
+    first, *others = json.loads(note)["members"]
+    with contextlib.ExitStack() as taken:
+        take_ports(first)
+        assert meshcut_json("status", run_dir)["committed_step"] == 2
+        for member in others:
+            take_ports(member)
+        assert meshcut_json("status", run_dir)["committed_step"] == 2
+
+
+@needs_hosts
+def test_a_stop_that_cannot_save_fails_and_no_host_holds_a_name_that_a_stranger_could_take(hosts, slowly, tmp_path):
+    flags = *slowly, "--hosts", "a,b", "--ssh", hosts.ssh, "--commit-every", 1000
+    with submit(tmp_path / "run", *flags) as run:
+        eventually(lambda: len(run.events("step")) > 2 or run.process.poll() is not None)
+        names = []
+        for process in hosts.processes("ab"):
+            with contextlib.suppress(psutil.Error):
+                names += [each.laddr for each in process.net_connections("unix")]
+        generation = checkpoint.open_log(tmp_path / "run").generation
+        for step in range(STEPS):  # A file is in the way of each save's directory.
+            (tmp_path / "run" / "shards" / f"step-{step:09}.epoch-{generation}").touch()
+        run.process.send_signal(signal.SIGTERM)
+        assert "could not be saved" in run.refusal(1) and not run.events("commit")
+        assert not [name for name in names if re.match("@meshcut-", name)]
