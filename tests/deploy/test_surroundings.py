@@ -158,4 +158,4 @@ def test_a_stop_that_cannot_save_fails_and_no_host_holds_a_name_that_a_stranger_
             (tmp_path / "run" / "shards" / f"step-{step:09}.epoch-{generation}").touch()
         run.process.send_signal(signal.SIGTERM)
         assert "could not be saved" in run.refusal(1) and not run.events("commit")
-        assert not [name for name in names if re.match("@meshcut-", name)]
+        assert not [name for name in names if re.match("@meshcut-[0-9a-f]{64}", name)]

@@ -18,6 +18,7 @@ from meshcut.cli import etcd as disks
 from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
+from meshcut.deploy.mandate import Mandate
 from meshcut.errors import BadInput
 from meshcut.job.frozen import keeping_source
 from meshcut.report.monitor import Monitor
@@ -128,7 +129,7 @@ def train(
     copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
-    started_at = time.time() - process_age_s()
+    started_at, mandate = time.time() - process_age_s(), Mandate.take()
     with keeping_source():  # With --devices, this builds the job.
         mesh = given.mesh_sizes()
     training = runtime.Training(
@@ -158,6 +159,7 @@ def train(
         min_workers=_interval("--min-workers", min_workers, "all", "workers"),
         shrink_after_s=_if_given(shrink_after),
         meshes_from=meshes_from,
+        vet_code=mandate.vet_code,
         longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()
@@ -185,10 +187,12 @@ def train(
         figures = bundle.figures | {"sources": sources}
         print(json.dumps(figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
+    mandate.await_run(cluster.storage(run_dir))
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
     with Monitor(run, True, tensorboard, metrics_port, wandb) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
-        result = runtime.train(dataclasses.replace(training, tracing=tracing), cluster, [monitor], started_at)
+        training = dataclasses.replace(training, tracing=tracing)
+        result = runtime.train(training, cluster, [monitor, mandate.observe], started_at)
     print(
         json.dumps(dataclasses.asdict(result)) if as_json else describe_result(result, run_dir, from_step), flush=True
     )

@@ -316,6 +316,8 @@ def check_request(training: Training, cluster: Cluster) -> None:
     is_distributed = cluster.needs_other_machines(training) or cluster.has_standbys
     check_engine(training.engine)
     cluster.check_storage(training.run_dir)
+    if not cluster.etcd:
+        storage.refuse_if_on_hosts(training.run_dir)
     if not cluster.has_standbys:
         cluster.storage(training.run_dir).refuse_if_live()
     if cluster.coordinators and cluster.listen not in cluster.coordinators:
