@@ -5,7 +5,6 @@ There is one walker. Each of its users says only which parts of an object to fol
     ir/fingerprint.py           recognises a callback in another process, so it leaves out what may be a log or a cache
     job/assignments.py          finds any assignment to a module, so it leaves out nothing but code
     frontend/torch/heap.py      finds the state that a step changes, so it keeps the path to each place
-    frontend/torch/readings.py  finds what a function can read, so it follows only the attributes that its code names
 """
 
 import contextlib

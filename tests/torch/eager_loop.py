@@ -40,6 +40,8 @@ def translated(job, state, steps, on_mesh=False):
 
     metrics = []
     for n in range(steps):
+        if n in job.shape_changes:
+            step = jax.jit(job.with_shapes_of(n).step)
         state, reported = step(state, jax.tree.map(np.asarray, job.batch(n)))
         metrics.append(jax.tree.map(np.asarray, reported))
     return Trained(metrics, state)

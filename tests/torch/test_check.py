@@ -68,7 +68,7 @@ def test_fused_experts_and_a_frozen_copy_start_from_the_published_weights(tmp_pa
 
     def require_published(model, optimizer, batch):
         """The eager side is given the mesh's state, so this sees what was loaded."""
-        if type(experts := model.reference.model.layers[0].mlp.experts.gate_up_proj) is torch.nn.Parameter:
+        if (experts := model.reference.model.layers[0].mlp.experts.gate_up_proj).__class__ is torch.nn.Parameter:
             assert torch.equal(experts, published.model.layers[0].mlp.experts.gate_up_proj)
         return step(model, optimizer, batch)
 
@@ -78,3 +78,32 @@ def test_fused_experts_and_a_frozen_copy_start_from_the_published_weights(tmp_pa
     assert any("weights" in each.stage and "gate_up_proj" in each.leaf for each in result.comparisons)
     exported = built.model_folder().weights["model.safetensors"].arrays.values()
     assert all(array.leaf.startswith("params/policy.") for array in exported)
+
+
+def test_eager_pytorch_takes_eight_steps_of_its_own_from_the_raw_batches():
+    import os
+
+    from meshcut.torch import job
+    from tests.torch.stateful_jobs import batch, make, step
+
+    def looks(model, optimizer, given):
+        """A Python float reaches the mesh in 32 bits, which from batch 6 on are too few."""
+        return step(model, optimizer, given[0]) | {"odd": given[1] % 2, "process": process[0]}
+
+    process = [0]
+    notes = lambda: process.insert(0, os.getpid()) or make()
+    built = job({"data": 2}, notes, looks, lambda n: (batch(n), 1.0 + 2.0**30 * (n > 5)))
+    failures = {(x.stage[:6], x.leaf) for x in meshcut.check(built, virtual=True, force_rewrites=False).failures}
+    assert {stage for stage, leaf in failures if leaf == "metrics/odd"} == {"step 7", "step 8"}
+    assert ("step 1", "metrics/process") in failures
+
+
+def test_eager_pytorch_has_one_loop_for_all_shapes_and_evaluations():
+    from meshcut.torch import job
+    from tests.torch.stateful_jobs import batch, first_step_notes_its_size
+
+    noisy = meshcut.Evaluation(lambda model, x: {"mean": model(x + torch.randn_like(x)).mean()}, batch(0), batch_size=5)
+    built = job({"data": 2}, **first_step_notes_its_size(), evaluations={"noisy": noisy})
+    result = meshcut.check(built, steps=2, virtual=True, force_rewrites=False)
+    assert result, result.failures
+    assert any(each.stage == "step 2 against eager PyTorch from batch 6" for each in result.comparisons)

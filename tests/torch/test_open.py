@@ -8,7 +8,7 @@ from jax.sharding import PartitionSpec as P
 from torch import nn
 
 import meshcut.torch
-from meshcut.frontend.torch.readings import readings_of
+from meshcut.frontend.torch.sentry import Sentry
 
 pytestmark = pytest.mark.processes
 
@@ -81,20 +81,21 @@ def cooled(logits, settings):
 class Trainer:
     def __init__(self):
         self.settings, self.teacher, self.losses = SimpleNamespace(temperature=1.0), nn.Linear(11, 2), []
-        self.recordings = 0
 
     @torch.no_grad()
     def judge(self, model):
-        self.recordings += 1
+        print("recording")
         return cooled(self.teacher(torch.ones_like(model[1].bias)), self.settings)
 
 
-def test_a_function_sees_the_present_values_of_what_it_closes_over(tmp_path):
+def test_a_function_sees_the_present_values_of_what_it_closes_over(tmp_path, capsys):
     trainer, (model, _) = Trainer(), make()
     with meshcut.open(small_job(), run_dir=tmp_path) as run:
         trainer.losses.append(run.call(trainer.judge))
-        recordings = trainer.recordings
-        assert torch.equal(run.call(trainer.judge), trainer.losses[0]) and trainer.recordings == recordings
+        for _ in range(2):  # The first time, it is recorded again to see that it does not read the list.
+            capsys.readouterr()
+            trainer.losses.append(run.call(trainer.judge))
+        assert torch.equal(trainer.losses[2], trainer.losses[0]) and "recording" not in capsys.readouterr().out
         trainer.settings.temperature = 0.5
         torch.testing.assert_close(run.call(trainer.judge), 2 * trainer.losses[0])
         trainer.teacher.weight.data += 1
@@ -103,7 +104,7 @@ def test_a_function_sees_the_present_values_of_what_it_closes_over(tmp_path):
 
 def test_a_change_to_a_tensor_of_any_layout_is_noticed():
     for tensor in torch.ones(()), torch.ones(4, 3, dtype=torch.bfloat16).T, torch.ones(6)[::2], torch.ones(2).numpy():
-        before = readings_of(read := lambda _, tensor=tensor: tensor)
-        assert readings_of(read) == before
-        tensor += 1
-        assert readings_of(read) != before
+        sentry = Sentry({"tensors": [tensor]}, repeats=lambda: False)
+        assert not sentry.find_stale()
+        (tensor.data if torch.is_tensor(tensor) else tensor).__iadd__(1)
+        assert sentry.find_stale()

@@ -121,14 +121,13 @@ def test_a_schedule_gives_the_same_values_in_any_order(schedule):
     assert rates([7, 2, 8, 0, 5, 1, 3, 4, 6]) == rates(range(9))
 
 
-def test_a_schedule_without_memory_jumps_to_a_late_step():
-    calls = []
-    schedule = lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda n: calls.append(n) or 1 / (n + 1))
+def test_a_schedule_without_memory_jumps_to_a_late_step(capsys):
+    schedule = lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda n: print(n) or 1 / (n + 1))
     job = meshcut.torch.job({"data": 1}, making(), step, batch, schedule)
     job.batch(0)
-    calls.clear()
+    capsys.readouterr()
     assert job.batch(999_999)["_schedule/0/lr"] == pytest.approx(1e-7)
-    assert calls == [999_999]
+    assert capsys.readouterr().out == "999999\n"
 
 
 def test_adam_needs_no_special_first_step():
@@ -410,7 +409,7 @@ def test_an_evaluations_integer_never_wraps(factor, total, capsys):
 
 
 def test_each_pass_over_a_shuffled_dataset_takes_every_example_once():
-    job = meshcut.torch.job({"data": 1}, making(), step, torch.arange(20), batch_size=20, shuffle=True)
+    job = meshcut.torch.job({"data": 1}, making(), lambda *_: {}, torch.arange(20), batch_size=20, shuffle=True)
     first, second = (np.asarray(job.batch(n)[""]).tolist() for n in range(2))
     assert first != second and sorted(first) == sorted(second) == list(range(20))
 
@@ -441,11 +440,14 @@ def test_a_variable_that_the_batch_or_the_schedule_sets_is_refused():
         return shared["scheduler"]
 
     def listens(model, optimizer, batch):
-        return step(model, optimizer, batch) | {"step": shared["step"]}
+        return step(model, optimizer, batch) | {
+            "step": shared["step"],
+            "last": getattr(shared["scheduler"], "last_epoch", 0),
+        }
 
-    with pytest.raises(BadInput, match=r"`batch` changes `shared\[step\]`"):
+    with pytest.raises(BadInput, match=r"`batch`.* changes `shared\[step\]`"):
         initial_state(meshcut.torch.job({"data": 1}, making(), listens, tells))
-    with pytest.raises(BadInput, match=r"`schedule` changes `shared\[scheduler\]`"):
+    with pytest.raises(BadInput, match=r"`schedule`.* changes `shared\[scheduler\].last_epoch`"):
         initial_state(meshcut.torch.job({"data": 1}, making(), listens, batch, schedule))
 
 

@@ -15,7 +15,10 @@ from meshcut.cli.plan_flags import PlanFlags
 @with_flag_group(PlanFlags)
 def check(
     given: PlanFlags,
-    steps: Annotated[int, typer.Option(min=0, help="How many steps to compare, after init.")] = 1,
+    steps: Annotated[
+        int | None,
+        typer.Option(min=0, help="How many steps to compare, after init.", show_default="1, or 8 for PyTorch"),
+    ] = None,
     seed: Annotated[int, typer.Option(help="The seed of the key that init gets.")] = 0,
     virtual: Annotated[
         bool, typer.Option("--virtual", help="Use virtual devices in this process, not workers.")
@@ -37,7 +40,8 @@ def check(
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
     with planning_progress(say := partial(print, file=sys.stderr)):
-        result = check_job(given.load_job(), steps, seed, options, virtual, force_rewrites, given.weights(), say)
+        job, weights = given.load_job(), given.weights()
+        result = check_job(job, steps, seed, options, virtual, force_rewrites, weights, say, given.load_job)
     print_check(result, every_leaf)
     if as_json:
         print(json.dumps(result.figures))

@@ -16,6 +16,7 @@ import contextlib
 import gc
 import io
 import logging
+import multiprocessing
 import os
 import pickle
 import select
@@ -78,17 +79,13 @@ class Signalled(KeyboardInterrupt):
 class Child:
     """The caller's handle on a child. Only one thread may use it at a time."""
 
-    def __init__(self, surroundings: Surroundings) -> None:
+    def __init__(self, surroundings: Surroundings, is_fork: bool = False) -> None:
+        """A fork is not fresh, but has the objects that cannot be sent."""
         self._owner = os.getpid()
         self._connection, theirs = Pipe()
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # They wait until it can handle them.
         try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-c", f"import {__name__} as child; child.serve({theirs.fileno()})"],
-                pass_fds=[theirs.fileno()],
-                cwd=surroundings.directory,
-                env={"OPENBLAS_NUM_THREADS": "1"} | surroundings.environment | {"JAX_PLATFORMS": "cpu"},
-            )
+            self._process = _Fork(theirs.fileno()) if is_fork else _spawn(theirs.fileno(), surroundings)
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
             theirs.close()
@@ -175,6 +172,50 @@ class Child:
             raise MeshcutError(f"The process that ran the job's file {how}. See its output above.")
         message: tuple[Any, ...] = pickle.loads(data)
         return message
+
+
+def _spawn(descriptor: int, surroundings: Surroundings) -> "subprocess.Popen[bytes]":
+    return subprocess.Popen(
+        [sys.executable, "-P", "-c", f"import {__name__} as child; child.serve({descriptor})"],
+        pass_fds=[descriptor],
+        cwd=surroundings.directory,
+        env={"OPENBLAS_NUM_THREADS": "1"} | surroundings.environment | {"JAX_PLATFORMS": "cpu"},
+    )
+
+
+class _Fork:
+    """A child that is a copy of this process, with the methods of `Popen` that `Child` uses."""
+
+    is_this_process = False
+
+    def __init__(self, descriptor: int) -> None:
+        self._process = multiprocessing.get_context("fork").Process(target=self._run, args=(descriptor,))
+        with warnings.catch_warnings(action="ignore"):  # JAX warns of any fork.
+            self._process.start()
+
+    def _run(self, descriptor: int) -> None:
+        _Fork.is_this_process = True
+        serve(descriptor)
+        os._exit(0)  # The exit handlers are the caller's.
+
+    def poll(self) -> int | None:
+        return self._process.exitcode
+
+    def wait(self, timeout: float | None = None) -> int:
+        self._process.join(timeout)
+        return self._process.exitcode or 0
+
+    def send_signal(self, number: int) -> None:
+        if self._process.pid and self.poll() is None:
+            os.kill(self._process.pid, number)
+
+    def kill(self) -> None:
+        self._process.kill()
+
+
+def is_in_fork() -> bool:
+    """Tells whether this process is a child that was forked, and so lacks the threads that its libraries had."""
+    return _Fork.is_this_process
 
 
 class _InChild(Exception):

@@ -1,7 +1,6 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, fields, replace
 from numbers import Integral, Real
 from typing import Any, Protocol
@@ -25,6 +24,9 @@ AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 Read = Callable[[str, str, jax.ShapeDtypeStruct], jax.Array]
 """Takes the path of some weights, an array's name there and the type to load it as, and returns the traced array."""
 
+Apart = Callable[[Any, Mapping[str, Callable[..., Any]]], Any]
+"""Has `Original.serve` answer a request in another process, which may use these callbacks through `ask_caller`."""
+
 
 class Original(Protocol):
     """The program from which a job was translated. It is given the calls of a run in their order."""
@@ -32,8 +34,11 @@ class Original(Protocol):
     name: str
     """What a report calls it."""
 
-    def __call__(self, function: str, state: Any, batch: Any) -> Mapping[str, Any]:
-        """Runs "step" or "evaluate", and returns the arrays that it knows, by leaf name or as "metrics/NAME"."""
+    def run(self, function: str, state: Any, number: int, apart: Apart) -> Mapping[str, Any]:
+        """Runs a function on its batch of this number, and returns arrays by leaf name or as "metrics/NAME"."""
+
+    def serve(self, request: Any) -> Any:
+        """Does the work of `run`, in the program's own process."""
 
 
 @dataclass(frozen=True)
@@ -75,8 +80,8 @@ class Job:
     """Weights that a new run starts from, as with `--init-from`. For a leaf that both name, the flag counts."""
     init_reading: Callable[[jax.Array, Read], Any] | None = None
     """`init` for a front end that computes the state from stored arrays. `init` must equal it when those are zeros."""
-    original: Callable[[], AbstractContextManager["Original"]] | None = None
-    """Starts the program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
+    original: Original | None = None
+    """The program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
     model_folder: Callable[[], ModelFolder] | None = None
     """Describes the folder that `meshcut export --huggingface` writes."""
     decode: Decode | None = None

@@ -12,6 +12,7 @@ import numpy as np
 
 from meshcut.api.arguments import resolve_job
 from meshcut.api.checking.lockstep import Lockstep, MeshCall
+from meshcut.api.checking.original import running_apart
 from meshcut.api.checking.result import CheckResult, ForcedRun
 from meshcut.api.in_child import JobFile, Vetting, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
@@ -26,13 +27,15 @@ from meshcut.job import Job, as_target
 from meshcut.job.target_devices import on_host
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
-from meshcut.runtime.launch.initial_weights import Start, choose_start, compile_from
+from meshcut.runtime.launch.initial_weights import choose_start, compile_from
 from meshcut.runtime.launch.local_pool import Chore
 from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
 
 STATE_COPIES = 4
 """A check holds the state at least this many times: once before a step, and then on one device, on the workers,
 and assembled from the workers' shards."""
+TRANSLATED_STEPS = 8
+"""By default a translated job is compared for this many steps, since its Python may do otherwise in later ones."""
 BUILDS_AHEAD = 2
 """How many more of the forced plans are lowered and handed to XLA while the workers run one."""
 
@@ -41,7 +44,7 @@ def check(
     job: Any,
     mesh: Mapping[str, int] | None = None,
     *,
-    steps: int = 1,
+    steps: int | None = None,
     seed: int = 0,
     devices: int | None = None,
     settings: Mapping[str, str] | None = None,
@@ -61,8 +64,8 @@ def check(
     accelerator, CPUs stand in for it: they run its plan with its lowering, but not with its kernels.
 
     Args:
-        steps: How many steps to compare. `init` is always compared, and so is `evaluate` if the job has one.
-            If its batches change their shapes, that many are compared for each shape.
+        steps: How many steps to compare: by default one, or eight for a PyTorch job. `init` is always compared, and so
+            are the evaluations. If the batches change their shapes, that many are compared for each shape.
         seed: The seed of the key that `init` gets.
         virtual: Whether to run the mesh on JAX's virtual CPU devices in one process, in place of worker processes.
         force_rewrites: Whether to repeat the last step with each rewrite that the job could get at a larger size.
@@ -87,43 +90,48 @@ def check(
         return file.call(child, partial(_check_file, build, run, needed_devices))
 
 
-def _check_file(build: Callable[[], Job], run: Callable[[Job], CheckResult], devices: int, _: Vetting) -> CheckResult:
+def _check_file(build: Callable[[], Job], run: Callable[..., CheckResult], devices: int, _: Vetting) -> CheckResult:
     if devices:  # JAX fixes its number of virtual devices at first use, and importing the job's file may use it.
         virtual_devices(devices)
-    return run(build())
+    return run(build(), rebuild=build)
 
 
 def check_job(
     job: Job,
-    steps: int,
+    steps: int | None,
     seed: int,
     options: Options,
     virtual: bool,
     force_rewrites: bool = True,
     weights: tuple[Weights, ...] = (),
     say: Callable[[str], None] = lambda note: None,
+    rebuild: Callable[[], Job] | None = None,
 ) -> CheckResult:
-    """Compiles a job that is built already, and compares it with one device."""
+    """Compiles a job that is built already, and compares it with one device. `rebuild` builds it in another process."""
+    if steps is None:
+        steps = TRANSLATED_STEPS if job.original else 1
     if steps < 0:
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
     if virtual:
         virtual_devices(math.prod(job.mesh.values()))
     if virtual or options.target.accelerator:
         options = replace(options, cache=False)  # These run the per-device programs, which are not cached.
-    compiled = compile_from(job, start := choose_start(job, weights, options), options)
-    for each in (compiled, *compiled.later.values()):
-        _require_enough_memory(each.bundle)
-    if start:
-        start.describe()  # This refuses the values that `train` would.
-        say(start.note)
-    firsts, results = (0, *job.shape_changes), []
-    for first, stop in zip(firsts, (*firsts[1:], firsts[-1] + steps), strict=True):
-        shaped, plan = _from_batch(job, first), compiled.later.get(first, compiled)
-        results.append(
-            _check_plan(
-                shaped, plan, start, min(steps, stop - first), seed, options, virtual, force_rewrites and not first
+    with running_apart(job, rebuild) as apart:
+        compiled = compile_from(job, start := choose_start(job, weights, options), options)
+        for each in (compiled, *compiled.later.values()):
+            _require_enough_memory(each.bundle)
+        if start:
+            start.describe()  # This refuses the values that `train` would.
+            say(start.note)
+        firsts, results, state = (0, *job.shape_changes), [], None
+        for first, stop in zip(firsts, (*firsts[1:], firsts[-1] + steps), strict=True):
+            plan, count = compiled.later.get(first, compiled), min(steps, stop - first)
+            lockstep, forces = (
+                Lockstep(_from_batch(job, first), plan, start, apart, first),
+                force_rewrites and not first,
             )
-        )
+            results.append(_check_plan(lockstep, plan, state, count, seed, options, virtual, forces))
+            state = lockstep.state if apart else None  # The original has one loop, which goes through all the shapes.
     later = zip(firsts[1:], results[1:], strict=True)
     more = [replace(one, stage=f"{one.stage} from batch {first}") for first, each in later for one in each.comparisons]
     return replace(results[0], comparisons=[*results[0].comparisons, *more])
@@ -139,9 +147,9 @@ def _from_batch(job: Job, first: int) -> Job:
 
 
 def _check_plan(
-    job: Job,
+    lockstep: Lockstep,
     compiled: Compiled,
-    start: Start | None,
+    state: Any,
     steps: int,
     seed: int,
     options: Options,
@@ -154,8 +162,7 @@ def _check_plan(
         forced = Forced({}, dict.fromkeys(KINDS, "no step was taken" if force_rewrites else "it was not asked for"))
     on_mesh = _on_virtual_devices if virtual else _on_workers
     with on_mesh(compiled, list(forced.plans.values())) as loaders, as_target(compiled.bundle.target.accelerator):
-        lockstep, runs = Lockstep(job, compiled, start), []
-        comparisons = lockstep.compare_run(loaders[0](), steps, seed)
+        comparisons, runs = lockstep.compare_run(loaders[0](), steps, seed, state), []
         if forced.plans and not all(each.passed for each in comparisons):
             skipped = dict.fromkeys(KINDS, "the job's own plan fails already")
             return CheckResult(compiled.bundle, comparisons, _warnings(compiled), [], skipped)

@@ -10,8 +10,7 @@ Each call on the mesh gets the reference's inputs. Errors therefore do not pile 
 """
 
 import logging
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any, NamedTuple
@@ -34,7 +33,7 @@ from meshcut.ir.evaluate import evaluate
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.job import Job, named_leaves
-from meshcut.job.definition import Original
+from meshcut.job.definition import Apart
 from meshcut.job.user_code import user_code
 from meshcut.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
@@ -65,7 +64,11 @@ class _Run(NamedTuple):
 class Lockstep:
     """Makes each call of a job on one device and on the mesh, and compares the results."""
 
-    def __init__(self, job: Job, compiled: Compiled, start: Start | None = None):
+    def __init__(self, job: Job, compiled: Compiled, start: Start | None, apart: Apart | None, first: int):
+        """`apart` reaches the job's original, for which the job's batch 0 has the number `first`."""
+        self._apart, self._first = apart, first
+        self.state: Any = None
+        """The state after the last step."""
         job, bundle = with_checked_batches(job), compiled.bundle
         self._job, self._bundle, self._start, axes = job, bundle, start, list(job.mesh)
         functions = {
@@ -77,29 +80,32 @@ class Lockstep:
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
         self._last_step = _Run((), None)
 
-    def compare_run(self, on_mesh: MeshCall, steps: int, seed: int) -> list[Comparison]:
-        """Returns a comparison for every leaf after `init`, after each step, and after `evaluate` if there is one."""
+    def compare_run(self, on_mesh: MeshCall, steps: int, seed: int, before: Any = None) -> list[Comparison]:
+        """Returns a comparison for every leaf after `init`, after each step, and after each evaluation.
+
+        The steps go on from the state `before`, if one is given.
+        """
         job, bundle = self._job, self._bundle
         state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
         if self._start:
             state, compared = self._load_weights(on_mesh, self._start, state, seed)
             kept = [each for each in comparisons if each.leaf not in self._start.replaced]
             comparisons = kept + compared or comparisons
-        with job.original() if job.original else nullcontext() as original:
-            compare = partial(self._compare, on_mesh, original=original)
-            for step in range(steps):
-                arguments = state, _batch(job.batch, step, bundle.batch)
-                result, compared = compare(f"step {step + 1}", "step", *arguments)
-                self._last_step, state = _Run(arguments, result), result[0]
-                comparisons += compared
-            if job.evaluate and job.eval_batch:
-                batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
-                comparisons += compare("evaluate", "evaluate", state, batch)[1]
-            for name, each in job.evaluations.items():
-                ends = {SET_PREFIX + name: 0, SET_PREFIX + name + LAST_BATCH: each.batches.length - 1}
-                for function in filter(bundle.functions.__contains__, ends):
-                    batch = _batch(each.batches.batch, ends[function], bundle.batch_of(function))
-                    comparisons += compare(function, function, state, batch)[1]
+        compare, state = partial(self._compare, on_mesh), state if before is None else before
+        for step in range(steps):
+            arguments = state, _batch(job.batch, step, bundle.batch)
+            result, compared = compare(f"step {step + 1}", "step", *arguments, number=self._first + step)
+            self._last_step, state = _Run(arguments, result), result[0]
+            comparisons += compared
+        if job.evaluate and job.eval_batch:
+            batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
+            comparisons += compare("evaluate", "evaluate", state, batch, number=steps)[1]
+        for name, each in job.evaluations.items():
+            ends = {SET_PREFIX + name: 0, SET_PREFIX + name + LAST_BATCH: each.batches.length - 1}
+            for function in filter(bundle.functions.__contains__, ends):
+                batch = _batch(each.batches.batch, ends[function], bundle.batch_of(function))
+                comparisons += compare(function, function, state, batch, number=ends[function])[1]
+        self.state = state
         return comparisons
 
     def _load_weights(self, on_mesh: MeshCall, start: Start, state: Any, seed: int) -> tuple[Any, list[Comparison]]:
@@ -120,21 +126,24 @@ class Lockstep:
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""
         got = on_mesh(_arrays(self._last_step.arguments), "call", lambda: None)
-        return self._judge(got, stage, "step", self._last_step)
+        return self._judge(got, stage, "step", self._last_step, {})
 
     def _compare(
-        self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, original: Original | None = None
+        self, on_mesh: MeshCall, stage: str, function: str, *arguments: Any, number: int | None = None
     ) -> tuple[Any, list[Comparison]]:
         """Makes one call on both sides, and returns the reference's result with a comparison for each leaf.
 
-        With an `original`, each leaf that it knows is compared with that as well.
+        Given the `number` of the batch, each leaf that the job's original knows is compared with that as well.
         """
         result = cache(partial(self._references[function], *arguments))
         got = on_mesh(_arrays(arguments), function, result)
-        return result(), self._judge(got, stage, function, _Run(arguments, result()), original)
+        theirs: Mapping[str, Any] = {}
+        if self._job.original and self._apart and number is not None:
+            theirs = self._job.original.run(function, arguments[0], number, self._apart)
+        return result(), self._judge(got, stage, function, _Run(arguments, result()), theirs)
 
     def _judge(
-        self, got: list[np.ndarray], stage: str, function: str, reference: _Run, original: Original | None = None
+        self, got: list[np.ndarray], stage: str, function: str, reference: _Run, theirs: Mapping[str, Any]
     ) -> list[Comparison]:
         """Returns a comparison for each leaf of what the mesh has made of the arguments of `reference`."""
         logger.debug("Comparing %s", stage)
@@ -148,8 +157,8 @@ class Lockstep:
         # A last bit can move a value into the next bin or shade, and those leaves only report.
         leaves = [leaf for leaf, each in enumerate(expected) if kind_of(each.leaf) not in (HISTOGRAM, IMAGE)]
         expected = [expected[leaf] for leaf in leaves]
-        if original:
-            theirs, against = original(function, *arguments), f"{stage} against {original.name}"
+        if self._job.original:
+            against = f"{stage} against {self._job.original.name}"
             leaves += [leaf for leaf, each in zip(leaves, expected, strict=True) if each.leaf in theirs]
             expected += [
                 replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs

@@ -2,8 +2,11 @@
 
 Nothing outside this package knows of PyTorch. replay.py is the interpreter, and job.py makes a job with it:
 
-recorder.py     records `make` and two steps, with session.py, batches.py, datasets.py, schedule.py and scalars.py
-heap.py         finds the state, wherever Python keeps it, with holders.py; changes.py refuses what is no state
+recorded_run.py records `make`, and steps and evaluations for each shape. recorder.py makes each recording, with
+                session.py, batches.py, datasets.py, schedule.py and scalars.py, and seal.py cuts it off from the world
+heap.py         finds the state, wherever Python keeps it, with holders.py; changes.py refuses what is no state, and
+                overlay.py puts it back
+wall.py         runs `batch` and the scheduler apart from the step, with sentry.py and tripwires.py
 branches.py     lets Python branch on counters, and batch_layout.py a library on what all batches share
 adoption.py     takes in real tensors
 program.py      turns the recordings into `init` and `step`, with first_step.py, shared_counters.py, recordings.py

@@ -1,8 +1,6 @@
 """Takes in a model's real tensors, such as those of a model that was created before `make` was called."""
 
-import contextlib
 from collections import Counter
-from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -42,11 +40,8 @@ def real_tensors(session: Session) -> dict[str, torch.Tensor]:
     return found
 
 
-def adopt(session: Session) -> list[torch.Tensor]:
-    """Puts a traced copy of each real tensor of the model in every place that holds it. `Code.undone` reverts that.
-
-    It returns the real ones.
-    """
+def adopt(session: Session) -> None:
+    """Puts a traced copy of each real tensor of the model in every place that holds it."""
     twins: dict[int, Any] = {}
     for path, tensor in (real := real_tensors(session)).items():
         if tensor.grad is not None or any(getattr(tensor, name) for name in private.TENSOR_HOOKS):
@@ -60,15 +55,3 @@ def adopt(session: Session) -> list[torch.Tensor]:
         session.snapshot().replace(twins)
         if left := real_tensors(session):
             raise BadInput(f"{next(iter(left))} was made outside make(). Create and load the whole model inside it.")
-    return list(real.values())
-
-
-@contextlib.contextmanager
-def preserved(real: Iterable[torch.Tensor]) -> Iterator[None]:
-    """Returns a context after which real tensors have the elements that they had before."""
-    copies = [(tensor, tensor.detach().clone()) for tensor in real]
-    try:
-        yield
-    finally:
-        for tensor, copy in copies:
-            tensor.data.copy_(copy)

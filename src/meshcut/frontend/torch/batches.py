@@ -16,10 +16,13 @@ import torch
 
 from meshcut.data import Rows
 from meshcut.errors import BadInput
+from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.job.user_code import user_code
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
+NUMBER = "_number"
+"""The leaf with the number of an evaluation's batch, so that each batch draws other random numbers."""
 
 
 def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -> Any:
@@ -69,24 +72,55 @@ def dtype_in_step(leaf: Any) -> torch.dtype:
     """
     if isinstance(leaf, torch.Tensor):
         return leaf.dtype
+    if isinstance(leaf, WideRows):
+        return torch.float64
     name = np.dtype(leaf.dtype if hasattr(leaf, "dtype") else type(leaf)).name
     dtype: torch.dtype = getattr(torch, {"int32": "int64", "float64": "float32"}.get(name, name))
     return dtype
 
 
+class DerivedRows(Rows):
+    """Rows that are loaded from others, by a function of a slice."""
+
+    def __init__(self, rows: Rows, load: Callable[[slice], Any]) -> None:
+        super().__init__(rows.shape, rows.dtype, lambda row: load(slice(row, row + 1))[0], rows.same_everywhere)
+        self._load_span = load
+
+    def _load(self, numbers: range) -> np.ndarray:
+        return np.asarray(self._load_span(_as_slice(numbers)))
+
+
+class WideRows(Rows):
+    """The rows of a dataset's float64 tensors. They are kept as pairs of integers, and load as tensors."""
+
+    def __init__(self, bits: Rows) -> None:
+        super().__init__(bits.shape[:-1], np.float64, lambda row: self[row : row + 1][0], bits.same_everywhere)
+        self.bits = bits
+
+    def _load(self, numbers: range) -> Any:
+        return torch.from_numpy(self.bits[_as_slice(numbers)].view(np.float64)[..., 0])
+
+
+def _as_slice(numbers: range) -> slice:
+    return slice(numbers.start, None if numbers.stop < 0 else numbers.stop, numbers.step)
+
+
 class Batches:
     """One of a job's batch functions, as one that returns a flat dict of arrays."""
 
-    def __init__(self, make: Callable[[int], Any], name: str, number: int = 0) -> None:
-        self._make, self._name, self.number = make, name, number
+    def __init__(self, function: Callable[[int], Any], name: str, number: int = 0, is_numbered: bool = False) -> None:
+        """The step is recorded for the batch of this `number`. If it `is_numbered`, a batch has its own as a leaf."""
+        self.function, self.name, self.number, self.is_numbered = function, name, number, is_numbered
+
+    def raw(self, number: int) -> Any:
+        """Returns a batch as the user's function does."""
+        with user_code(f"calling {self.name}({number})", remedy="It must take a step's number and return arrays."):
+            return self.function(number)
 
     @cached_property
     def first(self) -> Any:
-        """The batch whose shapes the step is recorded for, as the user's function returns it."""
-        with user_code(
-            f"calling {self._name}({self.number})", remedy="It must take a step's number and return arrays."
-        ):
-            return self._make(self.number)
+        """The batch whose shapes the step is recorded for."""
+        return self.raw(self.number)
 
     @cached_property
     def arrays(self) -> dict[str, Any]:
@@ -103,7 +137,8 @@ class Batches:
 
     def __call__(self, step: int) -> dict[str, Any]:
         self.prepare()  # This comes first, because the user's function may reuse its buffers.
-        return self.flatten(self._make(step), f"{self._name}({step})")
+        arrays = self.flatten(self.function(step), f"{self.name}({step})")
+        return arrays | {NUMBER: np.int32(step)} if self.is_numbered else arrays
 
     def flatten(self, batch: Any, label: str) -> dict[str, Any]:
         """Returns the arrays of a batch, after comparing it with the first. Errors call it `label`."""
@@ -111,14 +146,24 @@ class Batches:
         if (found := _form_of(leaves)) != form:
             name = next(name for name in form | found if form.get(name, Rows) != found.get(name, Rows))
             raise BadInput(
-                f'{label} has {found.get(name)!r:.60} at "{name}", and {self._name}(0) has '
+                f'{label} has {found.get(name)!r:.60} at "{name}", and {self.name}(0) has '
                 f"{form.get(name)!r:.60}. The step is compiled once, so only the values of arrays may differ."
             )
         if list(found) != list(form):
-            raise BadInput(f"{label} has the leaves of {self._name}(0) in another order. Keep one order.")
-        return {name: self._array(name, leaves[name], label) for name in self.arrays}
+            raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
+        arrays = {name: self._array(name, leaves[name], label) for name in self.arrays}
+        for name in self.arrays:
+            if form[name] in (torch.float64, torch.complex128) and arrays[name].dtype.itemsize < form[name].itemsize:
+                leaf = leaves[name]
+                if isinstance(leaf, WideRows | torch.Tensor):
+                    arrays[wide.EXACT + name] = (
+                        leaf.bits if isinstance(leaf, WideRows) else wide.bits_of(array_of(leaf))
+                    )
+        return arrays
 
     def _array(self, name: str, leaf: Any, label: str) -> Any:
+        if isinstance(leaf, WideRows):
+            return DerivedRows(leaf, lambda span: np.asarray(leaf[span]).astype(leaf.dtype))
         if isinstance(leaf, Rows):
             return leaf
         array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)

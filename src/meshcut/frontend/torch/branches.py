@@ -46,6 +46,13 @@ class Counters:
     def __init__(self) -> None:
         self._before: list[Mapping[Call, Value]] = []
         """For each step so far, what the one before left for each placeholder of the state."""
+        self._computed: dict[tuple[Call, int], Any] = {}
+
+    def copy(self) -> "Counters":
+        """Returns counters that go on from here by themselves."""
+        other = Counters()
+        other._before = self._before.copy()
+        return other
 
     def begin_step(self, state: Mapping[Call, Value]) -> None:
         """Notes the state that the next recording starts from."""
@@ -61,8 +68,10 @@ class Counters:
 
     def _compute(self, value: Value, step: int) -> Any:
         inputs = _inputs([value], self._before[step] if step >= 0 else {})
-        arrays = {call: self._compute(self._before[step][call], step - 1) for call in inputs}
-        return emit({0: value}, arrays.__getitem__)[0]
+        for call in inputs:
+            if (call, step) not in self._computed:
+                self._computed[call, step] = self._compute(self._before[step][call], step - 1)
+        return emit({0: value}, lambda call: self._computed[call, step])[0]
 
     def require_steady(self, guards: list[Guard], after: Mapping[Call, Value]) -> None:
         """Refuses the latest recording if a later step would break one of its guards. `after` is its new state."""

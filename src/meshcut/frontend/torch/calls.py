@@ -1,10 +1,10 @@
 """Translates what a caller gives an open run of a PyTorch job. A function takes the model in place of the state.
 
-It is recorded as `evaluate` is: in eval mode, without gradients, and with whatever it does to the model forgotten.
+It is recorded as `evaluate` is: in eval mode, without gradients, and with whatever it changes put back.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Any
 
@@ -18,30 +18,75 @@ from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
 from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
 from meshcut.frontend.torch.program import Program, evaluation_key
-from meshcut.frontend.torch.readings import readings_of
-from meshcut.frontend.torch.session import Code
+from meshcut.frontend.torch.recorded_run import Phase, RecordedRun
+from meshcut.frontend.torch.recorder import Recorded
+from meshcut.frontend.torch.sentry import Sentry
+from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job.calls import Arguments, Translated
 
+_MOST_RECORDINGS = 16
 _STREAMS = 1 << 18
 """Calls are counted in at most this many streams, so that a loop which takes no step does not grow."""
 
 
-class TorchDialect:
-    """Takes and gives tensors, in any nest of containers. `scheduled` returns the schedule's leaves of a batch."""
+class _Recording:
+    """A function, as it is recorded for one kind of arguments and for what its variables hold."""
 
-    def __init__(self, code: Code, batches: Batches, scheduled: Callable[[int], dict[str, Any]]) -> None:
-        self._code, self._batches, self._scheduled = code, batches, scheduled
+    def __init__(
+        self, recorded_run: RecordedRun, phase: Phase, function: Callable[..., Any], arguments: Batches
+    ) -> None:
+        returned = _Kinds()
+
+        def run(model: Any, given: Any) -> Any:
+            result = function(model, *given[0], **given[1])
+            returned.kinds = map_leaves(lambda _, leaf: _kind(leaf), result)
+            return result
+
+        def record() -> Recorded:
+            with recorded_run.resumed(phase):
+                return recorded_run.recorder.evaluate(run, arguments, phase.moment)
+
+        self.title = run.__name__ = getattr(function, "__name__", "the function")
+        self.function, self.number, self.recorded, self.kinds = function, phase.batches.number, record(), returned.kinds
+        roots = {name: recorded_run.roots()[name] for name in ("model", "os.environ")} | {"function": function}
+        self.sentry = Sentry(roots, lambda: record().is_like(self.recorded))
+
+
+class _Kinds:
+    """Takes the form of a function's results out of its recording. No snapshot looks into Meshcut's own objects."""
+
+    kinds: Any = None
+
+
+class TorchDialect:
+    """Takes and gives tensors, in any nest of containers."""
+
+    def __init__(self, wall: Callable[[], Wall]) -> None:
+        self._wall, self._recordings = wall, list[tuple[Hashable, _Recording]]()
         self._step, self._calls = 0, Counter[int]()
 
     def batch(self, given: Any, step: int) -> dict[str, Any]:
-        return self._batches.flatten(given, "The batch") | self._scheduled(step)
+        (wall := self._wall()).require_unchanged()
+        return wall.recorded_run.phase_of(step).batches.flatten(given, "The batch") | wall.scheduled(step)
 
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
-        given = Batches(lambda _: (args, kwargs), "arguments")
-        signature = repr(map_leaves(_describe, given.first))
+        given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.phase_of(step - 1)
+        signature = repr(map_leaves(_describe, given.first)), phase.batches.number
         draw = self._next_draw(title, arrays := given(0), step)
-        return Arguments((arrays, *draw), signature, partial(self._translate, given), readings_of)
+        recording = partial(self._recording, phase, given, signature)
+        return Arguments((arrays, *draw), signature, lambda function: self._translate(recording(function)), recording)
+
+    def _recording(self, phase: Phase, given: Batches, signature: Hashable, function: Callable[..., Any]) -> _Recording:
+        """Returns a recording that stands for what the function would do now. It is a new one if it has to be."""
+        with (wall := self._wall()).as_recorded():
+            for entry in self._recordings:
+                if (entry[0], entry[1].function) == (signature, function) and not entry[1].sentry.find_stale():
+                    break
+            else:
+                entry = signature, _Recording(wall.recorded_run, phase, function, given)
+        self._recordings = [entry, *(each for each in self._recordings if each is not entry)][:_MOST_RECORDINGS]
+        return entry[1]
 
     def _next_draw(self, title: str, arrays: dict[str, Any], step: int) -> tuple[np.uint32, np.uint32]:
         """Returns a call's stream of random numbers, and its place in that stream since the last step.
@@ -56,26 +101,18 @@ class TorchDialect:
         self._calls[stream := hasher.intdigest() % _STREAMS] += 1
         return np.uint32(stream), np.uint32(self._calls[stream])
 
-    def _translate(self, arguments: Batches, function: Callable[..., Any]) -> Translated:
-        returned: list[Any] = []
-
-        def run(model: Any, given: Any) -> Any:
-            result = function(model, *given[0], **given[1])
-            returned[:] = [map_leaves(lambda _, leaf: _kind(leaf), result)]
-            return result
-
-        run.__name__ = getattr(function, "__name__", "the function")
+    def _translate(self, recording: _Recording) -> Translated:
         with jax.core.eval_context(), without_garbage_collection():
-            recorded = Program(self._code, self._batches, {"call": (run, arguments)})
+            recorded = Program(self._wall().recorded_run, recording.number, {"call": recording.recorded})
 
         def in_jax(state: dict[str, Any], arrays: dict[str, Any], stream: Any, place: Any) -> Any:
             program = recorded.sharing_counters(state)
             if missing := sorted(name for name in program.dtypes if name not in state):
-                raise BadInput(f"{run.__name__} reads {missing[0]}, which no step keeps. Make it a buffer.")
+                raise BadInput(f"{recording.title} reads {missing[0]}, which no step keeps. Make it a buffer.")
             key = jax.random.fold_in(evaluation_key(state), stream)
             return program.apply(state, arrays, jax.random.fold_in(key, place))
 
-        return Translated(in_jax, partial(_restore, returned[0]))
+        return Translated(in_jax, partial(_restore, recording.kinds))
 
 
 def _describe(_: str, leaf: Any) -> Any:

@@ -4,7 +4,7 @@ import contextlib
 import random
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
-from functools import lru_cache, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,8 @@ import torch
 from meshcut.corpus import hash_dataset
 from meshcut.data import Examples, Schedule, shuffled
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import ARRAYS, leaves_of, map_leaves
+from meshcut.frontend.torch import wide
+from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.user_code import user_code
@@ -47,23 +48,19 @@ def one_pass(given: Evaluation, name: str) -> Pass:
     data = given.data
     is_loader = isinstance(data, torch.utils.data.DataLoader) and data.batch_size
     if is_loader and not isinstance(data.dataset, torch.utils.data.IterableDataset):
-        return Pass(partial(_batch_of_loader, data), min(len(data), given.count or len(data)))
+        with _seeded(0):
+            indices = list(data.sampler)
+        return Pass(partial(_batch_of_loader, data, indices), min(len(data), given.count or len(data)))
     if given.batch_size and not (callable(data) or isinstance(data, (Mapping, tuple, *ARRAYS))):
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
     return given.batches
 
 
-def _batch_of_loader(loader: Any, number: int) -> Any:
-    """Returns what a `DataLoader` yields if it takes its sampler's examples in their order."""
+def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
+    """Returns what a `DataLoader` yields if its sampler gives these indices."""
+    chosen = indices[number * loader.batch_size : (number + 1) * loader.batch_size]
     with _seeded(number):
-        indices = _indices_of(loader)[number * loader.batch_size : (number + 1) * loader.batch_size]
-        return loader.collate_fn([loader.dataset[index] for index in indices])
-
-
-@lru_cache(maxsize=16)
-def _indices_of(loader: Any) -> list[int]:
-    with _seeded(0):
-        return sorted(loader.sampler)
+        return loader.collate_fn([loader.dataset[index] for index in chosen])
 
 
 class _Batches(Examples):
@@ -83,17 +80,26 @@ class _Batches(Examples):
 
     def __call__(self, step: int) -> Any:
         columns = super().__call__(step)
-        return map_leaves(lambda name, _: columns.get(name), self._form)
+        return map_leaves(lambda name, x: WideRows(columns[name]) if _is_wide(x) else columns.get(name), self._form)
 
     def _example(self, position: int) -> dict[str, Any]:
         passes, index = divmod(position, count := len(self._dataset))
         leaves = leaves_of(self._read(shuffled(index, count, str(passes)) if self._shuffle else index, position))
         arrays = {name: leaf for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
-        return {name: array_of(x) if isinstance(x, torch.Tensor) else np.asarray(x) for name, x in arrays.items()}
+        return {name: _as_array(x) for name, x in arrays.items()}
 
     def _read(self, index: int, seed: int) -> Any:
         with _seeded(seed):
             return _with_arrays(self._dataset[index])
+
+
+def _is_wide(leaf: Any) -> bool:
+    return isinstance(leaf, torch.Tensor) and leaf.dtype == torch.float64
+
+
+def _as_array(leaf: Any) -> np.ndarray:
+    array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
+    return wide.bits_of(array) if _is_wide(leaf) else array
 
 
 def _with_arrays(example: Any) -> Any:

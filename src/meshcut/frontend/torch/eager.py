@@ -1,25 +1,29 @@
 """Runs a PyTorch job eagerly on real tensors, as the reference of `meshcut check`.
 
-Before each call the tensors get the values of the state that the mesh is given, so errors do not pile up. Eager PyTorch
-is also given the random numbers that Meshcut draws, so dropout has the same masks on both sides.
+It runs in a process of its own, calls the user's `batch` itself, and keeps its own Python state from step to step.
+It is given only two things. Before each call its tensors get the values that the mesh starts from, so errors do not
+pile up. And it asks for the random numbers that Meshcut draws, so dropout has the same masks on both sides.
 """
 
-import contextlib
 import warnings
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
+from functools import cached_property, partial, reduce
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
 import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
-from meshcut.frontend.torch.adoption import preserved
-from meshcut.frontend.torch.batches import Batches, Evaluations, dtype_in_step, leaves_of
+from meshcut.frontend.torch.batches import ARRAYS, Batches, Evaluations, dtype_in_step, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
-from meshcut.frontend.torch.program import Program, evaluation_key, step_key
+from meshcut.frontend.torch.program import evaluation_key, step_key
+from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Code, Session, leaf_name
+from meshcut.job.child import ask_caller, is_in_fork
+from meshcut.job.definition import Apart
+from meshcut.job.user_code import user_code
 
 _LONG_SUMS = (
     torch.ops.aten.linalg_vector_norm.default,
@@ -30,66 +34,96 @@ _LONG_SUMS = (
 would not count as rounding noise. The reference therefore computes them in float64, and rounds the result."""
 
 
-@contextlib.contextmanager
-def eager_run(code: Code, program: Program, batches: Batches, evaluations: Evaluations) -> Iterator["EagerRun"]:
-    """Makes the real model, and yields its run. Afterwards the user's variables are as they were."""
-    with code.undone(), preserved(program.adopted), torch.random.fork_rng([]), torch.compiler.set_stance("force_eager"):
-        with devices.as_on_gpu():
-            session = Session(code)
-        yield EagerRun(session, program.dtypes, batches, evaluations)
+class _Request(NamedTuple):
+    function: str
+    number: int
+    """The argument of the user's batch function."""
+    tensors: dict[str, Any]
 
 
-class EagerRun:
-    """The user's own loop, which takes one call at a time."""
+class EagerPyTorch:
+    """A job's `original`. `dtypes` returns PyTorch's dtype for each tensor of the state."""
 
     name = "eager PyTorch"
 
-    def __init__(self, session: Session, dtypes: Mapping[str, Any], batches: Batches, evaluations: Evaluations) -> None:
-        self._session, self._dtypes, self._batches, self._evaluations = session, dtypes, batches, evaluations
-        self._scheduler = session.code.schedule(session.optimizer) if session.code.schedule else None
-        with warnings.catch_warnings(action="ignore"):  # PyTorch warns of a scheduler that steps before its optimizer.
-            for _ in range(batches.number):
+    def __init__(
+        self, code: Code, batches: Batches, evaluations: Evaluations, dtypes: Callable[[], Mapping[str, Any]]
+    ) -> None:
+        self._code, self._batches, self._evaluations, self._dtypes = code, batches, evaluations, dtypes
+
+    def run(self, function: str, state: Any, number: int, apart: Apart) -> dict[str, Any]:
+        if function == "step":
+            key = step_key(state)
+        else:
+            key = evaluation_key(state, number if self._evaluations[function][1].is_numbered else None)
+        tensors = {name: np.asarray(wide.join(name, dtype, state)) for name, dtype in self._dtypes().items()}
+        with torch.random.fork_rng([]):
+            (replay := Replay(key)).begin_step(key)
+            results = apart(_Request(function, number, tensors), {"draw": partial(_draw, replay)})
+        return {
+            name: each.astype(jax.dtypes.canonicalize_dtype(each.dtype), copy=False) for name, each in results.items()
+        }
+
+    def serve(self, request: _Request) -> dict[str, Any]:
+        evaluate, batches = self._evaluations.get(request.function, (None, self._batches))
+        return self._loop(evaluate, batches, request)
+
+    @cached_property
+    def _loop(self) -> "_Loop":
+        if is_in_fork():  # It lacks the threads of PyTorch's pool.
+            torch.set_num_threads(1)
+        return _Loop(self._code)
+
+
+class _Loop:
+    """The user's own loop, which takes one call at a time."""
+
+    def __init__(self, code: Code) -> None:
+        torch.set_grad_enabled(True)
+        with devices.as_on_gpu():
+            self._session = Session(code)
+        self._scheduler, self._position = code.schedule(self._session.optimizer) if code.schedule else None, 0
+
+    def __call__(self, evaluate: Any, batches: Batches, request: _Request) -> dict[str, Any]:
+        session = self._session
+        for name, tensor in self._tensors(request).items():
+            if not torch.equal(tensor, value := tensor_of(request.tensors[name])):
+                tensor.data.copy_(value)  # Only then, because an expanded tensor cannot be written.
+        if not evaluate:
+            self._schedule_for(request.number)
+        batch = map_leaves(_as_in_step, batches.raw(request.number))
+        session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
+        with devices.as_on_gpu(), Draws(is_step=True).seeded(), _SameDraws():
+            returned = session.evaluate(evaluate, batch) if evaluate else session.step(batch)
+        results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
+        results |= {} if evaluate else self._tensors(request)
+        arrays = {name: array_of(x) if isinstance(x, torch.Tensor) else np.array(x) for name, x in results.items()}
+        if evaluate:
+            before.restore()
+        return arrays
+
+    def _schedule_for(self, number: int) -> None:
+        """Steps the scheduler, and more than once where a check leaps to the next shape."""
+        with user_code("running the schedule", "Correct the schedule."), warnings.catch_warnings(action="ignore"):
+            for _ in range(self._position, number):
                 if self._scheduler:
                     self._scheduler.step()
+        self._position = number
 
-    def __call__(self, function: str, state: Any, batch: Any) -> dict[str, Any]:
-        def convert(name: str, like: Any) -> Any:
-            tensor = tensor_of(batch[name]).to(dtype_in_step(like))
-            return tensor.item() if type(like) in (bool, int, float) else tensor
-
-        for name, tensor in self._tensors().items():
-            value = tensor_of(wide.join(name, self._dtypes[name], state))
-            if not torch.equal(tensor, value):  # An expanded tensor could not be written.
-                tensor.data.copy_(value)
-        evaluate, batches = self._evaluations.get(function, (None, self._batches))
-        batch = batches.assemble(convert)
-        self._session.restart_generators(self._session.snapshot())
-        with devices.as_on_gpu(), _SameDraws(step_key(state) if function == "step" else evaluation_key(state)):
-            returned = self._session.evaluate(evaluate, batch) if evaluate else self._session.step(batch)
-        results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
-        if function == "step":
-            results |= self._tensors()
-            if self._scheduler:
-                self._scheduler.step()
-        return {name: _as_array(each) for name, each in results.items()}
-
-    def _tensors(self) -> dict[str, torch.Tensor]:
+    def _tensors(self, request: _Request) -> dict[str, torch.Tensor]:
         found = {leaf_name(path): tensor for path, tensor in self._session.snapshot().tensors.items()}
-        return {name: tensor for name, tensor in found.items() if name in self._dtypes}
+        return {name: tensor for name, tensor in found.items() if name in request.tensors}
 
 
-def _as_array(result: Any) -> Any:
-    array = array_of(result) if isinstance(result, torch.Tensor) else np.asarray(result)
-    return array.astype(jax.dtypes.canonicalize_dtype(array.dtype))
+def _as_in_step(_: str, leaf: Any) -> Any:
+    """Makes a tensor of an array. Tensors and Python's numbers stay as they are."""
+    if isinstance(leaf, torch.Tensor) or type(leaf) in (bool, int, float) or not isinstance(leaf, ARRAYS):
+        return leaf
+    return tensor_of(np.asarray(leaf)).to(dtype_in_step(leaf))
 
 
 class _SameDraws(private.DispatchMode):
-    """Runs each operator that draws random numbers by its translation, and every other one in PyTorch."""
-
-    def __init__(self, key: Any) -> None:
-        super().__init__()
-        self._replay = Replay(key)
-        self._replay.begin_step(key)
+    """Has the checking process run each operator that draws random numbers, and runs every other one in PyTorch."""
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
@@ -100,19 +134,35 @@ class _SameDraws(private.DispatchMode):
             return op(args[0].double(), *args[1:], **kwargs).float()
         if not kernels.draws(op) or "attention" in op.name():
             return op(*args, **kwargs)
-        real: dict[int, torch.Tensor] = {}
+        operands = (args, kwargs, torch.default_generator)
+        sent = private.map_leaves(lambda x: x.detach().clone() if isinstance(x, torch.Tensor) else x, operands)
+        result, twins = ask_caller("draw", str(op), sent)
+        own = {id(twin): each for twin, each in zip(private.leaves(twins), private.leaves(operands), strict=True)}
+        for twin in private.leaves(twins):
+            if isinstance(twin, torch.Generator):
+                own[id(twin)].set_state(twin.get_state())
+        return private.map_leaves(lambda x: own[id(x)].copy_(x) if torch.is_tensor(x) and id(x) in own else x, result)
 
-        def traced(leaf: Any) -> Any:
-            if isinstance(leaf, torch.Tensor):
-                real[id(twin := self._replay.tensor(array_of(leaf)))] = leaf
-                return twin
+
+def _draw(replay: Replay, name: str, operands: Any) -> tuple[Any, Any]:
+    """Runs an operator by its translation. It returns the result, and the operands as that has left them."""
+    args, kwargs, default = operands
+    real: dict[int, torch.Tensor] = {}
+
+    def traced(leaf: Any) -> Any:
+        if isinstance(leaf, torch.Tensor):
+            real[id(twin := replay.tensor(array_of(leaf)))] = leaf
+            return twin
+        return leaf
+
+    def computed(leaf: Any) -> Any:
+        if not isinstance(leaf, torch.Tensor):
             return leaf
+        result = tensor_of(replay.read(leaf))
+        return real[id(leaf)].copy_(result) if id(leaf) in real else result
 
-        def computed(leaf: Any) -> Any:
-            if not isinstance(leaf, torch.Tensor):
-                return leaf
-            result = tensor_of(self._replay.read(leaf))
-            return real[id(leaf)].copy_(result) if id(leaf) in real else result
-
-        twins = private.map_leaves(traced, (args, kwargs))
-        return private.map_leaves(computed, self._replay.__torch_dispatch__(op, types, *twins))
+    torch.default_generator.set_state(default.get_state())
+    twins, op = private.map_leaves(traced, (args, kwargs)), reduce(getattr, name.split("."), torch.ops)
+    result = private.map_leaves(computed, replay.__torch_dispatch__(op, (), *twins))
+    default.set_state(torch.default_generator.get_state())
+    return result, operands

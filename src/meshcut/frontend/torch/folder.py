@@ -10,15 +10,17 @@ import importlib.util
 import inspect
 import os
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from fnmatch import fnmatch
 from pathlib import Path, PurePosixPath
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
+from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, values
 from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.patching import replaced
@@ -105,16 +107,31 @@ def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]
     return tuple((int(start), int(start) + extent) for start, extent in zip(starts, extents, strict=True))
 
 
-def describe_folder(model: torch.nn.Module, names: Mapping[int, str], tokenizer: Any = None) -> ModelFolder:
-    """Returns the folder for a model whose tensors have these leaf names, by `id`.
+def describe_folder(
+    model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], tokenizer: Any = None
+) -> ModelFolder:
+    """Returns the folder for a model whose tensors have these leaf names, by `id`. It must have the `needed` ones."""
+    folder = _laid_out(model, names, needed.keys(), tokenizer)
+    saved = {array.leaf for file in folder.weights.values() for array in file.arrays.values()}
+    if lacking := sorted(set(needed.values()) - saved):
+        more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
+        raise BadInput(f"The model would be saved without {lacking[0]}{more}, which the run trains or draws at random.")
+    return folder
 
-    A single Hugging Face model that holds all that is trained gets the folder itself. Otherwise each has a subfolder,
-    and the other modules' `state_dict` goes to the top.
+
+def tensors_in(module: torch.nn.Module) -> set[int]:
+    """Returns the `id` of each tensor that a module or its submodules hold, also outside their `state_dict`."""
+    return {id(x) for each in module.modules() for x in private.leaves(vars(each)) if isinstance(x, torch.Tensor)}
+
+
+def _laid_out(model: torch.nn.Module, names: Mapping[int, str], needed: Set[int], tokenizer: Any) -> ModelFolder:
+    """A single Hugging Face model that holds all that is needed gets the folder itself.
+
+    Otherwise each has a subfolder, and the other modules' `state_dict` goes to the top.
     """
     leaves, folder = _Leaves(names), ModelFolder({}, {})
     parts = dict(_savable_parts(model))
-    trained = {id(each) for each in model.parameters() if each.requires_grad}
-    whole = [name for name, part in parts.items() if trained <= set(map(id, part.parameters()))]
+    whole = [name for name, part in parts.items() if needed <= tensors_in(part)]
     if len(whole) == 1:
         _add_part(folder, "", parts[whole[0]], leaves, tokenizer)
         return folder
@@ -161,11 +178,21 @@ def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
     with tempfile.TemporaryDirectory() as directory, replaced({safetensors.torch.save_file: describe}):
         part.state_dict = lambda *_, **__: dict(state_dict)
         try:
-            with _WithoutCopies(leaves), quiet_progress():
+            with _WithoutCopies(leaves), quiet_progress(), _with_sets_sorted(part):
                 part.save_pretrained(directory, **options)
         finally:
             del part.state_dict
         return ModelFolder(weights, _read_files(Path(directory)))
+
+
+@contextlib.contextmanager
+def _with_sets_sorted(part: Any) -> Iterator[None]:
+    """PEFT would write its configs' sets in another order in each process, so each resume would store them again."""
+    with contextlib.ExitStack() as stack:
+        for config in getattr(part, "peft_config", {}).values():
+            lists = {name: sorted(value) for name, value in vars(config).items() if isinstance(value, set)}
+            stack.enter_context(mock.patch.dict(vars(config), lists))
+        yield
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Takes snapshots of all the Python state that a step can reach, so that no change to it goes unnoticed.
+"""Takes snapshots of all the Python state that a step can reach, and finds the changes between two.
 
 Python cannot read a tensor's value while a step is recorded. So what the step does depends only on Python's own state,
 and if one step leaves that state as it found it, every later step is the same program. A snapshot makes this testable.
@@ -11,18 +11,20 @@ import math
 import types
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.holders import Holder, holders_of
+from meshcut.frontend.torch.holders import UNKNOWN, Holder, holders_of
 from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import Visit, Walk
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, frozenset, types.CodeType})
-_ATOMS |= {torch.dtype, torch.device, torch.Size}
+_ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire}
 _MODULE_PARTS = ("_modules", "_parameters", "_buffers")
 """The dicts whose items a module shows as its attributes."""
 
@@ -72,6 +74,12 @@ class Place:
         in_tuple = isinstance(owner.thing, tuple) and owner.place is not None and owner.place.is_writable
         return self.group.holder.write is not None or in_tuple
 
+    @property
+    def is_variable(self) -> bool:
+        """Whether it can hold any object."""
+        holder = self.group.holder
+        return holder.write is not None and not holder.is_cache and not holder.is_copy
+
 
 @dataclass
 class _Object:
@@ -92,6 +100,12 @@ class _Group:
     """The contents, with a `Link` for each object."""
     keys: dict[Any, Any]
     """The key in `contents` for each `Link` among the keys of `described`."""
+
+    @property
+    def is_in_cache(self) -> bool:
+        """Whether these places hold a function's remembered results."""
+        above = self.owner.place
+        return self.holder.is_cache or bool(above and above.group.holder.is_cache and not callable(self.owner.thing))
 
     def place(self, described_key: Any) -> Place:
         shown = described_key.path if isinstance(described_key, Link) else described_key
@@ -185,6 +199,36 @@ class Snapshot:
         """Returns the objects of a class that were reached."""
         return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
+    def groups(self) -> Iterator[_Group]:
+        """Yields every group of places."""
+        return (group for found in self._by_path.values() for group in found.groups)
+
+    def places_of(self, thing: Any) -> list[Place]:
+        """Returns the variables through which an object is reached: those that hold it, or a tuple of it, and so on."""
+        found, waiting, seen = [], [id(thing)], {id(thing)}
+        while waiting:
+            for group, key in self._holding.get(waiting.pop(), ()):
+                if (place := group.place(key)).is_variable:
+                    found.append(place)
+                elif (owner := id(group.owner.thing)) not in seen:
+                    seen.add(owner)
+                    waiting.append(owner)
+        return found
+
+    @cached_property
+    def _holding(self) -> dict[int, list[tuple[_Group, Any]]]:
+        holding: dict[int, list[tuple[_Group, Any]]] = {}
+        for group in self.groups():
+            for key, value in group.described.items():
+                if type(value) is Link:
+                    holding.setdefault(id(self._by_path[value.path].thing), []).append((group, key))
+        return holding
+
+    def unknown(self) -> list[Place]:
+        """Returns the variables that hold an object whose state cannot be read."""
+        things = [x.owner.thing for x in self.groups() if x.holder.is_copy and x.contents.get(0) is UNKNOWN]
+        return [place for thing in things for place in self.places_of(thing)]
+
     def changes_until(self, later: "Snapshot") -> Iterator[Change]:
         """Yields the places that differ in a later snapshot, nearest to the roots first."""
         for path, old in self._by_path.items():
@@ -202,6 +246,16 @@ class Snapshot:
                 elif isinstance(old.thing, dict) and (first := _first_out_of_order(before.described, after.described)):
                     yield Change(before.place(first[0]), after.place(first[1]))
 
+    def assignments_until(self, later: "Snapshot") -> Iterator[Change]:
+        """Yields the changes, and also the places that hold another tensor or unknown number in a later snapshot."""
+        found = {(id(new.group), id(new.key)): Change(old, new) for old, new in self.changes_until(later)}
+        for group in self.groups():
+            for key in group.described:
+                value = group.contents.get(group.keys.get(key, key))
+                if isinstance(value, torch.Tensor | Number) and (new := later.counterpart(old := group.place(key))):
+                    found[id(new.group), id(new.key)] = Change(old, new)
+        return (change for change in found.values() if change.before.was is not change.after.was)
+
     def counterpart(self, place: Place) -> Place | None:
         """Returns the place that has the same path as one in another snapshot, if there is one."""
         theirs = place.group.owner
@@ -212,7 +266,7 @@ class Snapshot:
 
     def replace(self, substitutes: Mapping[int, Any]) -> None:
         """Puts a substitute, by the `id` of the original, in every place that holds one, and for every such key."""
-        for group in (group for found in self._by_path.values() for group in found.groups):
+        for group in self.groups():
             for key, value in group.contents.items():
                 if id(value) in substitutes:
                     Place("", group, key).put(substitutes[id(value)])
@@ -222,18 +276,19 @@ class Snapshot:
     def restore(self) -> None:
         """Puts back whatever has changed since the snapshot, as far as Python allows it."""
         with private.without_function_modes():
-            for found in self._by_path.values():
-                for group in found.groups:
-                    if group.holder.write and not is_unchanged(group.contents, group.holder.read()):
-                        group.holder.write(group.contents)
+            for group in self.groups():
+                if group.holder.write and not is_unchanged(group.contents, group.holder.read()):
+                    group.holder.write(group.contents)
 
 
 def is_unchanged(old: dict[Any, Any], new: dict[Any, Any]) -> bool:
     """Tells whether two readings of a holder have the very same objects."""
-    if len(old) != len(new):
-        return False
-    pairs = zip(old.values(), new.values(), strict=True)
-    return all(a is b or (type(a) is type(b) and _is_atom(a) and a == b) for a, b in pairs) and old.keys() == new.keys()
+    return len(old) == len(new) and all(map(is_same, old.values(), new.values())) and old.keys() == new.keys()
+
+
+def is_same(one: Any, other: Any) -> bool:
+    """Tells whether two values are one object, or are equal and immutable."""
+    return one is other or bool(type(one) is type(other) is not Tripwire and _is_atom(one) and one == other)
 
 
 def _first_out_of_order(old: dict[Any, Any], new: dict[Any, Any]) -> tuple[Any, Any] | None:
@@ -248,4 +303,6 @@ def _is_atom(value: Any) -> bool:
 
 
 def _same(one: Any, other: Any) -> bool:
+    if Tripwire in (type(one), type(other)):
+        return one is other
     return bool(one is other or one == other or (one != one and other != other))

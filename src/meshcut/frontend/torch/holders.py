@@ -1,20 +1,25 @@
 """Lists the places in which a Python object holds other objects, in one form for every kind of object.
 
 The user's own code is followed everywhere: its classes, its modules and the globals that its functions name. Of an
-installed library only the instances and closures are, since its globals are caches and registries.
+installed library the instances and closures are, and those globals that hold plain settings or counters.
 """
 
-import array
+import builtins
 import collections
-import contextlib
+import contextvars
 import functools
 import gc
 import io
 import logging
+import mmap
+import os
+import pickle
+import queue
 import random
 import sys
 import threading
 import types
+import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping
 from dataclasses import dataclass
@@ -25,15 +30,21 @@ import torch
 import xxhash
 
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import cells_of, closure_of, delegates_of, names_in, slots_of
-from meshcut.own_code import is_users_class, is_users_file
+from meshcut.own_code import installed_path, is_model_file, is_users_class, is_users_file
 
-_OUTPUTS = (io.IOBase, logging.Logger, logging.Handler, threading.Thread)
+UNKNOWN = "a state that cannot be read"
+"""What a holder has for an object that may change without showing it."""
+_OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
+_COPIED_BYTES = 1 << 20
+"""An array up to this size is copied, so that it can be put back. A larger one is only hashed."""
 _BY_NAME = frozenset({"globals", "vars", "eval", "exec"})
 """A function that names one of these may reach any of its globals."""
-_PICKLED = (Iterator, bytearray, array.array, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
-"""These show their state only to pickle. Other objects in C are left alone, since pickling a table would copy it."""
+_NUMBERS = (bool, int, float, Number, Tripwire)
+_MOST_SETTINGS = 100
 _CACHED = type(functools.cache(len))
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 
@@ -52,15 +63,29 @@ class Holder:
     """The keys of the places whose objects the step may reach, or None for all."""
     is_copy: bool = False
     """Whether the places are those of a copy of the object's state, such as pickle gets."""
+    is_sequence: bool = False
+    """Whether the keys are positions."""
+    is_fixed: bool = False
+    """Whether `read` always returns the same."""
+    is_cache: bool = False
+    """Whether the places hold a function's remembered results. `write` then forgets them all."""
+    live: Any = None
+    """The dict or the list that has the places, if that is faster to compare than to read."""
 
 
 def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
-    if isinstance(thing, _OUTPUTS):
+    if type(thing) is Holder:
+        yield thing
+    elif isinstance(thing, _OUTPUTS) or thing is os.environ or _is_meshcuts(thing):
         return
-    if isinstance(thing, types.ModuleType):
+    elif isinstance(thing, io.IOBase):
+        yield Holder("{path}", lambda: {0: _position_in(thing)}, is_copy=True)
+    elif isinstance(thing, types.ModuleType):
         if is_users_file(vars(thing).get("__file__")):
             yield _mapping("{path}.{key}", vars(thing), [name for name in vars(thing) if not name.startswith("__")])
+        elif installed_path(vars(thing).get("__file__") or "") or thing is builtins:
+            yield _of_package(vars(thing))
     elif isinstance(thing, type):
         if _has_users_code(thing):
             yield _of_class(thing)
@@ -69,9 +94,36 @@ def holders_of(thing: Any) -> Iterator[Holder]:
         yield from _of_function(thing)
     elif isinstance(thing, torch.Tensor):
         yield _attributes(thing, ["grad"] * (thing.is_leaf or thing.retains_grad) + [*private.TENSOR_HOOKS])
-        yield _attributes(thing, [name for name in vars(thing) if not name.startswith("_")])
+        yield _mapping("{path}.{key}", vars(thing))
     else:
         yield from _of_instance(thing)
+
+
+def _is_meshcuts(thing: Any) -> bool:
+    """Tells whether an object is a job, a run or a source of data. Those look after their own state."""
+    return str(type(thing).__module__).startswith("meshcut.") and not isinstance(thing, torch.Tensor)
+
+
+def _of_package(variables: dict[str, Any]) -> Holder:
+    """Returns the globals of an installed module that hold settings or counters, and not its registries or caches."""
+
+    def read() -> dict[str, Any]:
+        return {name: x for name, x in list(variables.items()) if _is_setting(x) and not name.startswith("__")}
+
+    def write(contents: dict[str, Any]) -> None:
+        for name in read().keys() - present - contents.keys():
+            del variables[name]
+        variables.update({name: x for name, x in contents.items() if _is_setting(variables.get(name))})
+
+    present = set(variables)
+    return Holder(f"{variables.get('__name__')}.{{key}}", read, write, live=variables)
+
+
+def _is_setting(value: Any) -> bool:
+    if (kind := type(value)) in (dict, list, types.SimpleNamespace):
+        items = value if kind is list else (value if kind is dict else vars(value)).values()
+        return 0 < len(items) <= _MOST_SETTINGS and all(type(each) in _NUMBERS for each in items)
+    return kind in _NUMBERS or kind is str or value is None
 
 
 def _of_function(function: types.FunctionType) -> Iterator[Holder]:
@@ -82,7 +134,7 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
         for name, value in contents.items():
             cells[name].cell_contents = value
 
-    yield Holder("{key}", functools.partial(closure_of, function), write)
+    yield Holder("{key}", functools.partial(closure_of, function), write, is_fixed=not cells)
     yield _mapping("{path}.{key}", vars(function))
     yield _fixed({"code": code})
     if is_users_file(code.co_filename):
@@ -93,18 +145,21 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
         if not names.isdisjoint(_BY_NAME):
             names = names | {name for name in function.__globals__ if not name.startswith("__")}
         yield _globals(function.__globals__, sorted(names))
+    elif is_model_file(code.co_filename):
+        yield _fixed({"module": sys.modules.get(function.__globals__.get("__name__", ""))})
 
 
 def _of_instance(thing: Any) -> Iterator[Holder]:
     kind: Any = type(thing)
     if isinstance(thing, dict | weakref.WeakKeyDictionary):
         yield _mapping("{path}[{key}]", thing)
-    elif isinstance(thing, list | collections.deque):
-        yield Holder("{path}[{key}]", lambda: dict(enumerate(thing)), lambda items: _refill(thing, items.values()))
-    elif isinstance(thing, tuple):
-        yield Holder("{path}[{key}]", lambda: dict(enumerate(thing)))
+    elif isinstance(thing, list | collections.deque | tuple):
+        write = None if isinstance(thing, tuple) else lambda items: _refill(thing, items.values())
+        live = thing if kind is list else None
+        read = lambda: dict(enumerate(thing))  # noqa: E731
+        yield Holder("{path}[{key}]", read, write, is_sequence=True, is_fixed=not write, live=live)
     elif isinstance(thing, set):
-        yield Holder("{path}", lambda: {0: frozenset(thing)}, lambda items: _refill(thing, items[0]))
+        yield Holder("{path}", lambda: {0: frozenset(thing)}, lambda x: _refill(thing, x[0]), is_copy=True, live=thing)
     elif not hasattr(thing, "__slots__"):
         yield from _of_native(thing)
     if isinstance(getattr(thing, "__dict__", None), dict):
@@ -112,7 +167,9 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
     if slots := slots_of(kind):
         yield _attributes(thing, slots)
     if _has_users_code(kind):
-        yield Holder(kind.__name__, lambda: {"class": kind})
+        yield Holder(kind.__name__, lambda: {"class": kind}, is_fixed=True)
+    elif module := _library_of(kind):
+        yield _fixed({"__module__": module})
 
 
 def _of_native(thing: Any) -> Iterator[Holder]:
@@ -122,29 +179,93 @@ def _of_native(thing: Any) -> Iterator[Holder]:
             yield Holder("{path}", lambda: {0: thing.getstate()}, lambda state: thing.setstate(state[0]), is_copy=True)
     elif isinstance(thing, np.ndarray):
         if thing.dtype.hasobject:
-            yield _fixed(dict(enumerate(thing.flat)))
+            yield Holder("{path}.{key}", lambda: dict(enumerate(thing.flat)))
         elif thing.flags.writeable and not isinstance(thing, np.memmap):
-            yield Holder(
-                "{path}", lambda: {0: xxhash.xxh3_64_intdigest(np.ravel(thing, "K").view(np.uint8).data)}, is_copy=True
-            )
+            yield _of_array(lambda: thing)
+    elif isinstance(thing, np.random.Generator):
+        yield Holder("{path}", lambda: {0: thing.bit_generator}, is_copy=True, is_fixed=True)
+    elif isinstance(thing, np.random.BitGenerator):
+        yield _pickled(lambda: thing.state, functools.partial(setattr, thing, "state"))
+        yield _fixed({"seed_seq": thing.seed_seq})
+    elif isinstance(thing, np.random.RandomState):
+        yield _pickled(lambda: thing.get_state(legacy=False), thing.set_state)
+    elif isinstance(thing, np.random.SeedSequence):
+        yield Holder("{path}", lambda: {0: thing.n_children_spawned}, is_copy=True)
     elif isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         yield Holder("{path}.{key}", lambda: {"position": frame.f_lasti, **frame.f_locals} if frame else {})
     elif isinstance(thing, _CACHED):
-        yield Holder("{path}", lambda: dict(enumerate(gc.get_referents(thing))), lambda _: thing.cache_clear())
+        yield Holder("{path}", functools.partial(_referents, thing), lambda _: thing.cache_clear(), is_cache=True)
     elif delegates := delegates_of(thing):
         yield _fixed(delegates)
     elif isinstance(thing, types.BuiltinMethodType):
         yield _fixed({"self": thing.__self__, "function": thing.__name__})
     elif isinstance(thing, property):
-        yield _fixed(dict(enumerate(gc.get_referents(thing))))
+        yield _fixed(_referents(thing))
     elif isinstance(thing, weakref.ref):
         yield _fixed({"referent": thing()})
     elif isinstance(thing, torch.Generator):
-        yield Holder("{path}", lambda: {0: _state_of(thing)}, lambda state: _set_state(thing, state[0]), followed=())
-    elif isinstance(thing, _PICKLED):
-        with contextlib.suppress(Exception):
-            yield Holder("{path}", dict(enumerate(thing.__reduce_ex__(2)[1:3])).copy, is_copy=True)
+        yield _pickled(functools.partial(_state_of, thing), functools.partial(_set_state, thing))
+    elif isinstance(thing, Iterator) and not hasattr(thing, "__dict__"):
+        yield Holder("{path}", functools.partial(_state_of_iterator, thing), is_copy=True)
+    elif isinstance(thing, contextvars.ContextVar):
+        yield Holder("{path}", lambda: {0: thing.get(None)}, is_copy=True)
+    elif isinstance(thing, queue.SimpleQueue):
+        yield Holder("{path}", lambda: {0: thing.qsize()}, is_copy=True)
+    elif hasattr(type(thing), "hexdigest"):
+        yield Holder("{path}", lambda: {0: thing.digest(*[16] * (not thing.digest_size))}, is_copy=True)
+    elif _is_writable_buffer(thing):
+        yield _of_array(lambda: np.frombuffer(thing, np.uint8))
+
+
+def _referents(thing: Any) -> dict[int, Any]:
+    return dict(enumerate(gc.get_referents(thing)))
+
+
+def _pickled(get: Callable[[], Any], put: Callable[[Any], object]) -> Holder:
+    return Holder("{path}", lambda: {0: pickle.dumps(get())}, lambda state: put(pickle.loads(state[0])), is_copy=True)
+
+
+def _of_array(get: Callable[[], np.ndarray]) -> Holder:
+    def write(contents: dict[int, bytes]) -> None:
+        if len(contents[0]) == (array := get()).nbytes:
+            array[...] = np.frombuffer(contents[0], array.dtype).reshape(array.shape)
+
+    if get().nbytes > _COPIED_BYTES:
+        return Holder("{path}", lambda: {0: hash_of_bytes(get())}, is_copy=True)
+    return Holder("{path}", lambda: {0: get().tobytes()}, write, is_copy=True)
+
+
+def hash_of_bytes(array: np.ndarray) -> int:
+    """Returns a hash of an array's elements."""
+    return xxhash.xxh3_64_intdigest(np.ravel(array, "K").view(np.uint8).data)
+
+
+def _is_writable_buffer(thing: Any) -> bool:
+    try:
+        with memoryview(thing) as view:
+            return view.c_contiguous and not view.readonly and not isinstance(thing, mmap.mmap)
+    except (TypeError, ValueError, BufferError):
+        return False
+
+
+def _position_in(file: io.IOBase) -> Any:
+    """Returns how far a file has been read. One that is only written, or that is a stream, has no such state."""
+    if file.closed or file in (sys.stdout, sys.stderr) or not (file.readable() and file.seekable()):
+        return None
+    try:
+        return file.tell()
+    except OSError:  # A text file does not tell while its lines are iterated over.
+        return UNKNOWN
+
+
+def _state_of_iterator(iterator: Any) -> dict[int, Any]:
+    """An iterator in C shows its state only to pickle, if at all."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return dict(enumerate(iterator.__reduce_ex__(2)[1:3]))
+    except (TypeError, pickle.PicklingError):
+        return {0: UNKNOWN}
 
 
 def _state_of(generator: torch.Generator) -> bytes:
@@ -164,8 +285,15 @@ def _has_users_code(kind: type) -> bool:
     return kind.__module__ == "__main__" or is_users_class(kind) or any(map(is_users_file, files))
 
 
+@functools.cache
+def _library_of(kind: type) -> types.ModuleType | None:
+    """Returns the module that defines a class, if that is a library of models and not a framework."""
+    module = sys.modules.get(kind.__module__)
+    return module if is_model_file(getattr(module, "__file__", None) or "") else None
+
+
 def _fixed(contents: dict[Any, Any]) -> Holder:
-    return Holder("{path}.{key}", contents.copy)
+    return Holder("{path}.{key}", contents.copy, is_fixed=True)
 
 
 def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection[Any] | None = None) -> Holder:
@@ -173,14 +301,16 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
         for key in [key for key in mapping if key not in contents]:
             del mapping[key]
         for key, value in contents.items():
-            mapping[key] = value
+            if key not in mapping or mapping[key] is not value:
+                mapping[key] = value
 
-    return Holder(label, lambda: dict(mapping.items()), write, followed)
+    live = mapping if type(mapping) in (dict, collections.OrderedDict, collections.defaultdict) else None
+    return Holder(label, lambda: dict(mapping.items()), write, followed, live=live)
 
 
 def _globals(variables: dict[str, Any], names: list[str]) -> Holder:
     def write(contents: dict[str, Any]) -> None:
-        for name in names:
+        for name in set(names) - contents.keys():
             variables.pop(name, None)
         variables.update(contents)
 

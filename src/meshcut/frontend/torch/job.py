@@ -1,7 +1,7 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 from collections.abc import Callable, Mapping
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import jax
@@ -10,15 +10,16 @@ from jax.sharding import PartitionSpec
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.batches import NUMBER, Batches
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
-from meshcut.frontend.torch.eager import eager_run
-from meshcut.frontend.torch.folder import describe_folder
+from meshcut.frontend.torch.eager import EagerPyTorch
+from meshcut.frontend.torch.folder import describe_folder, tensors_in
 from meshcut.frontend.torch.program import Program
-from meshcut.frontend.torch.recorder import SCHEDULED, Changing, recording
-from meshcut.frontend.torch.schedule import Schedule
-from meshcut.frontend.torch.session import Code
+from meshcut.frontend.torch.recorded_run import RecordedRun
+from meshcut.frontend.torch.recorder import SCHEDULED
+from meshcut.frontend.torch.session import Code, leaf_name
+from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
@@ -81,94 +82,102 @@ def job(
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
+    it = _Translation(Code(make, step, schedule, evaluate), tokenizer)
+    if evaluate and eval_batches:
+        it.evaluations["evaluate"] = evaluate, eval_batches
+    sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
+    original = EagerPyTorch(it.code, Batches(make_batch, "batch"), it.evaluations, lambda: it.program(0).dtypes)
 
     def for_shapes(number: int) -> Job:
-        batches = Batches(make_batch, "batch", number)
-        it = _Translation(Code(make, step, schedule, evaluate), batches, tokenizer)
-        if evaluate and eval_batches:
-            it.evaluations["evaluate"] = evaluate, eval_batches
+        program = partial(it.program, number)
         return Job(
             mesh,
-            init=lambda key: it.program.init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
-            init_reading=lambda key, read: it.program.init(key, read),
+            init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
+            init_reading=lambda key, read: program().init(key, read),
             batch=it.batch,
-            step=lambda state, batch: it.program.step(state, batch),
-            evaluate=(lambda state, batch: it.program.evaluate("evaluate", state, batch)) if evaluate else None,
-            eval_batch=eval_batches,
-            evaluations={name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()},
+            step=lambda state, batch: program().step(state, batch),
+            evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
+            eval_batch=(lambda steps: it.wall.batch(eval_batches, steps)) if eval_batches else None,
+            evaluations={name: with_program(program) for name, with_program in sets.items()},
             batch_rules=batch_rules or {},
-            original=lambda: eager_run(it.code, it.program, batches, it.evaluations),
+            original=original,
             model_folder=it.model_folder,
-            dialect=TorchDialect(it.code, batches, it.scheduled),
+            dialect=TorchDialect(lambda: it.wall),
             for_shapes=for_shapes,
             prepare_batches=it.prepare_batches,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
-    return for_shapes(0)
+    first = for_shapes(0)
+    it.shapes += [Batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
+    return first
 
 
 def _shapes(arrays: Mapping[str, Any]) -> str:
-    return str(sorted((name, tuple(getattr(array, "shape", ()))) for name, array in arrays.items()))
+    return str(sorted((name, tuple(getattr(array, "shape", ()))) for name, array in arrays.items() if name != NUMBER))
 
 
 class _Translation:
-    """Records the user's code when it is first needed. A batch loader needs only `make`, and that for a schedule."""
+    """Records the user's code when it is first needed."""
 
-    def __init__(self, code: Code, batches: Batches, tokenizer: Any) -> None:
-        self.code, self._batches, self._tokenizer = code, batches, tokenizer
+    def __init__(self, code: Code, tokenizer: Any) -> None:
+        self.code, self._tokenizer = code, tokenizer
+        self.shapes: list[Batches] = []
+        """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
+        self._programs: dict[int, Program] = {}
 
-    def add_evaluation(self, name: str, given: Evaluation) -> Evaluation:
-        """Returns an evaluation of the model as one of the state. Its last batch gets its own recording if need be."""
+    def add_evaluation(self, name: str, given: Evaluation) -> Callable[[Callable[[], Program]], Evaluation]:
+        """Adds an evaluation of the model, and returns a function that makes one of a program's state of it.
+
+        Its last batch gets its own recording if need be.
+        """
         make, length = one_pass(given, name)
-        first, last = Batches(make, f"{name}'s batch"), Batches(lambda _: make(length - 1), f"{name}'s last batch")
+        first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, length - 1))
         functions: dict[str, str] = {}
         for function, batches in ((SET_PREFIX + name, first), (SET_PREFIX + name + LAST_BATCH, last)):
-            if functions.setdefault(_shapes(batches.arrays), function) == function:
+            if functions.setdefault(_shapes(batches.flatten(batches.first, name)), function) == function:
                 self.evaluations[function] = given.evaluate, batches
 
-        def evaluate(state: Any, batch: Any) -> Any:
-            return self.program.evaluate(functions[_shapes(batch)], state, batch)
+        def with_program(program: Callable[[], Program]) -> Evaluation:
+            def evaluate(state: Any, batch: Any) -> Any:
+                return program().evaluate(functions[_shapes(batch)], state, batch)
 
-        return Evaluation(evaluate, first, count=length)
+            return Evaluation(evaluate, lambda number: self.wall.batch(first, number, steps=1), count=length)
 
-    @property
-    def program(self) -> Program:
-        """The program for the state that the run goes on from."""
-        return self._recorded.sharing_counters(saved_leaves())
+        return with_program
+
+    def program(self, number: int) -> Program:
+        """Returns the program for the shapes of a batch, and for the state that the run goes on from."""
+        if number not in self._programs:
+            with jax.core.eval_context(), without_garbage_collection():
+                if not self._programs:
+                    self.wall.probe(self.shapes[0])
+                self._programs[number] = Program(self.wall.recorded_run, number)
+        return self._programs[number].sharing_counters(saved_leaves())
 
     @cached_property
-    def _recorded(self) -> Program:
-        for batches in (self._batches, *(each for _, each in self.evaluations.values())):
-            batches.prepare()
+    def wall(self) -> Wall:
+        """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection():
-            return Program(self.code, self._batches, self.evaluations)
-
-    @cached_property
-    def _schedule(self) -> Schedule | None:
-        if "_recorded" in vars(self):
-            return self._recorded.schedule
-        with without_garbage_collection(), recording(self.code, Changing()) as recorder:
-            return recorder.schedule
+            return Wall(RecordedRun(self.code, self.shapes, self.evaluations))
 
     def prepare_batches(self) -> None:
-        if self.code.schedule:
-            _ = self._schedule
+        _ = self.wall
 
     def batch(self, step: int) -> dict[str, Any]:
-        return self.scheduled(step) | self._batches(step)
-
-    def scheduled(self, step: int) -> dict[str, Any]:
-        settings = self._schedule(step) if self.code.schedule and self._schedule else {}
-        return {SCHEDULED + name: value for name, value in settings.items()}
+        return self.wall.scheduled(step) | self.wall.batch(self.wall.recorded_run.phase_of(step).batches, step)
 
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""
-        session = self._recorded.session
+        session, (written, drawn) = self.wall.recorded_run.recorder.session, self.program(0).irreplaceable()
         remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
         try:
-            with user_code("finding out how the model is saved", remedy=""):
-                return describe_folder(session.model, session.names(), self._tokenizer)
+            with self.wall.as_recorded(), user_code("finding out how the model is saved", remedy=""):
+                leaves = {id(tensor): leaf_name(path) for path, tensor in session.snapshot().tensors.items()}
+                weights = map(id, session.model.state_dict(keep_vars=True).values())
+                needed = [each for each in weights if leaves.get(each) in written]
+                needed += [each for each in tensors_in(session.model) if leaves.get(each) in drawn - written]
+                return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, self._tokenizer)
         except BadInput as error:
             return ModelFolder({}, {}, f"{error}\n{remedy}")

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import reduce
+from numbers import Real
 from typing import Any
 
 import jax.numpy as jnp
@@ -9,33 +10,63 @@ import torch
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.dtypes import widened
+from meshcut.frontend.torch.heap import Place, Snapshot
+from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.helpers import Array
+from meshcut.frontend.torch.overlay import TensorStates
 from meshcut.frontend.torch.registry import SHAPE_RULES, entry, translation
+from meshcut.frontend.torch.scalars import as_number
 
 _START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSprop")
 """For these optimizers, a state of zeros is the same as none."""
 
 
 def step_unless_overflowed(optimizer: torch.optim.Optimizer, overflows: Sequence[torch.Tensor], step: Any) -> Any:
-    """Calls `step`, and then undoes what it did to the weights and the optimizer's state if a gradient overflowed."""
+    """Calls `step`, and then undoes all that it and its hooks have changed if a gradient overflowed.
 
-    def state() -> dict[Any, Any]:
-        weights = [each for group in optimizer.param_groups for each in group["params"]]
-        slots = {(id(x), name): each for x in weights for name, each in optimizer.state.get(x, {}).items()}
-        return slots | {id(each): each for each in weights}
-
+    Tensors and numbers are selected. Any other change cannot be, so the run ends if such a step has to be skipped.
+    """
+    roots = {"optimizer": optimizer, "hooks": private.HOOKS_OF_ALL_OPTIMIZERS, "step": step}
     is_skipped = torch.stack(list(overflows)).sum() != 0
-    before = {key: each.detach().clone() for key, each in state().items() if isinstance(each, torch.Tensor)}
+    states = TensorStates(before := Snapshot(roots))
     result = step()
-    after = state()
-    starts_at_zero = any(type(optimizer) is getattr(torch.optim, name) for name in _START_AT_ZERO)
-    if after.keys() - before.keys() and (not starts_at_zero or any(x.get("dampening") for x in optimizer.param_groups)):
-        private.assert_in_step(~is_skipped, "GradScaler cannot skip this step of this optimizer, so lower its scale")
+    after, written = Snapshot(roots), states.written()
+    with states.shown():
+        copies = {id(each): each.detach().clone() for each in written}
     with torch.no_grad():
-        for key, each in after.items():
-            if isinstance(each, torch.Tensor):
-                each.copy_(torch.where(is_skipped, before.get(key, 0), each))
+        for each in written:
+            each.copy_(torch.where(is_skipped, copies[id(each)], each))
+        are_undone = [_select(is_skipped, *change, optimizer) for change in before.assignments_until(after)]
+    if not all(are_undone):
+        private.assert_in_step(~is_skipped, "GradScaler cannot skip this step of this optimizer, so lower its scale")
     return result
+
+
+def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) -> bool:
+    """Gives a place its old value if the step is skipped, and tells whether that could be done."""
+    was, now = old.was, new.was
+    if new.path.startswith("optimizer.state[") and was is None and _starts_at_zero(optimizer):
+        for each in filter(torch.is_tensor, private.leaves(now)):
+            each.copy_(torch.where(is_skipped, 0, each))
+    elif not new.is_writable:
+        return False
+    elif all(isinstance(each, Number | Real) and not isinstance(each, bool) for each in (was, now)):
+        was, now = (each if isinstance(each, Number) else as_number(each) for each in (was, now))
+        new.put(Number(torch.where(is_skipped, was.tensor, now.tensor)))
+    elif torch.is_tensor(was) and torch.is_tensor(now) and (was.shape, was.dtype) == (now.shape, now.dtype):
+        new.put(torch.where(is_skipped, was, now))
+    else:
+        return (
+            new.key in ("grad", "_opt_called")
+            or new.group.is_in_cache
+            or type(new.group.owner.thing) is torch.Generator
+        )
+    return True
+
+
+def _starts_at_zero(optimizer: Any) -> bool:
+    is_listed = any(type(optimizer) is getattr(torch.optim, name) for name in _START_AT_ZERO)
+    return is_listed and not any(group.get("dampening") for group in optimizer.param_groups)
 
 
 @translation("_amp_foreach_non_finite_check_and_unscale_")

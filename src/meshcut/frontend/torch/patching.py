@@ -8,19 +8,21 @@ from meshcut.own_code import loaded_namespaces
 
 
 @contextlib.contextmanager
-def replaced(substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]] = ()) -> Iterator[None]:
-    """Puts each substitute in place of its original, in the globals of every module and in `namespaces`.
+def replaced(
+    substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]] = (), in_every_module: bool = True
+) -> Iterator[None]:
+    """Puts each substitute in place of its original, in `namespaces` and in the globals of every module.
 
     Modules that are imported in the block get their originals back too.
     """
-    _swap({id(original): substitute for original, substitute in substitutes.items()}, namespaces)
+
+    def swap(by_id: Mapping[int, Any]) -> None:
+        for variables in (*(loaded_namespaces().values() if in_every_module else ()), *namespaces):
+            if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
+                variables.update({name: by_id[id(value)] for name, value in variables.items() if id(value) in by_id})
+
+    swap({id(original): substitute for original, substitute in substitutes.items()})
     try:
         yield
     finally:
-        _swap({id(substitute): original for original, substitute in substitutes.items()}, namespaces)
-
-
-def _swap(by_id: Mapping[int, Any], namespaces: Sequence[dict[str, Any]]) -> None:
-    for variables in (*loaded_namespaces().values(), *namespaces):
-        if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
-            variables.update({name: by_id[id(value)] for name, value in variables.items() if id(value) in by_id})
+        swap({id(substitute): original for original, substitute in substitutes.items()})

@@ -16,7 +16,7 @@ from torch._subclasses.fake_tensor import (
     FakeTensorMode,
     UnsupportedOperatorException,
 )
-from torch.optim.optimizer import _get_value
+from torch.optim.optimizer import _get_value, _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.utils import _pytree
 from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes, _pop_mode, _push_mode
 
@@ -25,6 +25,7 @@ VALUE_DEPENDS_ON_DATA = DataDependentOutputException
 SHAPE_DEPENDS_ON_DATA = DynamicOutputShapeException
 NO_SHAPE_RULE = (UnsupportedOperatorException, NotImplementedError)
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
+HOOKS_OF_ALL_OPTIMIZERS = (_global_optimizer_pre_hooks, _global_optimizer_post_hooks)
 BatchNorm = torch.nn.modules.batchnorm._BatchNorm
 count_to_python: Any = _get_value
 

@@ -16,15 +16,14 @@ from jax.extend import source_info_util
 
 from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import Batches, Evaluations
+from meshcut.frontend.torch.batches import NUMBER
 from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import stored_behind
 from meshcut.frontend.torch.prints import PRINTED, emit_prints
-from meshcut.frontend.torch.recorder import Changing, Recorded, Recorder, recording
-from meshcut.frontend.torch.recordings import Numbering, calls_behind, emit
-from meshcut.frontend.torch.refusals import Untraceable
-from meshcut.frontend.torch.session import Code
+from meshcut.frontend.torch.recorded_run import RecordedRun
+from meshcut.frontend.torch.recorder import Recorded, Recorder
+from meshcut.frontend.torch.recordings import calls_behind, emit
 from meshcut.frontend.torch.shared_counters import shared_leaves
 from meshcut.frontend.torch.values import Call, Value
 
@@ -39,31 +38,25 @@ _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as 
 class Program:
     """A PyTorch job's functions, as pure functions of JAX arrays."""
 
-    def __init__(self, code: Code, batches: Batches, evaluations: Evaluations) -> None:
-        changing = Changing()
-        while True:
-            with recording(code, changing) as recorder:
-                first = recorder.step(batches)
-                if later := recorder.later_step(batches):
-                    self._merge(recorder, first, later)
-                    if self._merged.selects:  # The steps differ, and a third shows whether that is all.
-                        _require_same(later, recorder.later_step(batches))
-                    recorder.require_batches_apart(batches)
-                    self._evaluated = {name: recorder.evaluate(*each) for name, each in evaluations.items()}
-                    self._prints = later.prints
-                    break
-        self.session, self.schedule, self._stored = recorder.session, recorder.schedule, recorder.stored
-        self.adopted = recorder.adopted
-        self._choose_leaves(recorder)
+    def __init__(self, recorded_run: RecordedRun, number: int, evaluated: Mapping[str, Recorded] = {}) -> None:
+        """It is for the shapes of the batch of this `number`. The programs of all shapes have the same state."""
+        phase, self._stored = recorded_run.phase_of(number), recorded_run.recorder.stored
+        self._evaluated, self._prints = phase.evaluated | dict(evaluated), phase.step.prints
+        self._merge(recorded_run, phase.step)
+        results = [self._merged.results, *(each.results for each in recorded_run.phases[1:])]
+        self._of_all_shapes, self._results = results, results[recorded_run.phases.index(phase)]
+        read = [each for phase in recorded_run.phases for each in phase.evaluated.values()]
+        self._choose_leaves(recorded_run.recorder, [*read, *evaluated.values()])
 
-    def _merge(self, recorder: Recorder, first: Recorded, later: Recorded) -> None:
+    def _merge(self, recorded_run: RecordedRun, later: Recorded) -> None:
+        recorder, steps = recorded_run.recorder, (recorded_run.first_results, recorded_run.phases[0].results)
         self._is_first = recorder.inputs["is_first", "", (), np.dtype(bool)]
         made = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in recorder.made.state.items()}
         carried = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in later.state.items()}
         self._initial = {call: recorder.made.state[name] for call, name in made.items()}
         self._leaves = {call: _FIRST_ONLY + name for call, name in made.items()} | carried
         """The name of the leaf behind each of the state's placeholders."""
-        self._merged = Merge(*recorder.results(first, later), carried.keys() - made.keys(), self._is_first)
+        self._merged = Merge(*steps, carried.keys() - made.keys(), self._is_first)
         self._initial |= self._merged.initial
         lines = {text: [each.call.origin.traceback for each in values] for text, values in later.checks.items()}
         self._check_lines = {
@@ -72,18 +65,18 @@ class Program:
             if all(each) and len(set(map(model_frames, each))) == 1
         }
 
-    def _choose_leaves(self, recorder: Recorder) -> None:
+    def _choose_leaves(self, recorder: Recorder, evaluated: list[Recorded]) -> None:
         """Leaves out of the state what no later step reads, such as gradients that the next step begins by zeroing."""
         self._sources = {value.call: key[:2] for key, value in recorder.inputs.items()}
-        results, reached = self._merged.results, set[Call]()
+        results, reached = self._results, set[Call]()
         kept = {name for name in self._leaves.values() if name.startswith(_ALWAYS_KEPT)} | recorder.always_kept
-        new = kept | (results.keys() - set(self._leaves.values()))
-        waiting = [value for each in self._evaluated.values() for value in each.values]
-        waiting += [results[name] for name in new if name in results]
+        new = kept | ({name for each in self._of_all_shapes for name in each} - set(self._leaves.values()))
+        waiting = [value for each in evaluated for value in each.values]
+        waiting += [each[name] for each in self._of_all_shapes for name in new if name in each]
         while calls := calls_behind(waiting, reached.__contains__):
             reached.update(calls)
-            new = {self._leaves[call] for call in calls if call in self._leaves}
-            waiting, kept = [results[name] for name in sorted(new) if name in results], kept | new
+            kept |= (new := {self._leaves[call] for call in calls if call in self._leaves})
+            waiting = [each[name] for each in self._of_all_shapes for name in sorted(new) if name in each]
         dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
@@ -95,10 +88,23 @@ class Program:
         """Returns the program with one leaf for the optimizer's equal scalars, as far as the `saved` leaves allow."""
         other = copy.copy(self)
         other._leaves, other._results = dict(self._leaves), dict(self._results)
-        for call, shared in shared_leaves(self._leaves, self._initial, self._merged.results, saved).items():
+        for call, shared in shared_leaves(self._leaves, self._initial, self._of_all_shapes, saved).items():
             other._results[shared] = other._results.pop(self._leaves[call])
             other._leaves[call] = shared
         return other
+
+    def irreplaceable(self) -> tuple[set[str], set[str]]:
+        """Returns the leaves that a step writes, and those that a step reads and `make` draws from the run's seed."""
+        written = {
+            name for step in self._of_all_shapes for name, value in step.items() if self._leaves.get(value.call) != name
+        }
+        results = [step[name] for step in self._of_all_shapes for name in written if name in step]
+        read = [call for call in calls_behind(results) if call in self._leaves and call in self._initial]
+        random = set[Call]()
+        for call in calls_behind(self._initial[call] for call in read):
+            if self._sources.get(call) == ("key", "") or any(each.call in random for each in call.operands):
+                random.add(call)
+        return written, {self._leaves[call] for call in read if self._initial[call].call in random}
 
     @property
     def dtypes(self) -> dict[str, Any]:
@@ -143,7 +149,7 @@ class Program:
     def evaluate(self, name: str, state: dict[str, Any], batch: Mapping[str, Any]) -> dict[str, Any]:
         """Returns the metrics of an evaluation. They are all spoilt if one of its checks fails."""
         recorded = self._evaluated[name]
-        results = self._emit(dict(enumerate(recorded.values)), state, batch, evaluation_key(state))
+        results = self._emit(dict(enumerate(recorded.values)), state, batch, evaluation_key(state, batch.get(NUMBER)))
         arrays, count = list(results.values()), len(recorded.metrics)
         metrics = dict(zip(recorded.metrics, arrays[:count], strict=True))
         emit_prints(recorded.prints, metrics)
@@ -175,7 +181,7 @@ class Program:
             if source == "state":
                 return joined(self._leaves[call], dtype)
             if source == "batch":
-                return wide.converted(batch[name], dtype)
+                return wide.converted(wide.join(name, dtype, batch), dtype)
             return key if source == "key" else state["steps"] == 0
 
         return emit(results, array_for, merges_scalars=True)
@@ -186,9 +192,10 @@ def step_key(state: Mapping[str, Any]) -> Any:
     return jax.random.fold_in(state["key"], state["steps"])
 
 
-def evaluation_key(state: Mapping[str, Any]) -> Any:
-    """Returns the key that an evaluation of this state draws from."""
-    return jax.random.fold_in(state["key"], ~state["steps"])
+def evaluation_key(state: Mapping[str, Any], number: Any = None) -> Any:
+    """Returns the key that an evaluation of this state draws from. A set's batches each have their `number`."""
+    key = jax.random.fold_in(state["key"], ~state["steps"])
+    return key if number is None else jax.random.fold_in(key, number)
 
 
 def _spoilt(dtype: Any) -> Any:
@@ -213,14 +220,3 @@ def _integers_fit(metrics: Mapping[str, Any], narrow: Mapping[str, Any]) -> list
 
 def _is_narrowed_integer(dtype: Any) -> bool:
     return dtype.kind in "iu" and jax.dtypes.canonicalize_dtype(dtype) != dtype
-
-
-def _require_same(second: Recorded, third: Recorded | None) -> None:
-    number = Numbering()
-    if third and list(map(number, second.values)) == list(map(number, third.values)):
-        return
-    call = next(number.differences(second.values, third.values if third else []), None)
-    raise Untraceable(
-        "The step computes something else each time, from a value outside the model, such as a file or a fresh seed.",
-        "It is compiled once, so put that value in the batch, or draw it with torch's functions.",
-    ).at(call and call.origin.traceback)

@@ -16,6 +16,8 @@ from meshcut.frontend.torch.interpreter import Interpreter
 
 _SEED = 0x6D657368
 """The seed at the start of each step. Any other shows that the user's code has seeded the generator."""
+MOST_REAL_BYTES = 1 << 26
+"""PyTorch's own numbers are constants of `init`, which every worker holds whole. Later draws get Meshcut's."""
 _UNIFORM = (torch.ops.aten.rand.default, torch.ops.aten.rand_like.default)
 _COMPARISONS = {getattr(torch.ops.aten, name).Scalar: getattr(operator, name) for name in ("lt", "le", "gt", "ge")}
 
@@ -32,6 +34,7 @@ class Draws:
     def __init__(self, is_step: bool) -> None:
         self._is_step = is_step
         self._owners: dict[int, int] = {}
+        self._real_bytes = 0
 
     def seed(self) -> None:
         torch.default_generator.manual_seed(_SEED)
@@ -58,6 +61,27 @@ class Draws:
         while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
             number = (number + 1) % (1 << 32)
         return number, self._is_step and generator.initial_seed() != _SEED
+
+    def in_pytorch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> torch.Tensor | None:
+        """Returns PyTorch's own numbers for a draw that `make` takes from a generator of its own, and else None.
+
+        Such a generator is there so that the numbers can be drawn again, as PEFT does when it loads an adapter.
+        """
+        operands = [each for each in private.leaves((args, kwargs)) if isinstance(each, torch.Tensor)]
+        only_fills = not operands or (len(operands) == 1 and op.overloadpacket.__name__.endswith(("_", "_like")))
+        if self._is_step or kwargs.get("generator") is None or not only_fills:
+            return None
+
+        def run(device: str, **more: Any) -> torch.Tensor:
+            empty = [torch.empty_strided(x.shape, x.stride(), dtype=x.dtype, device=device) for x in operands]
+            result: torch.Tensor = op(
+                *empty, *args[len(empty) :], **kwargs | more | ({} if empty else {"device": device})
+            )
+            return result
+
+        with private.without_modes():
+            self._real_bytes += run("meta", generator=None).nbytes
+            return run("cpu") if self._real_bytes <= MOST_REAL_BYTES else None
 
     def note(self, op: private.Operator, args: Any, result: Any) -> None:
         """Records the range of a uniform draw. One number, as in `if torch.rand(1) > 0.0`, counts as above 0."""

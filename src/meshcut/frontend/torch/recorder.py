@@ -1,4 +1,4 @@
-"""Records `make`, the first step, a later step and the evaluation, each as a graph over placeholders.
+"""Records `make`, steps, evaluations and called functions, each as a graph over placeholders.
 
 The state is whatever a snapshot (heap.py) finds: every traced tensor, wherever Python keeps it, and every number that a
 step changes. A tensor that is a constant is left out, so that Python may still branch on it. Which numbers and
@@ -7,35 +7,41 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
-from functools import cache, reduce
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cache, partial, reduce
 from numbers import Integral, Real
-from typing import Any
+from types import FunctionType
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
 import torch
+from numpy.lib.array_utils import byte_bounds
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import changes, refusals, tensors, values
+from meshcut.frontend.torch import changes, private, refusals, tensors, values
 from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
-from meshcut.frontend.torch.heap import Change, Place
+from meshcut.frontend.torch.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.overlay import Overlay, TensorStates
 from meshcut.frontend.torch.prints import Print, recording_prints
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
+from meshcut.frontend.torch.seal import Seal
 from meshcut.frontend.torch.session import Code, Session, leaf_name, storage_id
 from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
+from meshcut.own_code import is_users_file
 
 SCHEDULED = "_schedule/"
 """The prefix of the batch's leaves that hold the schedule's values."""
@@ -62,6 +68,12 @@ class Recorded:
     def values(self) -> list[Value]:
         return [*self.state.values(), *self.metrics.values(), *(x for each in self.checks.values() for x in each)]
 
+    def is_like(self, other: "Recorded") -> bool:
+        """Tells whether two recordings compute the same."""
+        number = Numbering()
+        one, two = ((*x.state, *x.metrics, *x.checks, repr(x.prints), *map(number, x.values)) for x in (self, other))
+        return one == two
+
 
 @dataclass
 class Changing:
@@ -70,27 +82,38 @@ class Changing:
     numbers: dict[str, tuple[Place, type]] = field(default_factory=dict)
     tensors: set[str] = field(default_factory=set)
 
+    def add_numbers(self, found: Iterable[Change]) -> bool:
+        """Adds the numbers among some changes, and tells whether any is new."""
+        count = len(self.numbers)
+        self.numbers |= {each.after.path: (each.after, _kind(each)) for each in found if _is_numeric(each)}
+        return len(self.numbers) > count
 
-@contextlib.contextmanager
-def recording(code: Code, changing: Changing) -> Iterator["Recorder"]:
-    """Calls `make`, and yields a recorder for its model. Afterwards the user's variables are as they were."""
-    with code.undone(), Replay(jax.eval_shape(jax.random.key, 0)) as replay, torch.enable_grad():
-        yield Recorder(code, replay, changing)
+
+class Moment(NamedTuple):
+    """What a recorder needs to go on from the end of some step, but for Python's variables."""
+
+    snapshot: Snapshot
+    tensors: TensorStates
+    slots: dict[str, torch.Tensor]
+    constants: dict[str, Value]
+    latest: Recorded
+    counters: Counters
+    has_gradients: bool
 
 
 class Recorder:
-    """Runs the user's functions on traced tensors, in the order of a run."""
+    """Runs the user's functions on traced tensors, in the order of a run. It must be used inside its `replay`."""
 
     def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
         self._replay, self._changing, self._numbering = replay, changing, Numbering()
-        self.inputs, self._layouts = Inputs(), dict[Batches, BatchLayout]()
+        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
         assert replay.key
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
             self.session = Session(code)
-        self.adopted = adopt(self.session)
-        self.schedule = self._start_schedule()
+        adopt(self.session)
         self._prepare_optimizers()
+        self.schedule = self._start_schedule()
         self._snapshot = self.session.snapshot()
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
@@ -106,10 +129,8 @@ class Recorder:
             raise BadInput("A schedule needs make() to return a single optimizer. Give it one group for each rate.")
         settings = settings_of(self.session.optimizer).items()
         apply_settings(self.session.optimizer, {name: x.item() for name, x in settings if isinstance(x, torch.Tensor)})
-        with changes.keeping_apart(self.session, "schedule"):
-            schedule = Schedule(self.session.code.schedule, self.session.optimizer)
-        apply_settings(self.session.optimizer, schedule.first)
-        return schedule
+        with private.without_modes(), private.without_function_modes():
+            return Schedule(self.session.code.schedule, self.session.optimizer)
 
     def _prepare_optimizers(self) -> None:
         """Chooses the plain one among the implementations of each optimizer. The compiler does the fusing."""
@@ -163,7 +184,7 @@ class Recorder:
         value = self.inputs["batch", name, tuple(shape), to_numpy(dtype)]
         return self._replay.bind(tensors.empty(Geometry.contiguous(shape, dtype)), value)
 
-    def _begin(self, batches: Batches) -> Any:
+    def _begin(self, batches: Batches, reached: Snapshot) -> Any:
         """Starts a recording from the state's placeholders, and returns its batch."""
 
         def convert(name: str, leaf: Any) -> Any:
@@ -175,7 +196,7 @@ class Recorder:
         self._bind_state()
         self._counters.begin_step(self._by_placeholder(self._latest.state))
         self._guards = []
-        self.session.restart_generators(self._snapshot)
+        self.session.restart_generators(reached)
         batch = batches.assemble(convert)
         if batches not in self._layouts:
             leaves = {
@@ -201,15 +222,59 @@ class Recorder:
             raise BadInput(f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule. Choose one.')
         apply_settings(optimizer, {name: first[name] for name in numbers})
 
-    def _run_step(self, batches: Batches) -> Any:
-        batch, namespaces = self._begin(batches), self.session.code.namespaces
-        with self._scheduled(), tracing_python_math(self._snapshot), changes.without_clocks(self._replay, namespaces):
-            return self.session.step(batch)
+    def _record(self, call: Callable[[Any], Any], title: str, batches: Batches, reached: Snapshot) -> Recorded:
+        """Records one call of the user's code on a batch. Steps, evaluations and called functions all come here."""
+        batch, alarm = self._begin(batches, reached), Alarm()
+        functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
+        namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
+        with (
+            Overlay((place, Tripwire(alarm, place.path)) for place in self._unknown_in(reached)).shown(),
+            recording_prints(self._replay.value) as (prints, printed),
+            tracing_python_math(reached),
+        ):
+            try:
+                with alarm.armed(), self.seal.closed(namespaces):
+                    returned = call(batch)
+            finally:
+                if alarm.path:
+                    raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
+            return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+
+    def _unknown_in(self, reached: Snapshot) -> list[Place]:
+        """Returns the variables whose objects may not be as they seem, so that a recording must not use them."""
+        spans = [(each.data_ptr(), each.data_ptr() + each.nbytes()) for each in self._replay.outdated]
+        bounds = [(array, *byte_bounds(array)) for array in reached.instances(np.ndarray) if spans]
+        arrays = [array for array, low, high in bounds if any(low < end and start < high for start, end in spans)]
+        return reached.unknown() + [place for array in arrays for place in reached.places_of(array)]
+
+    def _run_step(self, batches: Batches) -> Recorded:
+        def call(batch: Any) -> Any:
+            with self._scheduled():
+                return self.session.step(batch)
+
+        return self._record(call, "step", batches, self._snapshot)
+
+    def moment(self) -> Moment:
+        """Returns the end of the latest step."""
+        found = self._snapshot, TensorStates(self._snapshot), self._slots, self._constants
+        return Moment(*found, self._latest, self._counters.copy(), torch.is_grad_enabled())
+
+    @contextlib.contextmanager
+    def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[None]:
+        """Returns a context that goes on from a moment. All that it changes is undone, also in `more` roots."""
+        own, before = vars(self).copy(), self.session.snapshot(more)
+        self._snapshot, _, self._slots, self._constants, self._latest = moment[:5]
+        self._counters = moment.counters.copy()
+        try:
+            with moment.tensors.shown(), torch.set_grad_enabled(moment.has_gradients):
+                yield
+        finally:
+            before.restore()
+            vars(self).update(own)
 
     def step(self, batches: Batches) -> Recorded:
         """Records the next step."""
-        with recording_prints(self._replay.value) as (prints, printed):
-            metrics = self._metrics(self._run_step(batches), "step") | printed
+        recorded = self._run_step(batches)
         self._snapshot = self.session.snapshot()
         for place, kind in self._changing.numbers.values():
             if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
@@ -217,7 +282,7 @@ class Recorder:
         if self._changing.numbers:
             self._snapshot = self.session.snapshot()
         self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
-        self._latest = self._finished(Recorded(self._read_state(), metrics, self._checks(), prints))
+        self._latest = self._finished(replace(recorded, state=self._read_state()))
         return self._latest
 
     def later_step(self, batches: Batches) -> Recorded | None:
@@ -226,34 +291,57 @@ class Recorder:
         recorded = self.step(batches)
         found = list(before.changes_until(self._snapshot))
         known = len(self._changing.numbers), len(self._changing.tensors)
-        self._changing.numbers |= {each.after.path: (each.after, _kind(each)) for each in found if _is_numeric(each)}
+        self._changing.add_numbers(found)
         now = {name: self._numbering(value) for name, value in self._constants.items()}
         self._changing.tensors |= {name for name, old in constants.items() if now.get(name) != self._numbering(old)}
         self._changing.tensors |= slots.keys() & self._constants.keys()
         if known != (len(self._changing.numbers), len(self._changing.tensors)):
             return None
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
+        if self.seal.file_read:
+            raise self.seal.file_read
         if found:
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
         if odd := slots.keys() ^ self._slots.keys():
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
         return recorded
 
-    def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches) -> Recorded:
-        """Records an evaluation. No step can be recorded after it."""
-        batch = self._begin(batches)
-        with tracing_python_math(self._snapshot), recording_prints(self._replay.value) as (prints, printed):
-            returned = self.session.evaluate(function, batch)
-            metrics = self._metrics(returned, getattr(function, "__name__", "evaluate")) | printed
-        self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
-        return self._finished(Recorded({}, metrics, self._checks(), prints))
+    def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches, moment: Moment) -> Recorded:
+        """Records an evaluation or a called function, and undoes whatever it changes."""
+        title, roots = getattr(function, "__name__", "evaluate"), {"function": function}
 
-    def require_batches_apart(self, batches: Batches) -> None:
-        """Refuses a batch function that tells the step something through a variable, and not through the batch."""
-        with changes.keeping_apart(self.session, "batch"), contextlib.suppress(Exception):  # The run will report it.
-            batches(1)
+        def run(reached: Snapshot) -> Recorded:
+            self._counters = moment.counters.copy()
+            return self._record(partial(self.session.evaluate, function), title, batches, reached)
 
-    def results(self, first: Recorded, later: Recorded) -> tuple[dict[str, Value], dict[str, Value]]:
+        with self.at(moment, roots):
+            recorded = self._finished(run(before := self.session.snapshot(roots)))
+            self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
+            found = before.changes_until(after := self.session.snapshot(roots))
+            if self.seal.file_read or any(each.after.key != "training" for each in found):
+                self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
+        return recorded
+
+    def _require_repeatable(
+        self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str
+    ) -> None:
+        """Refuses a function whose results depend on what its earlier calls have changed. It may keep a log."""
+        second = run(before)
+        if self.seal.file_read:
+            raise self.seal.file_read
+        if not (found := list(before.changes_until(after := look()))):
+            return
+        if not (hidden := [each for each in found if not each.after.is_variable and not _is_numeric(each)]):
+            for each in filter(_is_numeric, found):  # As unknown numbers, they cannot be branched on.
+                dtype = torch.int64 if _kind(each) is int else torch.float64
+                each.after.put(Number(self._input(each.after.path, (), dtype)))
+            if run(after).is_like(second):
+                return
+        raise changes.refusal_of((hidden or found)[0], lambda: run(after), f"`{title}`")
+
+    def results(
+        self, first: Recorded, later: Recorded, checks: Iterable[str]
+    ) -> tuple[dict[str, Value], dict[str, Value]]:
         """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
         if [each.fmt for each in first.prints] != [each.fmt for each in later.prints]:
             raise BadInput("The first step calls jax.debug.print with other texts than later ones. Keep them the same.")
@@ -267,7 +355,7 @@ class Recorder:
             dtype = torch.promote_types(to_torch(value.dtype), to_torch(first.metrics[name].dtype))
             one, other = (self._replay.converted(each, value.shape, dtype) for each in (first.metrics[name], value))
             pairs[f"metrics/{name}"] = one, other
-        for message in first.checks | later.checks:
+        for message in checks:
             pairs[f"checks/{message}"] = (
                 self._all(first.checks.get(message, [])),
                 self._all(later.checks.get(message, [])),

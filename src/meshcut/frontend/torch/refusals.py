@@ -15,6 +15,10 @@ _FOR_A_LIBRARY = (
 )
 
 
+class Crossing(BadInput):
+    """The host's code and the step share a variable, which they can in the eager loop but not in a run (wall.py)."""
+
+
 class Untraceable(Exception):
     """A call cannot be traced. The interpreter adds the user's line, and raises BadInput in its place."""
 
@@ -33,6 +37,13 @@ class NeedsData(Untraceable):
 
     def at(self, where: Any) -> BadInput:
         return Untraceable(self.reason, _FOR_A_LIBRARY if is_in_library(where) else self.remedy).at(where)
+
+
+def lines_of_the_job() -> list[str]:
+    """Describes the lines that the job's code has come to, without those of whoever has called Meshcut."""
+    stack = traceback.extract_stack()
+    entries = [at for at, each in enumerate(stack) if each.filename.endswith(("torch/session.py", "torch/wall.py"))]
+    return describe_frames(stack[max(entries, default=len(stack)) :])
 
 
 def is_in_library(where: Any) -> bool:

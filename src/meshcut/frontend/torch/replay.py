@@ -30,7 +30,7 @@ from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_fra
 from meshcut.frontend.torch import conditionals, devices, kernels, private, refusals, tensors, values
 from meshcut.frontend.torch.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
 from meshcut.frontend.torch.callers import is_called_by_autograd, is_only_shown
-from meshcut.frontend.torch.dtypes import Array, to_torch
+from meshcut.frontend.torch.dtypes import Array, array_of, to_torch
 from meshcut.frontend.torch.functions import Functions
 from meshcut.frontend.torch.interpreter import Interpreter
 from meshcut.frontend.torch.loss_scaling import step_unless_overflowed
@@ -57,6 +57,8 @@ class Replay(Interpreter):
         """Returns the value of a scalar that is not known, if the caller can vouch for it in every step, or None."""
         self.layout: BatchLayout | None = None
         """What the batches of the present step have in common."""
+        self.outdated: list[torch.UntypedStorage] = []
+        """The memory of NumPy's arrays that eager PyTorch would have written through a tensor."""
         self._from_layout: dict[Value, Array | None] = {}
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
@@ -70,6 +72,7 @@ class Replay(Interpreter):
             stack.enter_context(private.as_compiling())
             stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
+            stack.enter_context(tensors.with_subclasses_of_parameter())
             stack.enter_context(private.checking_by(self._checked_in_step))
             stack.enter_context(private.scaling_with(step_unless_overflowed))
             stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
@@ -210,6 +213,10 @@ class Replay(Interpreter):
         self._locate()
         if (settled := self._random.settled(self, op, args)) is not None:
             return settled
+        if "generator" in kwargs and (drawn := self._random.in_pytorch(op, args, kwargs)) is not None:
+            written = kernels.written_by(op, args, kwargs)
+            self.write(result := next(iter(written), tensors.empty(Geometry.of(drawn))), values.given(array_of(drawn)))
+            return result
         try:
             result = super().compute(op, args, kwargs)
         except refusals.NeedsData:
@@ -218,7 +225,7 @@ class Replay(Interpreter):
             return self.compute(op, *arguments)
         self._random.note(op, args, result)
         if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
-            self.contents(result).shared = args[0]
+            self.contents(result).shared = result.untyped_storage().shared = args[0]
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
@@ -288,6 +295,8 @@ class Replay(Interpreter):
     def write(self, tensor: torch.Tensor, value: Value, view: Geometry | None = None) -> None:
         if view is None and (old := tensors.contents_of(tensor)) and old.stands_for:
             raise refusals.view_at_unknown_index()
+        if view is None and (shared := vars(tensor.untyped_storage()).pop("shared", None)) is not None:
+            self.outdated.append(shared.untyped_storage())
         super().write(tensor, value, view)
 
     def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:

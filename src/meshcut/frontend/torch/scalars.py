@@ -121,7 +121,9 @@ def _unary(name: str) -> Callable[..., Any]:
 
 
 def _type_of(*args: Any, **kwargs: Any) -> Any:
-    return args[0].kind if len(args) == 1 and isinstance(args[0], Number) else type(*args, **kwargs)
+    if (kind := type(*args, **kwargs)) is TracedTensor:
+        return torch.nn.Parameter if isinstance(args[0], torch.nn.Parameter) else torch.Tensor
+    return args[0].kind if isinstance(args[0], Number) else kind
 
 
 def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:

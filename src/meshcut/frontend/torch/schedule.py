@@ -3,11 +3,11 @@
 So the program does not depend on the schedule, and no scheduler has to be traced or saved.
 """
 
-import copy
+import array
 import inspect
 import sys
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from numbers import Real
 from typing import Any
 
@@ -16,15 +16,22 @@ import torch
 from torch.optim import lr_scheduler
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.changes import definition_of
+from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.sentry import state_of_tensor
+from meshcut.frontend.torch.session import LEAST_DATASET
 from meshcut.job.user_code import user_code
 
 PROBED_STEPS = 1000
 """A setting other than the learning rate follows the schedule if it changes within this many steps."""
 _REMEMBERED_STEPS = 4096
 """A recovery goes back to the latest commit, and so mostly finds its steps among these."""
-_WITHOUT_MEMORY = (lr_scheduler.LambdaLR, lr_scheduler.OneCycleLR, lr_scheduler.CyclicLR)
-"""The schedulers whose values depend on `last_epoch` alone, so that they can jump to any step."""
-_SET_BY_SCHEDULERS = ("param_groups", "step", "_opt_called")
+_REMEMBERED_VALUES = 1 << 23
+"""So many of the earliest values are kept too, since an audit asks for them in turn with those of the present step."""
+_WITHOUT_MEMORY: tuple[type, ...] = (lr_scheduler.LambdaLR, lr_scheduler.OneCycleLR, lr_scheduler.CyclicLR)
+"""The schedulers whose values depend on `last_epoch` alone, unless the user's function counts. They can jump."""
+_SET_BY_A_JUMP = ("scheduler.last_epoch", "scheduler._step_count", "scheduler._last_lr", "optimizer.param_groups")
 
 Settings = dict[str, Any]
 """The optimizer's settings, by names such as "0/lr" and "0/betas/1", which begin with the number of a group."""
@@ -56,53 +63,102 @@ def apply_settings(optimizer: torch.optim.Optimizer, settings: Settings) -> None
 
 
 class Schedule:
-    """The values that a scheduler gives an optimizer's settings at each step."""
+    """The values that a scheduler gives an optimizer's settings at each step.
 
-    def __init__(self, make: Callable[[Any], Any], optimizer: torch.optim.Optimizer) -> None:
-        self._make, self._original = make, _stand_in(optimizer)
-        self._start()
-        self.first = settings_of(self._optimizer)
+    Between calls the optimizer has its first values for those that vary. Any other change is left for wall.py to judge.
+    """
+
+    def __init__(self, function: Callable[[Any], Any], optimizer: torch.optim.Optimizer) -> None:
+        self.function, self._optimizer = function, optimizer
+        self._scheduler: Any = None
+        self._latest: Settings = {}
+        self._undoing, unmade = list[Overlay](), self.snapshot()
+        self.restart()
+        self.first = settings_of(optimizer)
         """Every setting at the first step."""
         self._require_plain_step()
-        self.varying = self._find_varying()
+        made = self.snapshot()
+        self.varying = self._probe(unmade)
         """The names of the settings that follow the schedule."""
-        self._recent: dict[int, dict[str, np.float32]] = {}
-        self._start()
+        changed = [new for _, new in made.changes_until(self.snapshot()) if not new.group.is_in_cache]
+        changed = [place for place in changed if not place.path.startswith(_SET_BY_A_JUMP)]
+        self._can_jump = type(self._scheduler) in _WITHOUT_MEMORY and not changed
+        outer = {id(group.owner.thing) for group in unmade.groups()}
+        self._is_seen_outside = any(id(x := place.group.owner.thing) in outer or callable(x) for place in changed)
+        """Whether it sets a variable that `batch` might read. It then has to be at the very step that is asked for."""
+        self._recent: dict[int, Sequence[float]] = {}
+        self._earliest = array.array("d", self._values(self.first))
+        """The values of each step so far, one after the other."""
+        self.restart()
+        self._require_as_new(made)
 
     def __call__(self, step: int) -> dict[str, np.float32]:
-        """Returns the varying settings after the scheduler has been stepped `step` times."""
-        if step not in self._recent:
-            with user_code(f"running the schedule to step {step}", remedy="Correct the schedule."):
-                self._go_to(step)
-            if len(self._recent) == _REMEMBERED_STEPS:
+        """Returns the varying settings after the scheduler has been stepped `step` times. See `has_passed`."""
+        if (values := self._remembered(step)) is None:
+            apply_settings(self._optimizer, self._latest)
+            try:
+                with user_code(f"running the schedule to step {step}", remedy="Correct the schedule."):
+                    self._go_to(step)
+                    values = self._recent[step] = self._values(settings_of(self._optimizer))
+            finally:
+                apply_settings(self._optimizer, {name: self.first[name] for name in self.varying})
+            self._latest = dict(zip(self.varying, values, strict=True))
+            if len(self._recent) > _REMEMBERED_STEPS:
                 del self._recent[next(iter(self._recent))]
-            self._recent[step] = self._checked(settings_of(self._optimizer))
-        return self._recent[step]
+        return self._checked(dict(zip(self.varying, values, strict=True)), step)
 
-    def _start(self) -> None:
-        self._optimizer, self._position = _stand_in(self._original), 0
+    def _values(self, settings: Settings) -> list[float]:
+        return [settings[name] for name in self.varying]
+
+    def _remembered(self, step: int) -> Sequence[float] | None:
+        if self._is_seen_outside:
+            return None
+        return self._earliest[step * len(self.varying) : (step + 1) * len(self.varying)] or self._recent.get(step)
+
+    def snapshot(self) -> Snapshot:
+        """Returns all that the scheduler can reach."""
+        roots = {"optimizer": self._optimizer, "scheduler": self._scheduler, "schedule": self.function}
+        return Snapshot(roots, identify=lambda tensor, _: state_of_tensor(tensor), most_items=LEAST_DATASET)
+
+    def has_passed(self, step: int) -> bool:
+        """Tells whether the scheduler has to start again for this step."""
+        return self._remembered(step) is None and step < self._position and not (self._can_jump and step)
+
+    def restart(self) -> None:
+        """Puts back what the scheduler has changed, and makes a new one."""
+        for overlay in self._undoing:
+            overlay.apply()
+        self._position, self._latest = 0, Settings()
         with user_code("calling schedule", remedy="It must take the optimizer and return a scheduler."):
-            self._scheduler = self._make(self._optimizer)
+            self._scheduler = self.function(self._optimizer)
             self._step = self._scheduler.step
         self._first_epoch = getattr(self._scheduler, "last_epoch", 0)
         self._optimizer._opt_called = True  # type: ignore[attr-defined]  # Or PyTorch warns of the order of the calls.
 
+    def _require_as_new(self, made: Snapshot) -> None:
+        for old, new in made.changes_until(self.snapshot()):
+            if not new.group.is_in_cache and (not new.is_writable or isinstance(old.was, torch.Tensor)):
+                path = copied.group.owner.path if (copied := new.outermost_copy) else new.path
+                reason = f"The job's `schedule` changes `{path}`, which cannot be put back when a run goes back."
+                remedy = "Compute the optimizer's settings from the number of the step, and change no tensor."
+                raise BadInput("\n".join([reason, *definition_of(self._step), *definition_of(self.function), remedy]))
+
     def _go_to(self, step: int) -> None:
-        if type(self._scheduler) in _WITHOUT_MEMORY and step:
+        if self._can_jump and step:
             self._scheduler.last_epoch = self._first_epoch + step - 1
             self._position = step - 1
-        elif step < self._position:
-            self._start()
-        count, self._position = step - self._position, sys.maxsize  # If the scheduler raises, it has to start again.
-        for _ in range(count):
+        passed, self._position = self._position, sys.maxsize  # If the scheduler raises, it has to start again.
+        for position in range(passed + 1, step + 1):
             self._step()
+            if len(self._earliest) == position * len(self.varying) < _REMEMBERED_VALUES and not self._can_jump:
+                self._earliest.extend(self._values(settings_of(self._optimizer)))
         self._position = step
 
     def _require_plain_step(self) -> None:
         try:
             inspect.signature(self._step).bind()
         except TypeError as error:
-            code = getattr(self._make, "__code__", None)
+            code = getattr(self.function, "__code__", None)
             raise BadInput(
                 f"The schedule{f' at {code.co_filename}:{code.co_firstlineno}' if code else ''} is a "
                 f"{type(self._scheduler).__name__}, whose step() is {error}.\nA schedule may depend only on the "
@@ -110,43 +166,34 @@ class Schedule:
                 'set group["lr"] from it in the step.'
             ) from None
 
-    def _find_varying(self) -> list[str]:
+    def _probe(self, unmade: Snapshot) -> list[str]:
+        """Returns the settings that vary. It notes often what has to be undone, since a value may come round again."""
         varying = {name for name, value in self.first.items() if name.endswith("/lr") and value is not None}
         with warnings.catch_warnings(action="ignore"):
-            for _ in range(PROBED_STEPS):
+            for count in range(PROBED_STEPS):
+                if count.bit_count() <= 1:
+                    self._undoing.append(Overlay.back_to(unmade))
                 try:
                     self._step()
                 except Exception:  # A short schedule has ended. A run that gets here will report that.
                     break
                 varying.update(self._changed(settings_of(self._optimizer)))
-        odd = [name for name in varying if isinstance(self.first[name], bool) or not isinstance(self.first[name], Real)]
-        own, original = vars(self._optimizer), vars(self._original)
-        odd += [name for name in own.keys() - _SET_BY_SCHEDULERS if original.get(name) is not own[name]]
-        if odd:
-            raise BadInput(
-                f'The schedule changes the optimizer\'s "{min(odd)}". Only the numbers in its param_groups may change.'
-            )
-        return [name for name in self.first if name in varying]
+        self._undoing.append(Overlay.back_to(unmade))
+        numbers = [
+            name for name, value in self.first.items() if isinstance(value, Real) and not isinstance(value, bool)
+        ]
+        return [name for name in numbers if name in varying]
 
     def _changed(self, settings: Settings) -> list[str]:
-        return [name for name, value in self.first.items() if value is not settings[name] and value != settings[name]]
+        numbers = {name: value for name, value in settings.items() if isinstance(value, Real)}
+        return [name for name, value in numbers.items() if value != self.first.get(name, value)]
 
-    def _checked(self, settings: Settings) -> dict[str, np.float32]:
+    def _checked(self, settings: Settings, step: int) -> dict[str, np.float32]:
         """The optimizer may have tested a setting's sign, as in `if momentum != 0`, so that must not change either."""
-        for name in self._changed(settings):
-            old, new = self.first[name], settings[name]
-            if name not in self.varying or (not name.endswith("/lr") and np.sign(old) != np.sign(new)):
+        for name, new in settings.items():
+            if not name.endswith("/lr") and np.sign(old := self.first[name]) != np.sign(new):
                 raise BadInput(
-                    f'The schedule takes the setting "{name}" from {old} to {new} by step {self._position + 1}, but '
-                    "the step is compiled once. A setting other than the learning rate must keep its sign, and may "
-                    f"change only if it begins to within {PROBED_STEPS} steps."
+                    f'The schedule takes the setting "{name}" from {old} to {new} by step {step + 1}, but '
+                    "the step is compiled once. A setting other than the learning rate must keep its sign."
                 )
-        return {name: np.float32(settings[name]) for name in self.varying}
-
-
-def _stand_in(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
-    """Returns an optimizer with the same parameters, and with settings of its own."""
-    other = object.__new__(type(optimizer))
-    vars(other).update(vars(optimizer))
-    other.param_groups = [copy.copy(group) for group in optimizer.param_groups]
-    return other
+        return {name: np.float32(value) for name, value in settings.items()}

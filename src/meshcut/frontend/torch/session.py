@@ -1,8 +1,8 @@
 """Holds the objects that `make` returned, and names the tensors among them. Tracing and eager checks share this."""
 
-import contextlib
+import os
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,7 +22,7 @@ _IN_A_STEP = (
     "If this runs in eager PyTorch, it needs a fixed value here, and was given one that may change from step to step.\n"
     "The step is compiled once, so compute with torch's functions, and choose with torch.where."
 )
-_LEAST_DATASET = 10_000
+LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
@@ -41,16 +41,9 @@ class Code:
         """Their globals, which need not be those of an imported module."""
         return [each.__globals__ for each in vars(self).values() if hasattr(each, "__globals__")]
 
-    @contextlib.contextmanager
-    def undone(self) -> Iterator[None]:
-        """Returns a context after which all that the functions can reach is as it was, so they can be run afresh."""
-        before = Snapshot(vars(self) | _generators(), most_items=_LEAST_DATASET)
-        numpy_state = np.random.get_state()
-        try:
-            yield
-        finally:
-            before.restore()
-            np.random.set_state(numpy_state)
+    def snapshot(self) -> Snapshot:
+        """Returns all that the functions can reach before they have run."""
+        return Snapshot(vars(self), most_items=LEAST_DATASET)
 
 
 class Session:
@@ -100,7 +93,16 @@ class Session:
                 names.setdefault(id(each), name)
         return names
 
-    def snapshot(self, with_generators: bool = True) -> Snapshot:
+    def roots(self) -> dict[str, Any]:
+        """Returns what a step or `evaluate` starts from."""
+        return {
+            "model": self.model,
+            "optimizer": self.optimizer,
+            "step": self.code.step,
+            "evaluate": self.code.evaluate,
+        }
+
+    def snapshot(self, more: Mapping[str, Any] = {}) -> Snapshot:
         """Returns all the state that the next step can reach, with that of Python's and NumPy's own generators."""
         storages: dict[int, str] = {}
 
@@ -110,8 +112,7 @@ class Session:
             owner = storages.setdefault(storage_id(tensor), path)
             return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
 
-        roots = {"model": self.model, "optimizer": self.optimizer, "step": self.code.step}
-        roots |= {"evaluate": self.code.evaluate, **(_generators() if with_generators else {})}
+        roots = self.roots() | generators() | {"os.environ": os.environ.copy(), **more}
         roots["PyTorch's settings"] = {"grad_enabled": torch.is_grad_enabled(), "dtype": torch.get_default_dtype()}
         with private.without_function_modes():
             return Snapshot(roots, self.names(), identify)
@@ -127,5 +128,6 @@ def storage_id(tensor: torch.Tensor) -> int:
     return id(tensor.untyped_storage())
 
 
-def _generators() -> dict[str, Any]:
+def generators() -> dict[str, Any]:
+    """Returns the generators behind Python's and NumPy's own random functions."""
     return {"random": random.random.__self__, "np.random": np.random.random.__self__}  # type: ignore[attr-defined]

@@ -8,7 +8,7 @@ has a new count of its own. One with saved moments goes on with the saved count,
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping, Sequence
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.recordings import Numbering
@@ -16,12 +16,15 @@ from meshcut.frontend.torch.values import Call, Value
 
 
 def shared_leaves(
-    leaves: Mapping[Call, str], initial: Mapping[Call, Value], results: Mapping[str, Value], saved: Collection[str]
+    leaves: Mapping[Call, str],
+    initial: Mapping[Call, Value],
+    steps: Sequence[Mapping[str, Value]],
+    saved: Collection[str],
 ) -> dict[Call, str]:
     """Returns a common name, such as "optimizer/step", for scalars that are equal in every step.
 
-    They are if they start equal, and if a step that finds them equal leaves them so. `saved` names the leaves of the
-    state that the run goes on from.
+    They are if they start equal, and if each of the `steps` that finds them equal leaves them so. `saved` names the
+    leaves of the state that the run goes on from.
     """
     start, groups = Numbering(), defaultdict[tuple[str, Hashable, Hashable], list[Call]](list)
     for call, name in leaves.items():
@@ -34,7 +37,11 @@ def shared_leaves(
     equal = {key: group for key, group in largest.items() if len(group) + (f"optimizer/{key}" in saved) > 1}
     while True:
         number = Numbering({call: key for key, group in equal.items() for call in group})
-        proven = {key: group for key, group in equal.items() if len({number(results[leaves[x]]) for x in group}) == 1}
+        proven = {
+            key: group
+            for key, group in equal.items()
+            if all(len({number(results[leaves[x]]) for x in group}) == 1 for results in steps)
+        }
         if len(proven) == len(equal):
             break
         equal = proven

@@ -1,13 +1,16 @@
 """Defines the tensors that traced code sees. They are on the CPU but hold no data, and each storage has a `Value`."""
 
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
+from functools import cache
 from typing import Any
+from unittest import mock
 
 import torch
 from torch.overrides import handle_torch_function, has_torch_function_unary
 
-from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.refusals import Crossing, lines_of_the_job
 from meshcut.frontend.torch.values import Value
 from meshcut.frontend.torch.views import Geometry
 
@@ -23,10 +26,11 @@ class TracedTensor(torch.Tensor):
 
     @classmethod
     def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
-        raise BadInput(
-            f"{op} was given a tensor that was made while Meshcut traced the job, and so has no data.\n"
-            "Keep no tensor in a global variable or a cache. Register it as a buffer of the model. A lazy module, such "
-            "as LazyLinear, needs its sizes spelled out."
+        lines = "".join(f"{line}\n" for line in lines_of_the_job())
+        raise Crossing(
+            f"{op} was given a tensor that was made while Meshcut traced the job, and so has no data.\n{lines}"
+            "Only the step and the evaluations can use the model's tensors, and `batch` and the scheduler cannot. A "
+            "lazy module, such as LazyLinear, needs its sizes spelled out."
         )
 
     def __repr__(self, **_: Any) -> str:  # type: ignore[override]
@@ -34,6 +38,25 @@ class TracedTensor(torch.Tensor):
 
     def __format__(self, format_spec: str) -> str:
         return as_text(self, format_spec)
+
+
+def with_subclasses_of_parameter() -> AbstractContextManager[Any]:
+    """Returns a context in which a traced parameter keeps its class. PyTorch drops that for any subclass of tensor."""
+    create = torch.nn.Parameter.__new__
+
+    def new(kind: Any, *args: Any, **kwargs: Any) -> Any:
+        parameter = create(kind, *args, **kwargs)
+        if kind is not torch.nn.Parameter and isinstance(parameter, TracedTensor):
+            parameter.__class__ = _traced(kind)
+        return parameter
+
+    return mock.patch.object(torch.nn.Parameter, "__new__", staticmethod(new))
+
+
+@cache
+def _traced(kind: Any) -> Any:
+    own = {"__module__": kind.__module__, "__torch_dispatch__": vars(TracedTensor)["__torch_dispatch__"]}
+    return kind if issubclass(kind, TracedTensor) else type(kind)(kind.__name__, (kind, TracedTensor), own)
 
 
 def as_text(tensor: torch.Tensor, format_spec: str | None) -> str:

@@ -1,4 +1,4 @@
-"""Keeps tensors of 64 bits in a state whose leaves have 32, as JAX's do by default.
+"""Keeps tensors of 64 bits in a state or a batch whose leaves have 32, as JAX's do by default.
 
 Such a tensor has two leaves. The one with its name holds it in 32 bits, for exports and `--init-from`. The other holds
 its exact bits, which count for as long as they agree with the first.
@@ -9,6 +9,7 @@ from typing import Any
 
 import jax
 import jax.numpy as jnp
+import numpy as np
 from jax import lax
 
 EXACT = "exact/"
@@ -22,6 +23,12 @@ def split(name: str, array: Any) -> dict[str, Any]:
     with jax.enable_x64():
         parts = jnp.stack([array.real, array.imag], -1) if array.dtype.kind == "c" else jnp.asarray(array)
         return {name: jnp.asarray(array).astype(narrow), EXACT + name: lax.bitcast_convert_type(parts, jnp.uint32)}
+
+
+def bits_of(array: np.ndarray) -> np.ndarray:
+    """Returns the second leaf for one of the host's arrays, as a batch needs it."""
+    parts = (2, 2) if array.dtype.kind == "c" else (2,)
+    return np.ravel(array).view(np.uint32).reshape(*array.shape, *parts)
 
 
 def join(name: str, dtype: Any, state: Mapping[str, Any]) -> Any:

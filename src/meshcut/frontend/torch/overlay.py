@@ -1,0 +1,127 @@
+"""Shows other contents in some places for a while, so that one Python process can hold several states of a job."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+import torch
+
+from meshcut.frontend.torch import private, tensors
+from meshcut.frontend.torch.heap import Place, Snapshot, is_same, is_unchanged
+from meshcut.frontend.torch.holders import Holder
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.views import Geometry
+
+_ABSENT = object()
+
+
+class _Entry(NamedTuple):
+    holder: Holder
+    contents: dict[Any, Any]
+    is_whole: bool
+    """Whether these are all the holder's places, as they must be where an item's key is its position."""
+
+    def swapped(self) -> "_Entry":
+        """Writes the contents, and returns the entry that undoes that."""
+        held = self.holder.read()
+        assert self.holder.write
+        if self.is_whole:
+            self.holder.write(self.contents)
+            return self._replace(contents=held)
+        self.holder.write({key: value for key, value in (held | self.contents).items() if value is not _ABSENT})
+        return self._replace(contents={key: held.get(key, _ABSENT) for key in self.contents})
+
+
+class Overlay:
+    """Contents for some places. All other places are left alone."""
+
+    def __init__(self, values: Iterable[tuple[Place, Any]] = ()) -> None:
+        by_group: dict[int, _Entry] = {}
+        for place, value in values:
+            by_group.setdefault(id(place.group), _Entry(place.group.holder, {}, False)).contents[place.key] = value
+        self._entries = list(by_group.values())
+        self._left: list[dict[Any, Any]] = []
+        """What each holder held when this overlay was made by `apply`."""
+
+    @staticmethod
+    def back_to(snapshot: Snapshot) -> "Overlay":
+        """Returns what a snapshot has for the places that have changed since."""
+        overlay = Overlay()
+        with private.without_function_modes():
+            for group in snapshot.groups():
+                holder, old = group.holder, group.contents
+                if holder.write and not holder.is_cache and not is_unchanged(old, now := holder.read()):
+                    keys = [key for key in old | now if not is_same(old.get(key, _ABSENT), now.get(key, _ABSENT))]
+                    contents = old if holder.is_sequence else {key: old.get(key, _ABSENT) for key in keys}
+                    overlay._entries.append(_Entry(holder, contents, holder.is_sequence))
+        return overlay
+
+    def apply(self) -> "Overlay":
+        """Writes the contents, and returns the overlay that undoes that."""
+        undoing = Overlay()
+        with private.without_function_modes():
+            undoing._entries = [entry.swapped() for entry in self._entries][::-1]  # Two holders may share a place.
+            undoing._left = [entry.holder.read() for entry in undoing._entries]
+        return undoing
+
+    def take_in_assignments(self) -> None:
+        """Lets a plain value that was assigned to one of the places since this was last shown count here too."""
+        for entry, left in zip(self._entries, self._left, strict=True):
+            held = {} if entry.is_whole else entry.holder.read()
+            for key in entry.contents.keys() & held.keys():
+                if type(held[key]) in (bool, int, float, str) and not is_same(held[key], left.get(key)):
+                    entry.contents[key] = held[key]
+
+    @contextlib.contextmanager
+    def shown(self) -> Iterator[None]:
+        """Returns a context in which the places hold the contents. What it assigns to them stays in the overlay."""
+        undoing = self.apply()
+        try:
+            yield
+        finally:
+            vars(self).update(vars(undoing.apply()))
+
+
+class TensorStates:
+    """What a snapshot's traced tensors hold. Python's places do not show that, since tensors change in place."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._states = [_TensorState.of(each) for each in snapshot.tensors.values() if isinstance(each, TracedTensor)]
+
+    def written(self) -> list[torch.Tensor]:
+        """Returns the tensors that have other elements now."""
+        return [each.tensor for each in self._states if tensors.contents_of(each.tensor) is not each.contents]
+
+    @contextlib.contextmanager
+    def shown(self) -> Iterator[None]:
+        """Returns a context in which the tensors are as they were. All that it does to them is then undone."""
+        present = [_TensorState.of(each.tensor) for each in self._states]
+        try:
+            for state in self._states:
+                state.restore()
+            yield
+        finally:
+            for state in present:
+                state.restore()
+
+
+class _TensorState(NamedTuple):
+    tensor: torch.Tensor
+    data: torch.Tensor
+    """Another tensor on its storage, since assigning to `data` gives it a new one."""
+    contents: tensors.Contents | None
+    requires_grad: bool
+
+    @staticmethod
+    def of(tensor: torch.Tensor) -> "_TensorState":
+        with private.without_function_modes():
+            return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), tensor.requires_grad)
+
+    def restore(self) -> None:
+        tensor, data = self.tensor, self.data
+        with private.without_function_modes():
+            if tensor.untyped_storage() is not data.untyped_storage() or Geometry.of(tensor) != Geometry.of(data):
+                tensor.data = data
+            tensors.attach(tensor, self.contents)
+            if tensor.requires_grad != self.requires_grad and tensor.is_leaf:
+                tensor.requires_grad_(self.requires_grad)

@@ -1,0 +1,187 @@
+"""Notices when a variable that a recording has read is changed afterwards, so that the recording is stale.
+
+Recorded code can reach far more than it reads: a trainer's method reaches the trainer's log, its data and its caches.
+So a change is put on trial. The code is recorded again, once as things now are, and once with a tripwire in the changed
+place. If both give the same graph, the code does not read that place, and it is not watched any more.
+"""
+
+import enum
+import operator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same
+from meshcut.frontend.torch.holders import hash_of_bytes
+from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
+from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+
+_MANY_ITEMS, _MANY_BYTES = 2000, 1 << 20
+"""A container or an array above this size is costly to watch, so it is put on trial before it has changed."""
+_OF_LEAVES = [operator.attrgetter(name) for name in ("requires_grad", "grad", *private.TENSOR_HOOKS)]
+
+
+class Stale(NamedTuple):
+    """A changed variable that the recorded code reads."""
+
+    path: str
+    lines: list[str]
+    """The user's lines that read it, as far as they are known."""
+
+
+class Sentry:
+    """Watches all that some `roots` reach. `repeats` records the code again, and tells if the graph is the same."""
+
+    def __init__(self, roots: dict[str, Any], repeats: Callable[[], bool]) -> None:
+        self._roots, self._repeats, self._alarm = roots, repeats, Alarm()
+        self._unread: list[tuple[Place, Tripwire]] = []
+        self._read: dict[str, Stale] = {}
+        self._tried: set[Hashable] = set()
+        self._accept()
+        large = [place for thing in large_objects(self._seen) for place in self._seen.places_of(thing)]
+        while large and not self._excuse(large):
+            large = [place for place in large if self._alarm.path not in (place.path, None)]
+        if large:
+            self._accept()
+
+    def find_stale(self) -> Stale | None:
+        """Returns a variable that has changed and that the code reads, if there is one."""
+        with Overlay(self._unread).shown():
+            now = None if self._watch.is_unchanged() else self._look()
+        changes = [each for each in self._seen.changes_until(now) if not each.after.group.is_in_cache] if now else []
+        untried = [place for place, _ in self._unread if _identity_in(place) not in self._tried]
+        if not (now or untried):
+            return None
+        places = [place for change in changes for place in _assigned(change, now or self._seen)]
+        if known := next((self._read[place.path] for place in places if place.path in self._read), None):
+            return known
+        if (changes or untried) and not self._passes([]):
+            self._passes(self._wired(places))  # This finds the line.
+            return self._culprit([*places, *untried, *(change.after for change in changes)])
+        if now and places:
+            grown = {id(x.group): x.group.owner.thing for old, x in changes if old.key not in old.group.contents}
+            for container in grown.values():  # Or each new item of a cache would need a trial.
+                if isinstance(container, dict) and self._excuse(now.places_of(container)):
+                    places = [place for place in places if place.group.owner.thing is not container]
+            if places and not self._excuse(places):
+                return self._culprit(places)
+        self._accept()
+        return None
+
+    def _culprit(self, suspects: Sequence[Place]) -> Stale:
+        if path := self._alarm.path:
+            return self._read.setdefault(path, Stale(path, self._alarm.lines))
+        return Stale(suspects[0].path, [])
+
+    def _look(self) -> Snapshot:
+        return Snapshot(self._roots, identify=lambda tensor, _: state_of_tensor(tensor))
+
+    def _accept(self) -> None:
+        """Takes things as they are now for what the recording stands for."""
+        self._tried.update(_identity_in(place) for place, _ in self._unread)
+        with Overlay(self._unread).shown():
+            self._seen = self._look()
+            self._watch = Watch(self._seen)
+
+    def _wired(self, places: Sequence[Place]) -> list[tuple[Place, Tripwire]]:
+        return [(place, Tripwire(self._alarm, place.path)) for place in places]
+
+    def _excuse(self, places: Sequence[Place]) -> bool:
+        """Stops watching some places if the code reads none of them, and tells whether that is so."""
+        if is_unread := bool(places) and self._passes(wired := self._wired(places)):
+            self._unread += wired
+        return is_unread
+
+    def _passes(self, wired: Sequence[tuple[Place, Tripwire]]) -> bool:
+        with Overlay(wired).shown(), self._alarm.armed():
+            try:
+                return self._repeats() and not self._alarm.path
+            except Exception:  # The code ran well before, so it has met the change.
+                return False
+
+
+class Watch:
+    """Tells quickly whether a snapshot's places have changed. It leaves most comparisons to one call of `==`."""
+
+    def __init__(self, snapshot: Snapshot, left_out: Iterable[Any] = ()) -> None:
+        skipped = set(map(id, left_out))
+        groups = [
+            group for group in snapshot.groups() if id(group.owner.thing) not in skipped and not group.is_in_cache
+        ]
+        groups = [x for x in groups if x.holder.live is not None or not isinstance(x.owner.thing, TracedTensor)]
+        groups = [group for group in groups if not group.holder.is_fixed]
+        self._snapshot, self._groups = snapshot, sorted(groups, key=lambda group: group.holder.live is None)
+        self._live = [group.holder.live for group in groups if group.holder.live is not None]
+        self._readers = [group.holder.read for group in groups if group.holder.live is None]
+        tensors = [tensor for tensor in snapshot.tensors.values() if id(tensor) not in skipped]
+        self._traced = [tensor for tensor in tensors if isinstance(tensor, TracedTensor) and tensor.is_leaf]
+        self._real = [tensor for tensor in tensors if not isinstance(tensor, TracedTensor)]
+        self.restart()
+
+    def restart(self) -> None:
+        """Counts changes from now on."""
+        self._copies, self._readings = [container.copy() for container in self._live], self._read()
+
+    def _read(self) -> list[list[Any]]:
+        others = list(map(operator.call, self._readers))
+        return [others, list(map(state_of_tensor, self._real)), *(list(map(x, self._traced)) for x in _OF_LEAVES)]
+
+    def is_unchanged(self) -> bool:
+        """Tells whether every place holds what it did."""
+        try:
+            return self._live == self._copies and self._read() == self._readings
+        except Exception:  # Only two different objects are asked whether they are equal, and arrays cannot say.
+            return False
+
+    def changed_variables(self) -> Iterator[Place]:
+        """Yields the variables that were assigned to, and those that hold an object which was altered."""
+        for group, copy in zip(self._groups, [*self._copies, *self._readings[0]], strict=True):
+            now = group.holder.read() if group.holder.live is None else group.holder.live
+            old, new = (dict(enumerate(each)) if isinstance(each, list | set) else each for each in (copy, now))
+            keys = [key for key in {**old, **new} if not is_same(old.get(key, Watch), new.get(key, Watch))]
+            places = [group.place(key) for key in keys if isinstance(key, str)]
+            are_variables = len(places) == len(keys) and all(place.is_variable for place in places)
+            yield from places if are_variables else self._snapshot.places_of(group.owner.thing)
+        for tensor, state in zip(self._real, self._readings[1], strict=True):
+            yield from self._snapshot.places_of(tensor) if state_of_tensor(tensor) != state else ()
+
+
+def state_of_tensor(tensor: torch.Tensor) -> Hashable:
+    """Goes by a real tensor's bytes, since a write through `Tensor.data` or NumPy leaves no other trace."""
+    if isinstance(tensor, TracedTensor):
+        return id(tensor), tensor.requires_grad
+    if not tensor.is_cpu or tensor.layout != torch.strided or not 0 < tensor.nbytes <= MOST_CONSTANT_BYTES:
+        return id(tensor), private.version_of(tensor)
+    elements = tensor.detach().resolve_conj().unsqueeze(-1).view(torch.uint8).numpy()
+    return tensor.shape, tensor.dtype, tensor.requires_grad, hash_of_bytes(elements)
+
+
+def large_objects(snapshot: Snapshot) -> Iterator[Any]:
+    """Yields the containers and the arrays that are costly to watch."""
+    yield from (group.owner.thing for group in snapshot.groups() if len(group.contents) > _MANY_ITEMS)
+    yield from (array for array in snapshot.instances(np.ndarray) if array.nbytes > _MANY_BYTES)
+    for tensor in snapshot.tensors.values():
+        if not isinstance(tensor, TracedTensor) and tensor.numel() * tensor.itemsize > _MANY_BYTES:
+            yield tensor
+
+
+def _identity_in(place: Place) -> Hashable:
+    """Returns what `is` could find out about a place's value. No tripwire sees that, so each needs its own trial."""
+    value = place.get()
+    return place.path, value if isinstance(value, bool | enum.Enum | type | torch.dtype) else type(value)
+
+
+def _assigned(change: Change, now: Snapshot) -> list[Place]:
+    """Returns the variable that a change has assigned to, or else those that hold the object which it has altered."""
+    old, new = change
+    while old.group.owner.thing is not new.group.owner.thing and old.group.owner.place and new.group.owner.place:
+        old, new = old.group.owner.place, new.group.owner.place
+    if old.was is new.was and isinstance(new.was, torch.Tensor):
+        return now.places_of(new.was)
+    is_resized = new.group.holder.is_sequence and len(old.group.contents) != len(new.group.contents)
+    return [new] if new.is_variable and not is_resized else now.places_of(new.group.owner.thing)

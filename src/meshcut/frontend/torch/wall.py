@@ -1,0 +1,151 @@
+"""Keeps the host's code and the compiled step from telling each other anything but the batch, all through a run.
+
+In the eager loop, `batch`, the scheduler and the step share Python's variables. Here the step's Python runs only while
+it is recorded, and the host's code runs at every step, in any order and in several processes. So whenever that runs:
+
+- it sees the variables as `make` and the step have left them;
+- each number that the step computes holds a tripwire, and for the scheduler so does all that `batch` has changed;
+- afterwards a sentry (sentry.py) makes sure that nothing which the step reads has changed.
+"""
+
+import contextlib
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import Any, TypeVar
+
+from meshcut.data import Rows
+from meshcut.frontend.torch import changes
+from meshcut.frontend.torch.batches import Batches, DerivedRows
+from meshcut.frontend.torch.heap import Place, Snapshot
+from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.recorded_run import RecordedRun
+from meshcut.frontend.torch.recorder import SCHEDULED
+from meshcut.frontend.torch.refusals import Crossing
+from meshcut.frontend.torch.schedule import PROBED_STEPS
+from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+
+T = TypeVar("T")
+
+_TELL_THE_STEP = (
+    "The step is compiled once, and would never see that. Put what changes in the batch. A step can also read a "
+    "number from optimizer.param_groups, if the scheduler sets it when it is made and changes it within "
+    f"{PROBED_STEPS} steps."
+)
+
+
+class _Fence:
+    """Tripwires for the variables that one side changes, which stand there while another side runs."""
+
+    def __init__(self, owner: str) -> None:
+        self._owner, self._alarm = owner, Alarm()
+        self.wires: list[tuple[Place, Tripwire]] = []
+
+    def add(self, places: Iterable[Place]) -> None:
+        known = {(id(place.group), place.key) for place, _ in self.wires}
+        self.wires += [(x, Tripwire(self._alarm, x.path)) for x in places if (id(x.group), x.key) not in known]
+
+    def run(self, who: str, function: Callable[[], T], source: Any) -> T:
+        """Calls a function, and refuses it if it reads or sets one of the variables."""
+        if not self.wires:
+            return function()
+        with Overlay(self.wires).shown(), self._alarm.armed():
+            try:
+                return function()
+            finally:
+                overwritten = (place.path for place, wire in self.wires if type(place.get()) is not type(wire))
+                if path := self._alarm.path or next(overwritten, None):
+                    reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
+                    remedy = "Work the value out from the number of the step, or move this code into the step."
+                    raise Crossing(
+                        "\n".join([reason, *(self._alarm.lines or changes.definition_of(source)), remedy])
+                    ) from None
+
+
+class Wall:
+    """Runs the host's code of a job that has been recorded."""
+
+    def __init__(self, recorded_run: RecordedRun) -> None:
+        self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
+        self._lock, self._of_step, self._of_batch = threading.RLock(), _Fence("the step"), _Fence("`batch`")
+        with self.as_recorded():
+            roots = recorded_run.roots()
+            reached = Snapshot(roots)
+            for place in reached.numbers.values():
+                self._of_step.add([place] if place.is_variable else reached.places_of(place.group.owner.thing))
+            self._sentry = Sentry(roots, recorded_run.repeats)
+            reached = self._schedule.snapshot() if self._schedule else Snapshot({})
+            self._of_scheduler = Watch(reached, large_objects(reached))
+
+    @contextlib.contextmanager
+    def as_recorded(self) -> Iterator[None]:
+        """Returns a context in which the user's variables are as `make` and the step have left them."""
+        with self._lock:
+            self.recorded_run.variables.take_in_assignments()
+            with self.recorded_run.variables.shown():
+                yield
+
+    def probe(self, batches: Batches) -> None:
+        """Runs the start of the host's part, so that most jobs which break the rule are refused before they train."""
+        for call, count in ((partial(self.batch, batches), 2), (self.scheduled, PROBED_STEPS * bool(self._schedule))):
+            try:
+                for number in (*range(count), 0):
+                    for leaf in call(number).values():
+                        if isinstance(leaf, Rows):
+                            leaf[:1]
+            except Crossing:
+                raise
+            except Exception:  # The data or the schedule may be short. A run that gets so far will report it.
+                continue
+
+    def batch(self, batches: Batches, number: int, steps: int | None = None) -> dict[str, Any]:
+        """Makes a batch, as the eager loop would after so many `steps`, which are by default its number."""
+        steps = number if steps is None else steps
+
+        def run(function: Callable[[], T]) -> T:
+            return self._run(batches.name, steps, partial(self._apart_from_scheduler, function), batches.function)
+
+        def guarded(rows: Rows) -> Rows:
+            return DerivedRows(rows, lambda span: run(lambda: rows[span]))
+
+        arrays = run(partial(batches, number))
+        return {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
+
+    def scheduled(self, step: int) -> dict[str, Any]:
+        """Returns the leaves that the schedule adds to a batch."""
+        if not (schedule := self._schedule):
+            return {}
+        with self._lock:
+            if schedule.has_passed(step):
+                with self.as_recorded(), self.recorded_run.after(0).shown():
+                    schedule.restart()
+            call = partial(self._of_batch.run, "schedule", partial(schedule, step), schedule.function)
+            settings = self._run("schedule", step, call, schedule.function)
+        return {SCHEDULED + name: value for name, value in settings.items()}
+
+    def require_unchanged(self) -> None:
+        """Refuses a step for which the caller of an open run has set a variable."""
+        with self.as_recorded():
+            self._require_unchanged("Code outside the step")
+
+    def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
+        with self.as_recorded():
+            with self.recorded_run.after(steps).shown():
+                result = self._of_step.run(who, function, source)
+            self._require_unchanged(f"The job's `{who}`, or other code outside the step,", source)
+        return result
+
+    def _apart_from_scheduler(self, function: Callable[[], T]) -> T:
+        """Calls a batch function, and fences off from the scheduler whatever it changes."""
+        self._of_scheduler.restart()
+        result = function()
+        if not self._of_scheduler.is_unchanged():
+            self._of_batch.add(self._of_scheduler.changed_variables())
+        return result
+
+    def _require_unchanged(self, who: str, source: Any = None) -> None:
+        if stale := self._sentry.find_stale():
+            lines = stale.lines or changes.definition_of(source)
+            reason = f"{who} changes `{stale.path}`, which the step or an evaluation reads."
+            raise Crossing("\n".join([reason, *lines, _TELL_THE_STEP]))

@@ -1,0 +1,184 @@
+"""Wherever a job keeps Python state, it matches eager PyTorch, or is refused with the variable and the user's line."""
+
+import dataclasses
+import itertools
+import random
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+import meshcut.torch  # noqa: E402
+from meshcut import BadInput, Evaluation  # noqa: E402
+from tests.torch import stateful_jobs  # noqa: E402
+from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
+from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
+
+STEPS = 10
+
+
+def built(**given):
+    return meshcut.torch.job({"data": 1}, **stateful_jobs.job(**given))
+
+
+def assert_as_eager(case, **only_for_meshcut):
+    job = built(**case() | only_for_meshcut)
+    got, own = translated(job, initial_state(job), STEPS), case()
+    want = eager(own["make"], own["step"], own["batch"], own["schedule"], {}, STEPS)
+    for name, tensor in want.tensors.items():
+        np.testing.assert_allclose(got.tensors[name], tensor, rtol=1e-4, atol=1e-6, equal_nan=False)
+    for name, metric in want.metrics[-1].items():
+        np.testing.assert_allclose(got.metrics[-1][name], metric, rtol=1e-4, equal_nan=False)
+
+
+@pytest.mark.parametrize("name", MATCHING)
+def test_a_job_that_keeps_the_rules_matches_eager(name):
+    assert_as_eager(MATCHING[name])
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_job_that_breaks_one_is_refused(name, monkeypatch):
+    monkeypatch.setenv("MESHCUT_TEST_WEIGHT", "1")
+    case, words = REFUSED[name]
+    with pytest.raises(BadInput, match=r"stateful_jobs.py:\d+") as refusal:
+        translated(job := built(**case()), initial_state(job), STEPS)
+    assert words in str(refusal.value).splitlines()[0]
+
+
+def test_the_wall_stands_at_any_step_of_a_resumed_run():
+    config = {"weight": 1.0}
+    sets = lambda n: config.update(weight=1.0 + (n > 5000)) or 1.0
+    for given in {"batch": stateful_jobs.after(sets)}, {"schedule": stateful_jobs.by_lambda(sets)}:
+        sets(0)
+        (job := built(factor=lambda: config["weight"], **given)).batch(5000)
+        with pytest.raises(BadInput, match=r"config\[weight\]"):
+            job.batch(5001)
+
+
+def test_a_scheduler_with_a_variable_of_its_own_can_go_back_and_leap_ahead():
+    job = built(**MATCHING["scheduler_keeps_a_variable_of_its_own"]())
+    for n in (30, 7, 0):
+        assert job.batch(n)["_schedule/0/lr"] == pytest.approx(0.05 * 0.8 ** (n + 1))
+
+
+def test_a_scheduler_is_not_started_again_for_an_audit_beside_the_training(capsys):
+    job = built(schedule=stateful_jobs.stepping(lambda o, count: print() or o.param_groups[0].update(lr=1 / count)))
+    job.batch(6000)
+    capsys.readouterr()
+    for n in (1500, 6001, 1501, 6002):
+        assert job.batch(n)["_schedule/0/lr"] == np.float32(1 / n)
+    assert capsys.readouterr().out == "\n\n"
+
+
+def gaps_between_times():
+    times = lambda n: (batch(n).abs().cumsum(1).double() + 1.7e9).repeat(1, 2)[:, :5]
+    return stateful_jobs.job(step=lambda m, o, t: stateful_jobs.step(m, o, t.diff().float()), batch=times)
+
+
+def test_a_float64_batch_keeps_its_bits():
+    assert_as_eager(gaps_between_times)
+
+
+def test_a_datasets_float64_tensors_keep_their_bits():
+    examples = torch.cat([gaps_between_times()["batch"](n) for n in range(STEPS)])
+    assert_as_eager(gaps_between_times, batch=examples, batch_size=8)
+
+
+def evaluated(job, name):
+    state, given = initial_state(job), job.evaluations[name]
+    return [given.evaluate(state, job.batch_of_set(name, number)) for number in range(given.batches.length)]
+
+
+def test_each_evaluation_starts_from_the_trained_model():
+    def merges(model, x):
+        if not getattr(model, "is_merged", False):
+            model.weight.data = model.weight * 2
+            model.offset += 1
+            model.is_merged = True
+        return {"mean": (model(x) + model.offset).mean()}
+
+    def make():
+        model, optimizer = stateful_jobs.make()
+        model.offset = torch.zeros(2)
+        return model, optimizer
+
+    job = built(make=make, evaluations={name: Evaluation(merges, [batch(0)]) for name in "ab"})
+    for name in "ab":
+        assert evaluated(job, name)[0]["mean"] == pytest.approx(merges(make()[0], batch(0))["mean"].item())
+
+
+def test_each_batch_of_an_evaluation_draws_its_own_numbers():
+    job = built(evaluations={"noise": Evaluation(lambda model, x: {"drawn": torch.rand(())}, [batch(0)] * 4)})
+    assert len({float(each["drawn"]) for each in evaluated(job, "noise")}) == 4
+
+
+def test_an_evaluation_keeps_its_samplers_order():
+    loader = torch.utils.data.DataLoader(torch.arange(6), 2, sampler=[5, 0, 3, 1, 4, 2])
+    job = built(evaluations={"some": Evaluation(lambda model, x: {"x": x}, loader, count=2)})
+    assert [each["x"].tolist() for each in evaluated(job, "some")] == [[5, 0], [3, 1]]
+
+
+@pytest.mark.parametrize("source", ["numpy", "python", "iterator", "counter"])
+def test_an_evaluation_that_would_differ_from_call_to_call_is_refused(source):
+    numbers, calls = itertools.count(), [0]
+
+    def counts():
+        calls[0] += 1
+        return 2 if calls[0] > 20 else 1
+
+    level = {"numpy": lambda: np.random.randint(9), "python": random.random, "iterator": lambda: next(numbers) // 9}
+    evaluate = lambda model, x: {"mean": model(x).mean() * level.get(source, counts)()}
+    with pytest.raises(BadInput, match=r"test_python_state.py:\d+"):
+        initial_state(built(evaluations={"valid": Evaluation(evaluate, [batch(0)])}))
+
+
+def test_an_evaluation_may_seed_a_generator_and_keep_a_log():
+    log = {"calls": 0, "outputs": []}
+
+    def evaluate(model, x):
+        np.random.seed(0)
+        log["calls"] += 1
+        log["outputs"].append(model(x))
+        return {"level": np.random.rand()}
+
+    job = built(evaluations={"valid": Evaluation(evaluate, [batch(0)])})
+    assert evaluated(job, "valid")[0]["level"] == pytest.approx(np.random.RandomState(0).rand())
+    assert log == {"calls": 0, "outputs": []}
+
+
+def caller(job):
+    """Returns a function that does what `run.call` does, without workers."""
+    state, known = initial_state(job), {}
+
+    def call(function, *args):
+        arguments = job.dialect.arguments(args, {}, "f", 0)
+        if (key := (function, arguments.readings(function))) not in known:
+            known[key] = arguments.translate(function)
+        return known[key].restore(known[key].function(state, *arguments.arrays))
+
+    return call, known
+
+
+def test_a_called_function_sees_a_setting_however_it_reads_it():
+    config = dataclasses.make_dataclass("Config", ["temperature", "calls"])(1.0, 0)
+    (call, known), name = caller(built()), "temperature"
+    functions = lambda model, x: x / vars(config)[name], lambda model, x: x / getattr(config, name)
+    for function, config.temperature in itertools.product(functions, (1.0, 0.25, 1.0, 0.25)):
+        config.calls += 1
+        assert call(function, torch.ones(())) == 1 / config.temperature
+    assert len(known) == 4
+
+
+def test_a_called_function_may_not_draw_in_python():
+    with pytest.raises(BadInput, match=r"(?s)changes `random`.*test_python_state.py:\d+"):
+        caller(built())[0](lambda model, x: x * random.random(), torch.ones(()))
+
+
+def test_the_loop_of_an_open_run_cannot_set_a_variable_of_the_step():
+    config = {"weight": 1.0, "epoch": 0}
+    (job := built(factor=lambda: config["weight"])).dialect.batch(batch(0), 0)
+    config["epoch"] = 1
+    job.dialect.batch(batch(1), 1)
+    config["weight"] = 0.5
+    with pytest.raises(BadInput, match=r"config\[weight\]"):
+        job.dialect.batch(batch(2), 2)
