@@ -111,6 +111,13 @@ def test_quantized_codes_load_only_with_their_scales(stored, wanted, scale, igno
     assert_same(first_state(holding(lambda key: codes | {f"up.{scale}": jnp.ones(1)}), file), arrays)
 
 
+def test_a_small_excerpt_of_a_model_needs_no_flag_if_its_modules_are_whole():
+    file = saved("w.safetensors", {f"h.{n}.{name}": A + n for n in range(12) for name in "wb"})
+    assert_same(first_state(random_job("h.1.w", "h.1.b"), file), {"h.1.w": A + 1, "h.1.b": A + 1})
+    with pytest.raises(BadInput, match=r"h\.1\.b of .* is the name of no leaf"):
+        start_of(random_job("h.1.w"), file)
+
+
 def test_a_whole_model_wins_over_the_shards_beside_it_as_in_transformers(tmp_path):
     shard = saved("model-00001-of-00001.safetensors", {"a": B})
     (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": {"a": shard}}))

@@ -8,6 +8,7 @@ import numpy as np
 from meshcut.checkpoint.formats.weight_files import StoredArray, some
 from meshcut.checkpoint.formats.weights import NamedArray, WeightChoice
 from meshcut.errors import BadInput
+from meshcut.weights import Weights
 
 _SCALE = re.compile(r"scale|absmax|scb|zero_point|qzeros", re.IGNORECASE)
 
@@ -41,7 +42,15 @@ def refuse_unused(choice: WeightChoice, unloaded_weights: Sequence[str]) -> None
     unused = choice.unused()
     if not unloaded_weights:
         parts = {(found.source.path, _top(found.name)) for found in choice.paired}
-        unused = [found for found in unused if not _is_needless(found, choice, parts)]
+        modules = {(found.source.path, _split(found.name)[0]) for found in choice.paired}
+        sources = {found.source.path: found.source for found in unused}
+        excerpted = {path for path, source in sources.items() if _is_excerpted(source, choice)}
+        unused = [
+            found
+            for found in unused
+            if found.source.path not in excerpted or (found.source.path, _split(found.name)[0]) in modules
+            if not _is_needless(found, choice, parts)
+        ]
     if not unused:
         return
     fitting = ((found, leaf) for found in unused for leaf in unloaded_weights if found.fits(choice.leaves[leaf]))
@@ -59,6 +68,12 @@ def refuse_unused(choice: WeightChoice, unloaded_weights: Sequence[str]) -> None
         f"{first} is the name of no leaf, so the job would start without it. {rest}If the job has it under another "
         f"name, add --rename. If the job does not need it, add --ignore-weights '{pattern}', or a wider pattern."
     )
+
+
+def _is_excerpted(source: Weights, choice: WeightChoice) -> bool:
+    """Tells whether the job takes under a tenth of a model's arrays, so that nobody could take it for that model."""
+    taken = {found.location for found in choice.paired if found.source.path == source.path}
+    return 10 * len(taken) < len(choice.stored(source))
 
 
 def _is_needless(found: NamedArray, choice: WeightChoice, loaded_parts: Collection[tuple[str, str]]) -> bool:
