@@ -11,6 +11,7 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.garbage import count_all_as_old, without_garbage_collection
+from meshcut.job.autocasts import note_autocasts
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.job.submitted import read_source
@@ -38,6 +39,7 @@ def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     path = Path(spec.path).resolve()
     source = read_job_file(spec.path) if spec.source is None else spec.source
     guard_imports(spec.path)
+    note_autocasts()
     with as_target(spec.accelerator):
         build = _build_function(path, source, spec.accelerator)
         _check_settings(build, spec)

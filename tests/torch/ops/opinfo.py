@@ -40,6 +40,15 @@ ANY_TIE = ("topk", "kthvalue", "median", "nanmedian", "masked.median", "sort", "
 
 NAN_GRADIENT = ("prod", "masked.prod")
 """For a tensor that it cannot look at, autograd leaves a NaN factor out of its own gradient. Eager PyTorch divides."""
+EDGES = {
+    "nan": lambda _: torch.nan,
+    "inf": lambda _: torch.inf,
+    "-inf": lambda _: -torch.inf,
+    "max": lambda limits: limits.max,
+    "min": lambda limits: limits.min,
+    "zero": lambda _: 0,
+}
+"""What `--edge` puts in place of one element of each sample."""
 
 
 @cache
@@ -61,7 +70,7 @@ def samples(info, dtype, most=None):
     )
 
 
-def as_function(info, sample, dtype):
+def as_function(info, sample, dtype, edge=None):
     """Returns a function of a sample's tensors that gives results and gradients, its inputs, and its eager results."""
     arguments = (sample.input, *sample.args), sample.kwargs
     tensors = [each for each in private.leaves(arguments) if isinstance(each, torch.Tensor)]
@@ -84,6 +93,10 @@ def as_function(info, sample, dtype):
         return results, torch.autograd.grad(outputs, variables, weights, materialize_grads=True)
 
     inputs = [each.detach().resolve_conj().clone(memory_format=torch.contiguous_format) for each in tensors]
+    if edge:
+        if not (inputs and inputs[0].is_floating_point() and inputs[0].numel() > 2):
+            return None
+        inputs[0].view(-1)[inputs[0].numel() // 2] = EDGES[edge](torch.finfo(inputs[0].dtype))
     if info.name in ANY_TIE and not sample.kwargs.get("stable") and inputs[0].numel():
         if inputs[0].numel() > (2 if dtype == torch.bool else 127 if dtype.itemsize < 4 else 1 << 20):
             return None
@@ -122,10 +135,10 @@ def difference(result, expected, compares_values):
     return None
 
 
-def judge(info, sample, dtype):
+def judge(info, sample, dtype, edge=None):
     """Returns the verdict on one sample and the reason, or None for a sample that eager PyTorch cannot run densely."""
     tensors = [x for x in private.leaves((sample.input, sample.args)) if isinstance(x, torch.Tensor)]
-    if any(x.layout != torch.strided for x in tensors) or not (made := as_function(info, sample, dtype)):
+    if any(x.layout != torch.strided for x in tensors) or not (made := as_function(info, sample, dtype, edge)):
         return None
     function, inputs, expected = made
     state = torch.get_rng_state()
@@ -182,13 +195,13 @@ def _draws(function, inputs):
     return any(drawn)
 
 
-def run(name, dtype, most=None):
+def run(name, dtype, most=None, edge=None):
     """Returns the verdicts on an operator's samples, and the ATen operators that were translated for them."""
     torch.set_num_threads(1)
     info, verdicts = database()[name], []
     with warnings.catch_warnings(action="ignore"):
         for sample in samples(info, dtype, most):
-            if verdict := judge(info, sample, dtype):
+            if verdict := judge(info, sample, dtype, edge):
                 verdicts.append((*verdict, "" if verdict[0] == "right" else sample.summary()[:300]))
     used = {signature[0] for signature, _ in interpreter._KERNELS}
     return verdicts, {op.name() for op in used}
@@ -206,11 +219,14 @@ def main():
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--dtypes", default=DTYPES)
     parser.add_argument("--samples", type=int, help="the most for each operator and dtype")
+    parser.add_argument("--edge", choices=EDGES, help="a value to put into each sample")
     parser.add_argument("--only", default="", help="a regular expression for the operators' names")
     parser.add_argument("-v", "--verbose", action="store_true", help="also list what is refused")
     flags = parser.parse_args()
     names = [name for name in database() if re.search(flags.only, name)]
-    jobs = [(name, getattr(torch, dtype), flags.samples) for dtype in flags.dtypes.split(",") for name in names]
+    jobs = [
+        (name, getattr(torch, dtype), flags.samples, flags.edge) for dtype in flags.dtypes.split(",") for name in names
+    ]
     totals, whole, used = defaultdict(Counter), defaultdict(Counter), set()
     with ProcessPoolExecutor(flags.jobs, multiprocessing.get_context("fork")) as pool:
         for (name, dtype, _), (verdicts, ops) in zip(jobs, pool.map(_run_and_forget, jobs), strict=True):

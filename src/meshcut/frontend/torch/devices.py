@@ -1,9 +1,11 @@
 """Lets code that is written for a GPU run on the CPU, and compute there what it would on the GPU.
 
-Meshcut decides where arrays are, so the device that the user names matters for one thing only: autocast, which on a
-GPU casts other operators than on the CPU. A CPU build of PyTorch would ignore `autocast("cuda")` with a warning.
+Meshcut decides where arrays are, so the device that the user names matters for two things only. A move between
+devices makes a copy (placement.py). And autocast casts other operators on a GPU than on the CPU, where PyTorch would
+ignore `autocast("cuda")` with a warning.
 """
 
+import copy
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -16,8 +18,11 @@ from jax.extend import source_info_util
 from torch.overrides import TorchFunctionMode, redispatch_function
 
 from meshcut.frontend.torch import conditionals, private, refusals
+from meshcut.frontend.torch.placement import MESH, is_accelerator, placed
+from meshcut.job.autocasts import note_autocasts
 
-_ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
+note_autocasts()
+
 _TRANSPARENT = ("backward", "grad", "multi_head_attention_forward", "gaussian_nll_loss")
 """PyTorch leaves a mode while it handles a call. These run hooks, recomputations or functions that need the mode."""
 
@@ -42,11 +47,16 @@ def as_on_gpu(mode: "OnCpu | None" = None) -> Iterator[None]:
         stack.enter_context(torch.compiler.set_stance("force_eager"))
         stack.enter_context(_replacing(torch.autocast, "__init__", autocast.create))
         stack.enter_context(_replacing(torch.autocast, "__enter__", autocast.enter))
+        stack.enter_context(_replacing(torch.autocast, "__exit__", autocast.exit))
+        stack.enter_context(_replacing(torch.amp.autocast_mode, "_cast", _cast_inputs))
+        stack.enter_context(
+            mock.patch.object(torch, "get_autocast_gpu_dtype", lambda: torch.get_autocast_dtype("cuda"))
+        )
         for name, function in (("__init__", _make_scaler), ("scale", autocast.scale), ("step", _step_with_scaler)):
             stack.enter_context(_replacing(torch.amp.GradScaler, name, function))
         for name in ("is_autocast_enabled", "get_autocast_dtype"):
             stack.enter_context(_replacing(torch, name, autocast.ask))
-        stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor))
+        stack.enter_context(_replacing(torch.Tensor, "cuda", lambda _, tensor, *args, **kwargs: tensor.to(MESH)))
         stack.enter_context(_replacing(torch.Tensor, "pin_memory", lambda _, tensor, *args, **kwargs: tensor))
         stack.enter_context(mock.patch.object(torch.cuda, "synchronize", lambda device=None: None))
         stack.enter_context(mock.patch.object(torch, "cond", conditionals.cond))
@@ -60,12 +70,11 @@ class OnCpu(TorchFunctionMode):
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs, name = kwargs or {}, getattr(function, "__name__", "")
-        if "device" in kwargs and _is_accelerator(kwargs["device"]):
-            kwargs = kwargs | {"device": "cpu"}
         if "pin_memory" in kwargs:
             kwargs = kwargs | {"pin_memory": False}
-        if name in ("to", "_parse_to"):
-            args = tuple("cpu" if _is_accelerator(each) else each for each in args)
+        return placed(partial(self._dispatch, function, name, types), name, args, kwargs)
+
+    def _dispatch(self, function: Any, name: str, types: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         if name in _TRANSPARENT:
             with self:
                 return redispatch_function(function, types, args, kwargs)
@@ -85,9 +94,9 @@ def _step_with_scaler(original: Any, scaler: Any, optimizer: Any, *args: Any, **
         return original(scaler, optimizer, *args, **kwargs)
 
 
-def _is_accelerator(device: Any) -> bool:
-    kind = type(device)
-    return kind is int or (kind in (str, torch.device) and str(device).partition(":")[0] in _ACCELERATORS)
+def _cast_inputs(original: Any, value: Any, device_type: str, dtype: torch.dtype) -> Any:
+    """`custom_fwd` casts only the tensors that are on its device."""
+    return original(value, "cpu", dtype)
 
 
 def _replacing(owner: Any, name: str, function: Callable[..., Any]) -> Any:
@@ -101,23 +110,34 @@ class _Autocast:
 
     def __init__(self, stack: ExitStack) -> None:
         self._stack, self._is_gpu, self._has_float16 = stack, False, False
+        self._entered: list[Any] = []
 
     def create(
         self, original: Any, context: Any, device_type: str, dtype: Any = None, *args: Any, **kwargs: Any
     ) -> None:
-        context.is_for_gpu = _is_accelerator(device_type)
+        context.is_for_gpu = is_accelerator(device_type)
         if context.is_for_gpu:
             is_nested = self._is_gpu and torch.is_autocast_enabled("cpu")
             device_type, dtype = "cpu", dtype or (torch.get_autocast_dtype("cpu") if is_nested else torch.float16)
         original(context, device_type, dtype, *args, **kwargs)
 
     def enter(self, original: Any, context: Any) -> Any:
-        entered = original(context)
+        """A context that was made earlier, as a decorator's is, still names the accelerator. So a twin is entered."""
+        given = context
+        if is_accelerator(context.device):
+            context = torch.autocast(context.device, context.fast_dtype, _is_asked_for(context), context._cache_enabled)
+        else:
+            context = copy.copy(context)  # Entering writes to it, and the user's objects must stay as they are.
+        original(context)
+        self._entered.append(context)
         self._has_float16 |= torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu") == torch.float16
         if getattr(context, "is_for_gpu", False) and torch.is_autocast_enabled("cpu") and not self._is_gpu:
             self._is_gpu = True
             _override_autocast(self._stack.enter_context(private.operator_overrides()))
-        return entered
+        return given
+
+    def exit(self, original: Any, context: Any, *error: Any) -> Any:
+        return original(self._entered.pop(), *error)
 
     def scale(self, original: Any, scaler: Any, outputs: Any) -> Any:
         """A GPU's scaler that was made elsewhere is off. That matters only in float16, where gradients vanish."""
@@ -126,7 +146,17 @@ class _Autocast:
         return original(scaler, outputs)
 
     def ask(self, original: Any, device_type: str = "cuda") -> Any:
-        return original("cpu" if self._is_gpu and _is_accelerator(device_type) else device_type)
+        return original("cpu" if self._is_gpu and is_accelerator(device_type) else device_type)
+
+
+def _is_asked_for(context: Any) -> bool:
+    """One that was made before Meshcut could note it may have been turned off by PyTorch, and not by the user."""
+    if not hasattr(context, "is_asked_for") and not context._enabled and context.fast_dtype == torch.bfloat16:
+        raise refusals.Untraceable(
+            "This autocast was made before meshcut.torch was imported, so PyTorch may have turned it off.",
+            "Import meshcut.torch first.",
+        ).at(source_info_util.current().traceback)
+    return bool(getattr(context, "is_asked_for", context._enabled))
 
 
 def _override_autocast(library: torch.library.Library) -> None:

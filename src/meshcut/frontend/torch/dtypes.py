@@ -88,6 +88,8 @@ def widened(x: Any) -> Any:
 
 def cast(x: Any, dtype: Any) -> Any:
     """Converts an array or a Python number as PyTorch does, which wraps integers and drops imaginary parts."""
+    if dtype == jnp.float8_e4m3fn and getattr(x, "dtype", None) != dtype:  # It has no infinity, and saturates.
+        x = jnp.clip(cast(x, np.float32), -448, 448)
     if not hasattr(x, "dtype") or isinstance(x, np.generic):
         with np.errstate(all="ignore"):
             number = np.asarray(x)

@@ -7,11 +7,12 @@ functions, and attention, which PyTorch would break up before the interpreter sa
 import contextlib
 import operator
 from collections.abc import Callable
-from typing import Any, Protocol
+from typing import Any, Protocol, Self
+from unittest import mock
 
 import torch
 
-from meshcut.frontend.torch import devices, private
+from meshcut.frontend.torch import devices, fused, private
 from meshcut.frontend.torch.callers import outcome_without_error
 from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
@@ -41,6 +42,8 @@ _SCALED = {"add": "alpha", "sub": "alpha", "subtract": "alpha", "addcmul": "valu
 """The functions whose second operand is multiplied by a number, and the name of that argument."""
 _CLAMPS = ("clamp", "clip")
 _TAKE_SCALARS = {*_FILLED, *_SCALED, *_CLAMPS}
+_ARITHMETIC = {"add", "sub", "rsub", "mul", "div", "true_divide", "radd", "rmul", "truediv", "rtruediv", "rdiv"}
+_REAL_ADDRESS = torch.UntypedStorage.data_ptr
 _MOST_SHOWN = 1000
 _FOREACH = {"maximum": "clamp_min", "minimum": "clamp_max"}
 
@@ -51,6 +54,20 @@ class Functions(devices.OnCpu):
     def __init__(self, knowledge: Knowledge) -> None:
         super().__init__()
         self._knowledge = knowledge
+        self._patches: list[contextlib.ExitStack] = []
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            if not self._patches:  # It is entered again around a backward pass.
+                stack.enter_context(fused.rounding_once())
+                stack.enter_context(mock.patch.object(torch.UntypedStorage, "data_ptr", _address))
+            self._patches.append(stack.pop_all())
+        super().__enter__()
+        return self
+
+    def __exit__(self, *error: Any) -> None:
+        super().__exit__(*error)
+        self._patches.pop().close()
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         if name == "__get__":
@@ -77,7 +94,7 @@ class Functions(devices.OnCpu):
         elif name == "batch_norm" and isinstance(kwargs.get("momentum"), Number):
             return _batch_norm(function, *args, **kwargs)
         elif name == "data_ptr" and isinstance(args[0], TracedTensor):  # Code compares these to find shared tensors.
-            return (id(args[0].untyped_storage()) << 48) + args[0].storage_offset() * args[0].itemsize
+            return _address(args[0].untyped_storage()) + args[0].storage_offset() * args[0].itemsize
         elif name == "bincount" and not self._knowledge.is_known(args[0]):
             return _count_bins(*args, **kwargs)
         elif name.startswith("scaled_dot_product_attention"):
@@ -131,6 +148,14 @@ class Functions(devices.OnCpu):
             return getattr(array, name)()
         array.flags.writeable = False  # In eager PyTorch, a write to it would change the tensor.
         return array.astype(*args) if args and args[0] else array
+
+
+def _address(storage: torch.UntypedStorage) -> int:
+    """Makes up an address for a storage that has no bytes."""
+    try:
+        return int(_REAL_ADDRESS(storage))
+    except RuntimeError:
+        return id(storage) << 48
 
 
 def _batch_norm(function: Any, x: torch.Tensor, *running: Any, momentum: Number, **kwargs: Any) -> Any:
@@ -188,18 +213,34 @@ def _with_numbers(function: Callable[..., Any], name: str, args: list[Any], kwar
     others = [each for each in private.leaves((args, kwargs)) if isinstance(each, torch.Tensor)]
     others = [each for each in others if each.dtype != torch.bool] or others
 
-    def as_tensor(leaf: Any) -> Any:
+    if name.strip("_") in _ARITHMETIC and others and not others[0].ndim and others[0].itemsize < 4 and not kwargs:
+        # Two tensors with no dimensions would promote each other, which a number does not.
+        (tensor,), row = others, others[0][None]
+        result = _with_numbers(function, name, [row if x is tensor else x for x in args], kwargs)
+        return tensor if result is row else result[0]
+
+    def as_tensor(leaf: Any, dtype: torch.dtype | None = None) -> Any:
         if type(leaf) in (int, float) and name.removesuffix("_") in _CLAMPS:  # Both bounds must be of one kind.
             leaf = Number(torch.full((), leaf, dtype=torch.float64 if type(leaf) is float else torch.int64))
         if not isinstance(leaf, Number):
             return leaf
-        dtype = torch.result_type(others[0] if others else leaf.kind(0), leaf.kind(0))
+        dtype = dtype or torch.result_type(others[0] if others else leaf.kind(0), leaf.kind(0))
         if dtype.itemsize < 4 and dtype.is_floating_point and others[0].ndim and name not in ("lerp", "lerp_", "where"):
             dtype = torch.float32  # The other operand has dimensions, so it still decides the result's dtype.
         return leaf.tensor.to(dtype)
 
-    args, kwargs = private.map_leaves(as_tensor, (args, kwargs))
-    return function(*args, **kwargs)
+    def call(dtype: torch.dtype | None = None) -> Any:
+        positional, named = private.map_leaves(lambda leaf: as_tensor(leaf, dtype), (args, kwargs))
+        return function(*positional, **named)
+
+    result = call()
+    # A function that makes floats of integers, as a division does, converts the number straight to those.
+    is_converted = isinstance(result, torch.Tensor) and result.is_floating_point() and "dtype" not in kwargs
+    return call(result.dtype) if is_converted and others and all(map(_is_narrow_integer, others)) else result
+
+
+def _is_narrow_integer(tensor: torch.Tensor) -> bool:
+    return not tensor.is_floating_point() and tensor.itemsize < 8
 
 
 def _from_data(name: str, args: Any, kwargs: dict[str, Any]) -> torch.Tensor | None:

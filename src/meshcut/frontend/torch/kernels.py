@@ -7,6 +7,7 @@ interpreted in turn.
 
 import math
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, NamedTuple
@@ -110,7 +111,8 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
             positional, named = substitute((args, kwargs), iter(arrays))
             named = {name: each for name, each in named.items() if name not in outs}
             translate = registry.translation_of(op)
-            results = translate(*positional, **named) if translate else NotImplemented
+            with _precision(op, operands):
+                results = translate(*positional, **named) if translate else NotImplemented
             if results is NotImplemented:
                 results, by_decomposition = decomposer(_decomposition(op, outs), (positional, named), context.key)
                 changed.update(by_decomposition)
@@ -133,6 +135,22 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
     is_wide = not WIDE.isdisjoint([*asked, *(each.dtype for each in expected if each is not None)])
     routine = Routine(compute, [*types, key] if key else types, is_wide)
     return Kernel(routine, returned, list(changed), messages)
+
+
+def settings() -> Hashable:
+    """Returns those of PyTorch's settings that a kernel may depend on."""
+    return torch.get_default_dtype(), torch.backends.cuda.matmul.fp32_precision, _convolution_precision()
+
+
+def _convolution_precision() -> str:
+    return str(torch.backends.cudnn.conv.fp32_precision)  # type: ignore[attr-defined]
+
+
+def _precision(op: private.Operator, operands: Sequence[torch.Tensor]) -> AbstractContextManager[Any]:
+    """On a GPU, JAX multiplies float32 in TF32. PyTorch does so only for convolutions, and where it is asked to."""
+    asked = _convolution_precision() if "convolution" in op.name() else torch.backends.cuda.matmul.fp32_precision
+    is_full = asked != "tf32" and any(x.dtype in (torch.float32, torch.complex64) for x in operands[:1])
+    return jax.default_matmul_precision("highest") if is_full else nullcontext()
 
 
 def _infer(op: private.Operator, args: Any, kwargs: Any, operands: Sequence[torch.Tensor]) -> tuple[Any, list[Same]]:

@@ -44,6 +44,10 @@ def positions(index: Array, size: int, may_be_negative: bool = False) -> Array:
     return jnp.where(index < 0, index + size, index) if may_be_negative else index
 
 
+def require_probabilities(x: Array) -> None:
+    require((x >= 0) & (x <= 1), "a probability or a label is not between 0 and 1")
+
+
 def transposed(linear: Callable[[Array], Array], shape: Sequence[int], cotangent: Array) -> Array:
     """Returns the gradient of a linear function of an array of this shape."""
     gradient: Array = jax.linear_transpose(linear, jax.ShapeDtypeStruct(tuple(shape), cotangent.dtype))(cotangent)[0]

@@ -10,7 +10,7 @@ import optax
 import torch
 
 from meshcut.frontend.torch.dtypes import widened, working
-from meshcut.frontend.torch.ops.helpers import Array, iota, positions
+from meshcut.frontend.torch.ops.helpers import Array, iota, positions, require_probabilities
 from meshcut.frontend.torch.ops.reductions import vector_norm
 from meshcut.frontend.torch.registry import SHAPE_RULES, decomposed, entry, translation
 
@@ -45,6 +45,14 @@ def nll_loss_backward(
     dim, is_label, weights = _labels(x, target, weight, ignore_index)
     gradient = widened(gradient) / widened(total) if reduction == _MEAN else widened(gradient)
     return jnp.where(is_label, jnp.expand_dims(-gradient * weights, dim), 0)
+
+
+@translation("binary_cross_entropy")
+def binary_cross_entropy(x: Array, target: Array, *_: Any, **__: Any) -> Any:
+    """Adds the checks that PyTorch's decomposition leaves out."""
+    require_probabilities(x)
+    require_probabilities(target)
+    return NotImplemented
 
 
 @translation("_ctc_loss")

@@ -11,7 +11,7 @@ import torch
 from jax import lax
 
 from meshcut.frontend.torch.dtypes import cast, category, is_inexact, widened, working
-from meshcut.frontend.torch.ops.helpers import Array, unsupported_if
+from meshcut.frontend.torch.ops.helpers import Array, require_probabilities, unsupported_if
 from meshcut.frontend.torch.registry import SHAPE_RULES, entry, expected, random_key, require, translation
 
 
@@ -22,15 +22,25 @@ def _draw(sampler: Callable[..., Array]) -> Array:
 
 @translation("rand rand_like")
 def uniform(*_: Any, **__: Any) -> Array:
-    """Draws in the result's own dtype, because rounding could reach 1."""
-    unsupported_if(category(expected().dtype) != 2, "it draws complex numbers")
-    return jax.random.uniform(random_key(), expected().shape, expected().dtype)
+    return uniform_between(expected())
 
 
 @translation("uniform")
 def uniform_between(x: Array, low: float = 0, high: float = 1, **_: Any) -> Array:
+    """A draw that rounds up to `high` becomes `low`, as in PyTorch's kernels."""
     unsupported_if(category(x.dtype) != 2, "it draws complex numbers")
-    return low + (high - low) * _draw(jax.random.uniform)
+    drawn = _draw(jax.random.uniform)
+    if (low, high) == (0, 1) and drawn.dtype == x.dtype:
+        return drawn
+    bits = jnp.finfo(x.dtype).nmant
+    drawn = lax.reduce_precision(low + (high - low) * drawn, jnp.finfo(drawn.dtype).nexp, bits)
+    return jnp.where(drawn >= widened(cast(high, x.dtype)), low, drawn)
+
+
+def _exponential() -> Array:
+    """JAX's is 0 once in 2**23 draws, and PyTorch's never is. Its CUDA kernel has the same least value as this."""
+    drawn = _draw(jax.random.exponential)
+    return jnp.maximum(drawn, jnp.finfo(drawn.dtype).eps / 2)
 
 
 translation("randn randn_like")(lambda *_, **__: _draw(jax.random.normal))
@@ -38,19 +48,23 @@ translation("randn randn_like")(lambda *_, **__: _draw(jax.random.normal))
 
 @translation("normal")
 def normal(mean: Any = 0.0, std: Any = 1.0, *_: Any, **__: Any) -> Any:
+    if isinstance(std, Array):
+        require(std >= 0, "a standard deviation is negative or NaN")
     noise = _draw(jax.random.normal)
     return cast(std, noise.dtype) * noise if isinstance(mean, float) and not mean else mean + std * noise
 
 
 translation("normal_ normal_functional")(lambda _, *args, **__: normal(*args))
 translation("log_normal")(lambda _, mean=1.0, std=2.0, **__: jnp.exp(normal(mean, std)))
-translation("exponential")(lambda _, rate=1.0, **__: _draw(jax.random.exponential) / rate)
+translation("exponential")(lambda _, rate=1.0, **__: _exponential() / rate)
 translation("cauchy")(lambda _, median=0.0, sigma=1.0, **__: median + sigma * _draw(jax.random.cauchy))
 translation("geometric")(lambda _, p, **__: jnp.floor(_draw(jax.random.exponential) / -math.log1p(-p)) + 1)
 
 
 def _coin(p: Any) -> Array:
     """Draws in float32 whatever the result's dtype, so that a mask does not depend on that."""
+    if isinstance(p, Array):
+        require_probabilities(p)
     return jax.random.uniform(random_key(), expected().shape, np.float32) < cast(p, np.float32)  # type: ignore[no-any-return]
 
 
@@ -77,9 +91,11 @@ def random_relu(
 def _integers(low: int, high: int) -> Array:
     is_narrow = low >= -(2**31) and high < 2**31
     unsupported_if(not is_narrow and expected().dtype.itemsize < 8, "its range needs 64 bits")
-    return jax.random.randint(
-        random_key(), expected().shape, low, min(high, 2**63 - 1), np.int32 if is_narrow else np.int64
-    )
+    if is_narrow and high - low <= 2**16:
+        return jax.random.randint(random_key(), expected().shape, low, high, np.int32)
+    with jax.enable_x64():  # JAX takes a remainder, which for a wider range favours the low numbers.
+        drawn = jax.random.randint(random_key(), expected().shape, low, min(high, 2**63 - 1), np.int64)
+        return drawn.astype(np.int32) if is_narrow else drawn
 
 
 @translation("randint")
@@ -106,7 +122,12 @@ def multinomial(weights: Array, count: int, replacement: bool = False, **_: Any)
     return lax.top_k(logits + jax.random.gumbel(random_key(), logits.shape, logits.dtype), count)[1]
 
 
-translation("poisson")(lambda rate, *_, **__: jax.random.poisson(random_key(), widened(rate), dtype=np.int32))
+@translation("poisson")
+def poisson(rate: Array, *_: Any, **__: Any) -> Array:
+    require((rate >= 0) & (widened(rate) < 2e9), "a Poisson rate is negative, NaN or over 2e9")
+    return jax.random.poisson(random_key(), widened(rate), dtype=np.int32)
+
+
 translation("binomial")(lambda n, p, *_, **__: jax.random.binomial(random_key(), n, p, dtype=working(p.dtype)))
 
 

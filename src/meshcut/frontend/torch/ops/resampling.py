@@ -1,6 +1,6 @@
 """Translates `interpolate`. Each mode resamples one dimension at a time, with weights that are worked out on the host.
 
-A result is then a matmul with a small constant matrix, or for the nearest neighbour a broadcast or a gather. Its
+A result is then a weighted sum of the few inputs that it gathers, or for the nearest neighbour just one of them. Its
 gradient is the transpose of the same.
 """
 
@@ -13,7 +13,6 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import torch
-from jax import lax
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.dtypes import is_inexact, to_torch, widened
@@ -34,9 +33,15 @@ _MODES = {
 
 
 def resampled(x: Array, dim: int, weights: Any) -> Array:
-    """Returns the weighted sums along one dimension. `weights` has a row for each result."""
-    product = jnp.tensordot(x, np.asarray(weights, x.dtype), [[dim], [1]], precision=lax.Precision.HIGHEST)
-    return jnp.moveaxis(product, -1, dim)
+    """Returns the weighted sums along one dimension. `weights` has a row for each result.
+
+    A matmul with them would spread one NaN or infinity to every result, by way of the zeros.
+    """
+    weights = np.asarray(weights, x.dtype)
+    taps = np.argsort(weights == 0, axis=1, stable=True)[:, : np.count_nonzero(weights, axis=1).max(initial=1)]
+    factors = np.take_along_axis(weights, taps, 1).T.reshape(*taps.T.shape, *[1] * (x.ndim - dim - 1))
+    terms = x.at[(slice(None),) * dim + (taps.T.astype(np.int32),)].get(mode="promise_in_bounds")
+    return jnp.where(factors != 0, terms * factors, 0).sum(dim)
 
 
 def _probe(name: str, rank: int, dim: int, inputs: torch.Tensor, count: int, options: Sequence[Any]) -> Any:
