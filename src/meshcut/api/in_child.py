@@ -60,11 +60,12 @@ class JobFile:
         """Has the child call a function that loads the job. It refuses if the caller has assigned to its modules."""
         return child.call(functools.partial(_vetted, self.path, function), {**callbacks, "vet": self._vet})
 
-    def _vet(self, files: dict[str, str]) -> list[str] | BadInput:
+    def _vet(self, files: dict[str, str], bindings: dict[str, int] | None) -> list[str] | BadInput:
         """Returns a refusal for the child to raise, so that it cleans up as after any other."""
-        from meshcut.job.assignments import refuse_assignments
+        from meshcut.job.assignments import refuse_assignments, refuse_bindings
 
         try:
+            refuse_bindings(bindings)
             return refuse_assignments(files, self.surroundings)
         except BadInput as refusal:
             return refusal
@@ -77,9 +78,11 @@ class Vetting:
         self.is_done = False
 
     def __call__(self, code: JobCode) -> JobCode:
+        from meshcut.job.assignments import gin_bindings
+
         files = {name: file.path for name, file in {"": code.job_file, **code.modules}.items()}
         self.is_done = True
-        if isinstance(answer := ask_caller("vet", files), BadInput):
+        if isinstance(answer := ask_caller("vet", files, gin_bindings()), BadInput):
             raise answer
         return msgspec.structs.replace(code, withheld=tuple(answer))
 

@@ -73,6 +73,26 @@ def refuse_assignments(job_files: Mapping[str, str], surroundings: Surroundings)
     return sorted(set(loaded.values()) - wanted)
 
 
+def gin_bindings() -> Globals | None:
+    """Returns a hash of each value that Gin has bound in this process, or None if it does not use Gin."""
+    if (gin := sys.modules.get("gin.config")) is None:
+        return None
+    # Gin's public `config_str` leaves out each value that has no literal form.
+    bound = {f"{scope}/{name}.{key}": x for (scope, name), values in gin._CONFIG.items() for key, x in values.items()}
+    return {name.lstrip("/"): _hash_value(gin._format_value(value) or value) for name, value in bound.items()}
+
+
+def refuse_bindings(of_job: Globals | None) -> None:
+    """Raises BadInput if this process has given Gin a binding that a job which uses Gin has not given it too."""
+    for name, value in (gin_bindings() or {}).items():
+        if of_job is not None and of_job.get(name) != value:
+            raise BadInput(
+                f"Gin binds {name} in this process. A job file runs in a fresh process, and would not see that.\n"
+                "Bind it in the job's file, from `settings`, or build the job here and pass the meshcut.Job. If the "
+                "job should not see it, run `gin.clear_config()` first."
+            )
+
+
 def _differing(own: dict[str, Globals], other: dict[str, Globals]) -> list[tuple[str, str]]:
     pairs = ((name, key) for name in own for key in own[name] | other[name])
     return [(name, key) for name, key in pairs if own[name].get(key) != other[name].get(key)]

@@ -17,6 +17,9 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.telemetry.events import Event
 
 BAR_WIDTH = 36
+MOST_WAITING = 2000
+"""While this many of the job's prints wait for the terminal, further ones are only counted."""
+YEAR_S = 365 * 86400
 LEVELS = "▁▂▃▄▅▆▇█"
 STYLES = {"failure": "red", "save_failed": "red", "damaged": "red", "waiting": "yellow", "slow": "yellow"}
 
@@ -60,6 +63,7 @@ class Dashboard:
         self._sparkline = Sparkline()
         self._spinner = Spinner("dots", "Compiling")
         self._notices: list[Text] = []
+        self._left_out = 0
         self._console = Console(stderr=True, highlight=False)
         self._live = Live(console=self._console, redirect_stdout=False, auto_refresh=False)
         self._closed = threading.Event()
@@ -68,7 +72,9 @@ class Dashboard:
         self._drawing.start()
 
     def __call__(self, event: Event) -> None:
-        if line := notice_for(event, self._run):
+        if event["event"] == "print" and len(self._notices) >= MOST_WAITING:
+            self._left_out += 1
+        elif line := notice_for(event, self._run):
             self._notices.append(Text(line, STYLES.get(event["event"], "")))
         if event["event"] == "compiled":
             self._spinner.update(text="Starting workers")
@@ -91,15 +97,19 @@ class Dashboard:
     def _draw(self) -> None:
         with self._lock:
             lines, self._notices, view = self._notices, [], self._view()
-        for line in lines:
-            self._console.print(line)
+            left_out, self._left_out = self._left_out, 0
+        if left_out:
+            lines.append(Text(f"{left_out:,} prints came too quickly to be shown. They are in events.jsonl.", "yellow"))
+        if lines:
+            self._console.print(Text("\n").join(lines), soft_wrap=True)
         self._live.update(view, refresh=True)
 
     def _view(self) -> RenderableType:
         run = self._run
         if run.stepped_at is None:
             return self._spinner
-        left = f"  {datetime.timedelta(seconds=round(run.remaining_s))} left" if run.remaining_s else ""
+        left_s = run.remaining_s or 0
+        left = f"  {datetime.timedelta(seconds=round(left_s))} left" if 0 < left_s < 100 * YEAR_S else ""
         grid = Table.grid(padding=(0, 2))
         bar = ProgressBar(run.last_step, run.step or 0, BAR_WIDTH)
         grid.add_row(bar, Text(f"step {run.step}/{run.last_step}{left}"))

@@ -55,17 +55,16 @@ class Monitor(contextlib.ExitStack):
             for observer in list(self._observers):
                 try:
                     observer(event)
-                except OSError as error:  # A full disk or a closed pipe ends that view, and not the run.
+                except Exception as error:  # A full disk, a closed pipe or a bug ends that view, and not the run.
                     self._observers.remove(observer)
-                    with contextlib.suppress(OSError):
-                        print(f"meshcut: {type(observer).__name__} has stopped: {error}", file=sys.stderr)
+                    _say_stopped(observer, error)
 
     def say(self, text: str) -> None:
         """Shows the user a line of text, in order with the events."""
         self({"time": time.time(), "event": "note", "text": text})
 
     def _add(self, views: contextlib.ExitStack, view: Any) -> None:
-        views.callback(view.close)
+        views.callback(_close, view)
         self._observers.append(view)
 
     def _open_port(self, run: RunMetrics, text: str) -> Any:
@@ -74,3 +73,15 @@ class Monitor(contextlib.ExitStack):
         except ImportError:
             raise BadInput("--metrics-port needs prometheus-client. Run: pip install 'meshcut[monitoring]'") from None
         return MetricsPort(run, self._lock, Address.parse(text if ":" in text else f":{text}"))
+
+
+def _close(view: Any) -> None:
+    try:
+        view.close()
+    except Exception as error:
+        _say_stopped(view, error)
+
+
+def _say_stopped(view: object, error: Exception) -> None:
+    with contextlib.suppress(OSError):
+        print(f"meshcut: {type(view).__name__} has stopped: {error}", file=sys.stderr)

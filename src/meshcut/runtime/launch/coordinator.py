@@ -1,5 +1,8 @@
 """Configures this machine's coordinator, and supervises it until the run has an outcome."""
 
+import threading
+from concurrent.futures import Future, wait
+
 import msgspec
 
 from meshcut import checkpoint, rpc
@@ -10,7 +13,7 @@ from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import PreparedRun
-from meshcut.runtime.os.supervisor import Signals, Supervised, supervise
+from meshcut.runtime.os.supervisor import POLL_S, Interrupted, Signals, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.messages import Outcome
@@ -96,28 +99,59 @@ def wait_for_outcome(
 ) -> Outcome:
     """Supervises both processes and reports their events, until either one learns how the run ended.
 
-    The agent may learn it first, or alone, when the leader is a coordinator on another machine. If it gives up,
-    a run that has been training goes on without it, unless this machine `is_alone`.
+    The observers run on the caller's thread, and may be slow. So the supervision has a thread of its own.
+    """
+    outcome, is_left = Future[Outcome](), threading.Event()
+
+    def watch() -> None:
+        try:
+            outcome.set_result(_supervise_until_outcome(coordinator, agent, signals, reporter, is_alone, is_left))
+        except BaseException as error:
+            outcome.set_exception(error)
+        for child in filter(None, (coordinator, agent)):
+            child.closed.wait()  # The kernel would kill one that this thread has started, as soon as the thread ended.
+
+    signals.deferred = True
+    threading.Thread(target=watch, name="meshcut-supervisor", daemon=True).start()
+    try:
+        while not wait([outcome], POLL_S).done:
+            reporter.forward_new_events()
+    finally:
+        is_left.set()
+        wait([outcome])
+    reporter.forward_new_events()
+    return outcome.result()
+
+
+def _supervise_until_outcome(
+    coordinator: Supervised,
+    agent: Supervised | None,
+    signals: Signals,
+    reporter: Reporter,
+    is_alone: bool,
+    is_left: threading.Event,
+) -> Outcome:
+    """The agent may learn the outcome first, or alone, when the leader is a coordinator on another machine.
+
+    If it gives up, a run that has been training goes on without it, unless this machine `is_alone`.
     """
     children = [coordinator, *([agent] if agent else [])]
     if agent:
         agent.is_needed = is_alone
-    try:
-        for _ in supervise(children, signals, Timing()):
-            reporter.forward_new_events()
-            if agent and agent.done and agent.done.error:
-                if is_alone or not reporter.has_seen_a_step:
-                    raise_if_failed(agent.done)
-                reporter.note(f"This machine's workers have left the run, which goes on: {agent.done.error}")
-                agent = None
-            if agent and agent.done and agent.done.outcome:
-                coordinator.wait(LAST_EVENTS_PATIENCE_S)
-                return agent.done.outcome
-            if coordinator.done:
-                outcome = coordinator.done.outcome or Outcome(error=coordinator.done.error)
-                # A standby that was stopped has an empty outcome, and its workers may be needed for a last commit.
-                if outcome != Outcome() or agent is None or agent.done:
-                    return outcome
-        raise AssertionError("supervision never ends by itself")
-    finally:
-        reporter.forward_new_events()
+    for _ in supervise(children, signals, Timing()):
+        if is_left.is_set():
+            break
+        if agent and agent.done and agent.done.error:
+            if is_alone or not reporter.is_a_step_recorded():
+                raise_if_failed(agent.done)
+            reporter.note_later(f"This machine's workers have left the run, which goes on: {agent.done.error}")
+            agent = None
+        if agent and agent.done and agent.done.outcome:
+            coordinator.wait(LAST_EVENTS_PATIENCE_S)
+            return agent.done.outcome
+        if coordinator.done:
+            outcome = coordinator.done.outcome or Outcome(error=coordinator.done.error)
+            # A standby that was stopped has an empty outcome, and its workers may be needed for a last commit.
+            if outcome != Outcome() or agent is None or agent.done:
+                return outcome
+    raise Interrupted

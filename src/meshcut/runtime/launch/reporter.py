@@ -1,6 +1,8 @@
 """Passes a run's events to the observers of `train`, and builds the result from them."""
 
+import collections
 import contextlib
+import copy
 import time
 from collections.abc import Sequence
 
@@ -30,6 +32,8 @@ class Reporter:
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
         self._tail: EventTail | None = None
+        self._from_start: EventTail | None = None
+        self._notes = collections.deque[str]()
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
         self._evaluation: dict[str, object] | None = None
@@ -44,6 +48,16 @@ class Reporter:
         """Tells observers something that is meant for the user, and is not kept in events.jsonl."""
         self._tell({"time": time.time(), "event": "note", "text": text})
 
+    def note_later(self, text: str) -> None:
+        """Has the next `forward_new_events` give a note. Any thread may call this."""
+        self._notes.append(text)
+
+    def is_a_step_recorded(self) -> bool:
+        """Is like `has_seen_a_step`, but does not wait for the observers to get there. Any thread may call this."""
+        blocks = copy.copy(self._from_start).blocks() if self._from_start else ()
+        events = (event for lines in blocks for event in decode_events(lines) if event["time"] >= self._news_since)
+        return self.has_seen_a_step or any(event["event"] == "step" for event in events)
+
     def compiled(self, bundle: Bundle, **about: object) -> None:
         """Tells observers which plan will run, and what the run is `about`. This is not kept in events.jsonl either."""
         figures = {"plan_hash": bundle.plan_hash, "peak_bytes": bundle.peak_bytes, **asdict(Usage.of(bundle))}
@@ -57,6 +71,7 @@ class Reporter:
     def start_following(self, run_id: str) -> None:
         """Marks the present end of events.jsonl. Only later lines are forwarded."""
         self._tail = EventTail(self.folder, from_end=True, run_id=run_id)
+        self._from_start = copy.copy(self._tail)
 
     def forward_new_events(self) -> None:
         """Passes on the events that have been written since the last call."""
@@ -65,6 +80,8 @@ class Reporter:
                 if event["time"] >= self._news_since:
                     self._count(event)
                     self._tell(event)
+        while self._notes:
+            self.note(self._notes.popleft())
 
     def result(self, bundle: Bundle, outcome: Outcome, stopped_by: int | None) -> TrainResult:
         """Combines the plan's figures, the coordinator's outcome and what the events showed."""
