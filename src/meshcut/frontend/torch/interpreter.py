@@ -28,9 +28,6 @@ from meshcut.frontend.torch.views import Geometry
 
 _KERNELS: dict[Hashable, Kernel] = {}
 _BUILDING: set[Hashable] = set()
-_SUMS = {f"aten::{name}" for name in ("add", "add_", "sub", "sub_", "rsub")}
-_FULL_FLOATS = (np.float32, np.float64, jnp.bfloat16)
-"""Not float16, whose subnormal numbers `reduce_precision` would flush to zero."""
 
 
 class _Kind(Enum):
@@ -133,8 +130,6 @@ class Interpreter(private.DispatchMode):
                     raise
                 with self.resumed():
                     return simpler(**kwargs)
-        if private.schema(op).name in _SUMS:
-            inputs = self._kept_from_constants(inputs, args)
         results = iter(self.apply(kernel.routine, inputs))
         returned = self._returned(kernel.returned, results, operands)
         for position in kernel.written:
@@ -142,16 +137,6 @@ class Interpreter(private.DispatchMode):
         for message in kernel.checks:
             self.check(message, next(results))
         return returned
-
-    def _kept_from_constants(self, terms: list[Value], args: Any) -> list[Value]:
-        """Rounds a term before a constant is added to it. XLA would turn `1 - p + 1e-8` into `(1 + 1e-8) - p`."""
-        if not any(term.is_known for term in terms) and (isinstance(args[1], torch.Tensor) or not args[1]):
-            return terms
-        is_fenced = (term.call.routine and not term.is_known and term.dtype in _FULL_FLOATS for term in terms)
-        return [
-            self.apply(_rounding(term.shape, term.dtype), [term])[0] if fenced else term
-            for term, fenced in zip(terms, is_fenced, strict=True)
-        ]
 
     def positions_in(self, mask: torch.Tensor) -> Callable[[], torch.Tensor] | None:
         """Returns a function that computes `mask.nonzero()`, or None if the shape of that is not known."""
@@ -365,13 +350,6 @@ def _converting(shape: tuple[int, ...], dtype: Any, new_shape: tuple[int, ...], 
     wanted = to_numpy(new_dtype)
     like = jax.ShapeDtypeStruct(shape, dtype)
     return Routine(lambda x: [jnp.broadcast_to(cast(x, wanted), new_shape)], [like], wanted in WIDE)
-
-
-@cache
-def _rounding(shape: tuple[int, ...], dtype: Any) -> Routine:
-    """Returns an operation that changes no value, and that XLA fuses but does not see through."""
-    bits = jnp.finfo(dtype).nexp, jnp.finfo(dtype).nmant
-    return Routine(lambda x: [jax.lax.reduce_precision(x, *bits)], [jax.ShapeDtypeStruct(shape, dtype)])
 
 
 @cache

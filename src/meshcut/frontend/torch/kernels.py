@@ -134,6 +134,8 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
     asked = [to_numpy(each) for each in private.leaves((args, kwargs)) if isinstance(each, torch.dtype)]
     is_wide = not WIDE.isdisjoint([*asked, *(each.dtype for each in expected if each is not None)])
     routine = Routine(compute, [*types, key] if key else types, is_wide)
+    if private.schema(op).name.removesuffix("_") in ("aten::add", "aten::sub", "aten::rsub"):
+        routine.is_sum = isinstance(args[1], torch.Tensor) or args[1] != 0
     return Kernel(routine, returned, list(changed), messages)
 
 

@@ -12,6 +12,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 from jax.extend import core, source_info_util
 
@@ -22,6 +23,9 @@ _serial_numbers = itertools.count()
 
 class Routine:
     """JAX code that is traced once for its operands' types, and then inlined wherever it is called."""
+
+    is_sum = False
+    """Whether it adds or subtracts two terms. If it has one operand, the other term is a number."""
 
     def __init__(self, function: Callable[..., Sequence[Any]], types: Iterable[Any], is_wide: bool = False) -> None:
         """`types` has each operand's shape and dtype. `is_wide` says that a result has 64 bits."""
@@ -122,8 +126,22 @@ def emit(calls: Iterable[Call]) -> None:
         for call in _needed(calls, lambda call: call.emitted_in is not None and call.emitted_in == trace):
             assert call.routine
             with source_info_util.user_context(call.origin.traceback, name_stack=outer + call.origin.names):
-                call.arrays = call.routine.run(*[operand.call.arrays[operand.index] for operand in call.operands])
+                call.arrays = call.routine.run(*_arrays_for(call))
             call.emitted_in = trace
+
+
+def _arrays_for(call: Call) -> list[Any]:
+    """Rounds a computed term before a constant is added to it. XLA would turn `1 - p + 1e-8` into `(1 + 1e-8) - p`.
+
+    That changes no value, and XLA fuses it, but does not see through it. It would flush float16's subnormal numbers.
+    """
+    arrays = [operand.call.arrays[operand.index] for operand in call.operands]
+    unknown = [at for at, operand in enumerate(call.operands) if not operand.is_known]
+    if call.routine and call.routine.is_sum and len(unknown) == 1:
+        term = call.operands[at := unknown[0]]
+        if term.call.routine and term.dtype in (np.float32, np.float64, jnp.bfloat16):
+            arrays[at] = jax.lax.reduce_precision(arrays[at], jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
+    return arrays
 
 
 def contents(value: Value) -> Array:

@@ -91,11 +91,9 @@ def random_relu(
 def _integers(low: int, high: int) -> Array:
     is_narrow = low >= -(2**31) and high < 2**31
     unsupported_if(not is_narrow and expected().dtype.itemsize < 8, "its range needs 64 bits")
-    if is_narrow and high - low <= 2**16:
-        return jax.random.randint(random_key(), expected().shape, low, high, np.int32)
-    with jax.enable_x64():  # JAX takes a remainder, which for a wider range favours the low numbers.
-        drawn = jax.random.randint(random_key(), expected().shape, low, min(high, 2**63 - 1), np.int64)
-        return drawn.astype(np.int32) if is_narrow else drawn
+    # JAX takes a remainder, which in 32 bits favours the low numbers of a wide range.
+    dtype = np.int32 if is_narrow and (high - low <= 2**16 or expected().dtype.itemsize < 8) else np.int64
+    return jax.random.randint(random_key(), expected().shape, low, min(high, 2**63 - 1), dtype)
 
 
 @translation("randint")
