@@ -34,7 +34,7 @@ from meshcut.runtime.launch.result import TrainResult, describe_result
 from meshcut.runtime.os.processes import MemoryFile, process_age_s
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
-from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate, refuse_if_on_hosts
+from meshcut.storage import BUCKET_CLIENT_BYTES, Medium, bucket_url, locate, medium_of, refuse_if_on_hosts
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
@@ -144,7 +144,9 @@ def _code_at_start(arguments: Sequence[str]) -> SubmittedCode:
     texts = {file: Path(file).read_bytes() for file in files if os.path.isfile(file)}
     on_path = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
     folders = (*(os.path.dirname(os.path.realpath(file)) for file in texts), *map(os.path.abspath, on_path))
-    code = SubmittedCode(texts, time.time() - process_age_s() + CLOCK_TICKS_S, folders)
+    # A file server has a clock of its own, so a file that was written just before the command could seem newer.
+    age_s = 0.0 if Medium.UNKNOWN in map(medium_of, folders) else process_age_s() - CLOCK_TICKS_S
+    code = SubmittedCode(texts, time.time() - age_s, folders)  # In this order, a pause can only make the start later.
     for file in texts:
         code.refuse_if_edited(file)
     return code
