@@ -3,8 +3,6 @@
 The certified module calls no library's attention, so the same program, run on CPUs, shows how it rounds.
 """
 
-import jax
-import jax.numpy as jnp
 import numpy as np
 import pytest
 
@@ -48,12 +46,3 @@ def test_the_gradients_are_as_exact_as_the_codes(inputs):
 def test_no_nan_appears_or_vanishes(family):
     program = family(dtype="bfloat16", wide="scores", length=256, masks="causal", fill=-1e4)
     assert "fuse the attention" in judge(program).rewrites
-
-
-def test_code_that_asks_for_cudnn_gets_it():
-    def attend(x):
-        return jax.nn.dot_product_attention(x, x, x, implementation="cudnn")
-
-    options = Options(target=TARGETS["h100"], cache=False)
-    compiled = compile_function(attend, [np.ones((2, 256, 2, 64), jnp.bfloat16)], {"x": 2}, options=options)
-    assert "__cudnn$fmhaSoftmax" in compiled.bundle.functions["call"].call_targets

@@ -250,9 +250,6 @@ def test_weights_that_one_pipeline_computes_for_another_do_not_come_from_a_skipp
     assert_all_close(results, run_on_one_device(step, arguments), 1e-4, outline(program))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=meshcut.BadInput, reason="`on_stages` leaves a scan with a branch's results whole"
-)
 def test_two_forward_passes_can_share_computed_weights_that_a_branch_reads():
     def block(x, row):
         w = row[0] / jnp.linalg.norm(row[0], axis=0)

@@ -670,13 +670,17 @@ TRIPS = {
     "constraint": lambda h, w, _: lax.with_sharding_constraint(jnp.tanh(h @ w[0]), jax.P("x")),
     "checkpoint": jax.checkpoint(lambda h, w, _: jnp.tanh(h @ w[0])),
     "scan": lambda h, w, _: lax.scan(lambda h, row: (jnp.tanh(h @ row), None), h, w)[0],
+    "barrier": lambda h, w, _: lax.optimization_barrier(jnp.tanh(h @ w[0])),
+    "branch": lambda h, w, x: lax.cond(x[0, 0] < 9, lambda: jnp.tanh(h @ w[0]), lambda: h @ w[1]),
 }
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("trip", TRIPS)
 def test_an_unrolled_loop_that_is_called_twice_is_merged_in_a_few_rounds_whatever_its_trips_hold(trip):
-    loop = recurrent(TRIPS[trip], trips=16)
+    loop, arguments = recurrent(TRIPS[trip], trips=16), (draw(2, 16, 16), draw(12, 16))
+    function = jax.grad(lambda w, x: loop(w, x) + loop(w, x))
     with mock.patch.object(Decisions, "conflicts", autospec=True, side_effect=Decisions.conflicts) as rounds:
-        as_written(jax.grad(lambda w, x: loop(w, x) + loop(w, x)), draw(2, 16, 16), draw(12, 16))
+        variant = as_written(function, *arguments)
+    plain = recurrent(lambda h, w, _: jnp.tanh(h @ w[0]), trips=16)
+    assert_unchanged(variant, function if trip == "scan" else jax.grad(lambda w, x: 2 * plain(w, x)), arguments)
     assert rounds.call_count <= 10

@@ -34,7 +34,7 @@ from meshcut.compiler.request import Request
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
-from meshcut.passes import FuseAttention, Microbatch
+from meshcut.passes import FuseAttention, Microbatch, RouteExperts
 from meshcut.sharding.mesh import divisors
 
 DOUBTS = (1.5, 4)
@@ -78,8 +78,8 @@ class SmallestPlans:
             yield from self._builds_from(self._root(may_roll=False))
 
     def unfused_builds(self) -> Iterator[Built]:
-        """Yields the smallest plan with attention as it is written, which can need less once its scores are small."""
-        if self.builder.engine == "native" and FuseAttention() in self.root.rewrites:
+        """Yields the smallest plan with attention and experts as written, which needs no kernel's workspace."""
+        if not {FuseAttention(), RouteExperts()}.isdisjoint(self.root.rewrites):
             rival = SmallestPlans(self.request, self.builder)
             candidate = next(rival._candidates(self.request.root(None, may_fuse=False)))
             if candidate.estimated_bytes < self._least_bytes:

@@ -19,10 +19,15 @@ STACKS = ("scanned", "reversed", "nested", "scanned_pairs", "shared", "unrolled"
 """The ways to apply the layers. "unrolled" has leaves of its own for each, and "sliced" indexes stacked ones."""
 
 
-def recomputed_by_hand(function: Callable[..., Any]) -> Callable[..., Any]:
+def recomputed_by_hand(
+    function: Callable[..., Any], save: Callable[[Any], Any] = lambda leaf: leaf
+) -> Callable[..., Any]:
     """Returns a function with a `custom_vjp` that saves only the arguments, and calls `jax.vjp` on them."""
     wrapped = jax.custom_vjp(function)
-    wrapped.defvjp(lambda *inputs: (function(*inputs), inputs), lambda inputs, g: jax.vjp(function, *inputs)[1](g))
+    wrapped.defvjp(
+        lambda *inputs: (function(*inputs), jax.tree.map(save, inputs)),
+        lambda inputs, g: jax.vjp(function, *inputs)[1](g),
+    )
     return wrapped
 
 
@@ -192,7 +197,11 @@ class Model:
         return x, jax.random.fold_in(key, 1), penalty
 
     def _layers(self, carry: Any, layers: Any) -> Any:
-        layer = CHECKPOINTS[self.checkpoint](self._layer)
+        checkpoint = CHECKPOINTS[self.checkpoint]
+        if (self.stack, self.checkpoint) == ("nested", "by_hand") and self.derivative in ("penalty", "meta"):
+            # JAX itself hands such a rule the wrong residuals if they are the very arguments.
+            checkpoint = functools.partial(recomputed_by_hand, save=jnp.copy)
+        layer = checkpoint(self._layer)
 
         def scan(body: Any, carry: Any, stacked: Any, **options: Any) -> Any:
             return lax.scan(lambda carry, row: (body(carry, row), None), carry, stacked, **options)[0]
@@ -206,7 +215,7 @@ class Model:
 
         match self.stack:
             case "nested":
-                return scan(CHECKPOINTS[self.checkpoint](functools.partial(scan, layer)), carry, in_pairs())
+                return scan(checkpoint(functools.partial(scan, layer)), carry, in_pairs())
             case "scanned_pairs":
                 return scan(sliced, carry, in_pairs())
             case "shared":

@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 import jax
+import numpy as np
 import pytest
 
 from meshcut.passes import Rewrite
@@ -83,6 +84,14 @@ def test_drawn_models(seed):
     outcomes = list(run_seed(seed))
     assert [each for each in outcomes if each.kind in FAILURES | {Kind.ILL_CONDITIONED}] == []
     assert any(each.kind == Kind.CLEAN for each in outcomes)
+
+
+@pytest.mark.parametrize("seed", [2100155, 2200106])
+def test_second_derivatives_through_nested_custom_rules_can_be_traced(seed):
+    model, *_ = draw(seed)
+    with jax.enable_x64():
+        state, batch = model.draw_inputs(np.random.default_rng(0))
+        assert jax.tree.structure(jax.eval_shape(model.step, state, batch)[0]) == jax.tree.structure(state)
 
 
 ONCE_FALSELY_REFUSED = {309042: (0, 2), 311014: (0, 2), 312029: (6, 7)}

@@ -75,7 +75,7 @@ class Lifter:
         if isinstance(op, Scan):
             self._lift_scan(op, before)
         elif isinstance(op, Constrain):
-            op.operands, op.is_staged = [self._moved(op.operands[0], 0, op.source, before)], True
+            op.operands, op.is_staged = [self.moved(op.operands[0], 0, op.source, before)], True
             self._add_dim(op.results[0], 0)
         elif isinstance(op, Identity):
             for operand, result in zip(op.operands, op.results, strict=True):
@@ -90,7 +90,7 @@ class Lifter:
                 wrapped = PerStage(op.name, tuple(map(self.stage_dims.get, op.operands)))
                 op.name, op.params = "per_stage", op.params | {"per_stage": wrapped}
             else:
-                op.operands = [self._moved(operand, 0, op.source, before) for operand in op.operands]
+                op.operands = [self.moved(operand, 0, op.source, before) for operand in op.operands]
             for result in op.results:
                 self._add_dim(result, 0)
 
@@ -100,7 +100,7 @@ class Lifter:
         inputs = []
         for stack, row in scan.inputs:
             if stack in self.stage_dims:
-                stack = self._moved(stack, max(self.stage_dims[stack], 1), scan.source, before)
+                stack = self.moved(stack, max(self.stage_dims[stack], 1), scan.source, before)
                 self._add_dim(row, self.stage_dims[stack] - 1)
             inputs.append(Input(stack, row))
         for carry in scan.carries:
@@ -110,8 +110,8 @@ class Lifter:
         body.ops = self.lift(body.ops)
         carries = [
             carry._replace(
-                initial=self._moved(carry.initial, 0, scan.source, before),
-                update=self._moved(carry.update, 0, scan.source, body.ops),
+                initial=self.moved(carry.initial, 0, scan.source, before),
+                update=self.moved(carry.update, 0, scan.source, body.ops),
             )
             for carry in scan.carries
         ]
@@ -124,7 +124,7 @@ class Lifter:
             value.type = ArrayType((*value.shape[:dim], self.stages, *value.shape[dim:]), value.dtype)
             self.declare(value, dim)
 
-    def _moved(self, value: Value, dim: int, source: Source, ops: list[Op]) -> Value:
+    def moved(self, value: Value, dim: int, source: Source, ops: list[Op]) -> Value:
         """Returns the value with its stage dimension at `dim`. One that has none is repeated for every stage."""
         if value not in self.stage_dims:
             value = self.declare(call(partial(lax.broadcast, sizes=(self.stages,)), [value], source, ops))

@@ -8,8 +8,6 @@ layer instead, along with its optimizer state, neither leaves the stage.
 from collections import defaultdict
 from collections.abc import Hashable, Iterator
 
-import jax.numpy as jnp
-
 from meshcut.ir import Op, Region, Scan, Value, While
 from meshcut.ir.control_flow import Input, Output
 from meshcut.passes.stages.layers import Layers, stacked_weights
@@ -63,8 +61,8 @@ def on_stages(op: Op, schedule: Schedule, lifter: Lifter) -> list[Op]:
     if not isinstance(op, Scan) or op.carries or any(isinstance(each, While) for each in op.body.walk()):
         return [op]
     varying = {row for _, row in op.inputs}
-    for each in (each for each in op.body.ops if not varying.isdisjoint(each.operands) and len(each.results) == 1):
-        varying.update(() if each.regions else each.results)
+    for each in (each for each in op.body.ops if not varying.isdisjoint(each.operands)):
+        varying.update(each.results)
     if not varying.issuperset(op.body.results):
         return [op]
     ops, outputs = list[Op](), op.outputs
@@ -75,6 +73,6 @@ def on_stages(op: Op, schedule: Schedule, lifter: Lifter) -> list[Op]:
     )
     ops += lifter.lift([op])
     for (_, whole), staged in zip(outputs, op.results, strict=True):
-        call(lambda stack: schedule.by_layer(jnp.swapaxes(stack, 0, 1)), [staged], op.source, ops)
+        call(schedule.by_layer, [lifter.moved(staged, 0, op.source, ops)], op.source, ops)
         ops[-1].results = [whole]
     return ops

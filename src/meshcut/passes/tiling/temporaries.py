@@ -113,12 +113,13 @@ def members_around(sites: Sites, temporary: Value) -> dict[Site, None]:
 def _connected(sites: Sites, start: Value, least_size: float, skipped: Container[Site]) -> dict[Site, None]:
     """Returns the sites that can be reached from an array through arrays of at least the given size."""
     found: dict[Site, None] = {}
-    waiting = [start]
+    waiting, reached = [start], {start}
     for value in waiting:
         for site, _ in sites.ports[value]:
             if site not in found and site not in skipped and (site.is_link or sites.rule(site)):
                 found[site] = None
-                waiting += [each for each in _arrays_at([site]) if each.type.size >= least_size]
+                waiting += [each for each in _arrays_at([site]) if each not in reached and each.type.size >= least_size]
+                reached.update(site.values)
     return found
 
 
@@ -133,8 +134,12 @@ def _smaller_temporaries(sites: Sites, members: dict[Site, None], temporary: Val
     operand_size = max((size for size in at_matmuls if size < large_size), default=0)
     least_size = max(math.prod(sorted(temporary.shape)[-2:]), operand_size / LARGE_FRACTION)
     found: dict[Site, None] = {}
-    for value in dict.fromkeys(each for each in _arrays_at(members) if least_size <= each.type.size < large_size):
+    reached = set[Value]()
+    for value in (
+        each for each in _arrays_at(members) if each not in reached and least_size <= each.type.size < large_size
+    ):
         around = _connected(sites, value, least_size, skipped=members)
+        reached.update([value], _arrays_at(around))
         if all(each.type.size < large_size for each in _arrays_at(around)):
             found |= around
     return found
