@@ -143,7 +143,7 @@ def main() -> None:
             if not importlib.util.find_spec(case.library):
                 print(f"| {case.name} | left out, because {case.library} is not installed |")
                 continue
-            ours = args.only != "jax" and pool.submit(estimate, plan, case.ours)
+            ours = args.only != "jax" and pool.submit(estimate, plan, case.ours, is_causal=True)
             choices = case.kept if args.only != "meshcut" else ()
             tried = {f"JAX, keeping {kept}": pool.submit(estimate, export, case.theirs + kept) for kept in choices}
             theirs = {system: future.result() for system, future in tried.items()}

@@ -26,10 +26,9 @@ def _total(hlo: str, own: Callable[[str, list[Instruction]], float], is_causal: 
 
     def conditional(branches: list[str], trips: int) -> float:
         costs = list(map(visit, branches))
-        if not (is_causal and any("CAUSAL" in each.attributes for each in computations[branches[-1]])):
+        if not (is_causal and len(costs) == 2):
             return max(costs)
-        skipped, unmasked, _, diagonal = costs
-        return ((skipped + unmasked) * (trips - 1) / 2 + diagonal) / trips  # The mean of trips x trips blocks.
+        return (min(costs) * (trips - 1) + max(costs) * (trips + 1)) / (2 * trips)  # The mean of trips x trips blocks.
 
     def visit(name: str, trips: int = 1) -> float:
         total = own(name, computations[name])

@@ -331,6 +331,12 @@ def test_a_function_that_holds_no_bytes_fits_a_cap(function, rows):
     meshcut.jit(function, {"data": 2}, memory="1GB").plan(np.ones((rows, 8), np.float32))
 
 
+def test_a_cap_below_the_kernels_workspace_is_not_refused_on_a_mesh_of_jaxs():
+    mesh, x = jax.sharding.Mesh(jax.devices()[:1], ("data",)), np.ones((32, 8), np.float32)
+    jitted = meshcut.jit(lambda x: jax.nn.softmax(x @ jnp.sin(x).T) @ x, mesh, memory=100_000)
+    assert jitted.lower(x).compile().plan.peak_bytes <= 100_000
+
+
 def test_attention_is_left_as_written_if_only_that_fits(monkeypatch):
     def attending(x, w):
         return jax.nn.softmax((x @ w) @ x.T) @ x

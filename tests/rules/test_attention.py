@@ -40,6 +40,7 @@ CASES = {
     "empty rows have gradients": (PADDED._replace(fill=-3e38, adds_fill=True), LEFT_PADDED),
     "empty rows are zero": (PADDED._replace(zeroes_empty_rows=True), LEFT_PADDED),
     "any mask": (Form(0.4, has_mask=True, fill=-1e9), [(ROWS * 7 + COLUMNS) % 5 < ROWS % 4]),
+    "only padding is empty": (Form(0.4, has_mask=True), [(ROWS * 7 + COLUMNS) % 5 < 2]),
     "a high fill": (KNOWN._replace(fill=-2.0), CAUSAL),
     "a small added fill": (PADDED._replace(fill=-3.0, adds_fill=True), LEFT_PADDED),
     "a bias": (KNOWN._replace(has_bias=True), [np.float32(COLUMNS - ROWS) / 4, *CAUSAL]),
@@ -107,7 +108,7 @@ def test_a_nan_in_a_masked_block_spreads_as_it_does_in_plain_code(small_blocks):
 
 
 @pytest.mark.parametrize("factor", range(4))
-@pytest.mark.parametrize("case", ["window", "empty rows have gradients"])
+@pytest.mark.parametrize("case", ["window", "empty rows have gradients", "only padding is empty"])
 def test_each_factor_may_be_split_unevenly(case, factor):
     problem = problem_of(partial(fused, case), arrays(), {"x": 4})
     program = one_factor_program(problem, ["attention", "attention_backward"], factor)

@@ -104,9 +104,12 @@ def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Ar
 
 def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
     """Computes the backward primitive by plain operations. It sums the blocks' terms in float32 and a fixed order."""
-    whole, (q, k, v, *_, dout) = Block(operands[:7], operands[7:], form), operands[:7]
+    whole, (q, k, v, *_, given_total, dout) = Block(operands[:7], operands[7:], form), operands[:7]
     side, ceiling = _side(k), _highest_masked_score(whole)
-    whole = whole._replace(operands=(q, k, v, *_weighted_means(whole, ceiling, plain.means, 1, np.float32), dout))
+    zeroing = whole._replace(form=form._replace(zeroes_empty_rows=True))
+    mean, shift, total = _weighted_means(zeroing, ceiling, plain.means, 1, np.float32)
+    # Only the given total tells an empty row that is NaN from one that pads an uneven split.
+    whole = whole._replace(operands=(q, k, v, mean, shift, jnp.where(given_total == 0, 0, total), dout))
 
     def terms(block: Block) -> Sequence[Array]:
         computed = partial(plain.backward, *block)
