@@ -145,6 +145,25 @@ def test_each_of_many_sources_keeps_its_place():
     assert [each % 100 for each in ids(run_of(mixture(1), 5).train(mixture(2), 1))] == [5, 6] * 80
 
 
+@pytest.mark.parametrize("steps", [50, 500])
+def test_a_wide_mixture_by_turns_may_gain_corpora(steps):
+    def mixture(count):
+        sources = [corpus(100 * number, 1) for number in range(count)]
+        return lambda n: sources[-n % count](n // count)
+
+    seen = ids((run := PaperRun()).train(mixture(80), steps)) + ids(run.train(mixture(150), 300))
+    for number in range(150):
+        assert (own := [each % 100 for each in seen if each // 100 == number]) == list(range(len(own)))
+
+
+def test_a_commit_without_places_goes_on_only_as_it_was():
+    (run := run_of(corpus(0, 4), 10)).places = ()
+    with pytest.raises(BadInput, match="does not record the place"):
+        run.train(corpus(0, 2), 1)
+    run.train(corpus(0, 4), 1)
+    assert ids(run.train(corpus(0, 2), 1)) == [44, 45]
+
+
 @pytest.mark.parametrize("number", [lambda n: n + 10, lambda n: n if n < 5 else n + 10])
 def test_a_job_may_skip_batches_on_purpose(number):
     source = corpus(0, 2)

@@ -10,7 +10,7 @@ import numpy as np
 from meshcut import turns
 from meshcut.corpus import Source
 from meshcut.errors import BadInput
-from meshcut.turns import PROBED_BATCHES, Calls, Name, Placed, Turn
+from meshcut.turns import MOST_PROBED, Calls, Name, Placed, Turn
 
 
 class Schedule:
@@ -53,7 +53,7 @@ class Schedule:
         if isinstance(function, Source):
             called = [Calls(Turn(function), begins, begins + 1)]
         else:
-            own, first_batches = turns.with_own_positions(function), self._numbers(at)[:PROBED_BATCHES]
+            own, first_batches = turns.with_own_positions(function), self._numbers(at)
             called = [each for each in _calls(function, first_batches) if each.turn.source.order.hash not in own]
         earlier = {calls: self._last_before(at, calls.turn.source) for calls in called if not calls.turn.begins}
         turns.refuse_to_part(
@@ -76,7 +76,7 @@ class Schedule:
             if isinstance(function, Source):
                 called = [Calls(Turn(function), numbers.start, numbers.stop)]
             else:
-                called = _calls(function, numbers[-PROBED_BATCHES:])
+                called = _calls(function, numbers[::-1])
             self._ends[at] = [
                 each if each.turn.begins else each._replace(turn=own.get(each.turn.source.own_name, each.turn))
                 for each in called
@@ -84,7 +84,7 @@ class Schedule:
         return self._ends[at][::-1]
 
     def _numbers(self, at: int) -> range:
-        return range(self._firsts[at], [*self._firsts, self._firsts[-1] + PROBED_BATCHES][at + 1])
+        return range(self._firsts[at], [*self._firsts, self._firsts[-1] + MOST_PROBED][at + 1])
 
 
 def _stages(sources: Mapping[int, Callable[[int], Any]]) -> Iterator[tuple[int, Callable[[int], Any]]]:
@@ -102,5 +102,5 @@ def _calls(function: Callable[[int], Any], numbers: range) -> list[Calls]:
     """
     if not turns.probe(function, numbers[: len(turns.FIRST_BATCHES)]):
         return []
-    first, second = turns.probe(function, numbers), turns.probe(function, numbers)
+    first, second = turns.survey(function, numbers), turns.survey(function, numbers)
     return [calls for name, calls in second.items() if name in first]

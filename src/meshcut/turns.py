@@ -15,9 +15,11 @@ from meshcut import places
 from meshcut.errors import BadInput
 from meshcut.places import HandOver, Key, Offset, Order, Place, Placing
 
-PROBED_BATCHES = 64
-"""This many batches are made to learn how a job numbers its calls. A rarer source is taken to go on counting."""
+LEAST_PROBED, MOST_PROBED = 64, 1024
+"""So many batches are made to learn how a job numbers its calls. A rarer source is taken to go on counting."""
 FIRST_BATCHES = range(8)
+_FURTHEST = 2**63 - 1
+"""A job may call a source with a random number of any size, and a commit must be able to hold its place."""
 
 Name = tuple[Key, int]
 """A key, and an `Order.hash`."""
@@ -118,7 +120,7 @@ class Turn:
         if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
             return found
         if self.earlier and (self.earlier[1] > hand_over.step or self.earlier[0].turn.key in hand_over.by_key):
-            earlier, _, stop = self.earlier[0]
+            earlier, stop = self.earlier[0].turn, self.earlier[0].stop
             place: Place | None = earlier.place(earlier.offset(hand_over), stop)
         else:
             place = left_for(self.source, hand_over)
@@ -136,7 +138,8 @@ class Turn:
     def place(self, offset: Offset, calls: int, is_threaded: bool = False) -> Place:
         """Returns its place once it has had the calls before this number."""
         source = self.source
-        return Place(self.key, source.order, int(offset.position(calls) * source.example_size), calls, is_threaded)
+        position = min(int(offset.position(calls) * source.example_size), _FURTHEST)
+        return Place(self.key, source.order, position, calls, is_threaded)
 
 
 def _in_stage(key: Key, begins: int) -> Key:
@@ -185,6 +188,8 @@ class Calls(NamedTuple):
     turn: Turn
     first: int
     stop: int
+    batch: int = 0
+    """The first of those batches."""
 
 
 Probed = dict[Name, Calls]
@@ -196,15 +201,40 @@ def probe(batch: Callable[[int], object], numbers: Iterable[int], hand_over: Han
 
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
-    found, calls = Probed(), list[tuple[Turn, int]]()
+    found, calls = list[Calls](), list[tuple[Turn, int]]()
     outer = places.current() or next(iter(places.open_to_this_thread() or ()), None)
     with places.placing(Placing(hand_over or (outer.hand_over if outer else HandOver()), calls)), stage({}):
         for number in numbers:
             with contextlib.suppress(Exception):
                 batch(number)
-    for turn, call in calls:
-        known = found.get(name := (turn.key, turn.source.order.hash), Calls(turn, call, call + 1))
-        found[name] = Calls(turn, min(known.first, call), max(known.stop, call + 1))
+            found += [Calls(turn, call, call + 1, number) for turn, call in calls[len(found) :]]
+    return _merged(found)
+
+
+def survey(
+    batch: Callable[[int], object], numbers: range, hand_over: HandOver | None = None, expected: Iterable[int] = ()
+) -> Probed:
+    """Probes ever more of these batches for as long as that finds more sources.
+
+    A mixture, whose batches call different sources, is also searched for each `Order.hash` that is expected.
+    """
+    count = LEAST_PROBED // 2
+    found = probe(batch, sorted(numbers[:count]), hand_over)
+    while count < min(len(numbers), MOST_PROBED):
+        more = probe(batch, sorted(numbers[count : 2 * count]), hand_over)
+        has_grown, found, count = more.keys() - found.keys(), _merged([*found.values(), *more.values()]), 2 * count
+        is_lacking = not {order for _, order in found}.issuperset(expected)
+        if not (has_grown or (is_lacking and len(more) > len(probe(batch, numbers[:1], hand_over)))):
+            break
+    return found
+
+
+def _merged(all_calls: Iterable[Calls]) -> Probed:
+    found = Probed()
+    for calls in all_calls:
+        known = found.get(name := (calls.turn.key, calls.turn.source.order.hash), calls)
+        numbers = min(known.first, calls.first), max(known.stop, calls.stop), min(known.batch, calls.batch)
+        found[name] = Calls(calls.turn, *numbers)
     return found
 
 
@@ -229,7 +259,7 @@ def refuse_to_part(new: Iterable[Calls], going_on: Iterable[Calls]) -> None:
 
     def likeness(calls: Calls) -> object:
         source = calls.turn.source
-        return getattr(source, "examples_a_pass", source), source.batch_size, calls.first, calls.stop
+        return getattr(source, "examples_a_pass", source), source.batch_size, calls[1:]
 
     others = set(map(likeness, going_on))
     for calls in new:

@@ -1,6 +1,7 @@
 """The job's own data under `meshcut.open`."""
 
 import secrets
+import threading
 import time
 
 import jax.numpy as jnp
@@ -54,6 +55,20 @@ def test_the_audit_never_runs_the_jobs_code_beside_the_loop(tmp_path):
             is_in_the_loop = True
             time.sleep(0.01)
             is_in_the_loop = False
+    assert not any(overlaps)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Observers do not wait for the job's batch")
+def test_an_observer_never_runs_beside_a_job_objects_batch(tmp_path):
+    is_observing, overlaps = threading.Event(), []
+
+    def batch(n):
+        if n == 1:
+            overlaps.append(is_observing.wait(60))
+        return np.int32([n])
+
+    observers = [lambda event: event["event"] == "step" and is_observing.set()]
+    meshcut.train(job_of(batch), steps=2, run_dir=tmp_path, observers=observers)
     assert not any(overlaps)
 
 

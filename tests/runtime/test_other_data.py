@@ -27,7 +27,7 @@ def noted(n, row):
         log.write(f"{n} {row} {os.getpid()}\\n")
     (folder / "log").read_text()
 
-def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
+def build(mesh, kind="array", rule="data", waits_at="", shift="0", evaluates=""):
     table, generator = None if "file" in kind else np.load(folder / "table.npy"), np.random.default_rng(0)
     tokens = TokenFiles(folder / "tokens*.npy", 4, 2) if kind == "tokens" else None
     make = {
@@ -41,6 +41,7 @@ def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
         "vouched": lambda n: Rows((4,), "int32", lambda row: noted(n, row) or 0, same_everywhere=True),
         "generator": lambda n: generator.integers(0, 1000, 4),
         "rounds": lambda n: table[n] + np.float32(1e-6 * ("PJRT_NPROC" in os.environ)),
+        "exp": lambda n: np.exp(np.linspace(0, 1, 4096, dtype=np.float32)),
         "by_process": lambda n: table[n] + os.getpid(),
         "by_mesh": lambda n: table[n] + mesh["data"],
     }[kind]
@@ -52,7 +53,8 @@ def build(mesh, kind="array", rule="data", waits_at="", shift="0"):
         return {"x": make(n)}
 
     step = lambda total, batch: (3 * total + batch["x"].sum(), {})
-    return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)})
+    sets = {"valid": meshcut.Evaluation(lambda _, batch: batch["x"].sum(), {"x": table}, 2)} if evaluates else {}
+    return meshcut.Job(mesh, lambda key: jnp.float32(0), batch, step, {}, {"x": P(rule or None)}, evaluations=sets)
 """
 
 
@@ -83,11 +85,11 @@ def start(tmp_path, monkeypatch):
 
 
 @contextlib.contextmanager
-def second_machine(tmp_path, data):
+def second_machine(tmp_path, data, *variables):
     """Runs an agent that reads `data`, and yields the flags of the command that it is to join."""
     Secret.generate().write(tmp_path / "secret")
     address = Address(port=free_ports(1))
-    shared, own = ("--secret-file", tmp_path / "secret", "--workers", 1), ("env", f"DATA={data}")
+    shared, own = ("--secret-file", tmp_path / "secret", "--workers", 1), ("env", f"DATA={data}", *variables)
     with Command("agent", "--coordinators", address, "--machine=b", *shared, run_dir=tmp_path / "run", prefix=own):
         yield "--listen", address, "--machine=a", *shared
 
@@ -117,6 +119,31 @@ def test_a_machine_with_a_stale_file_ends_the_run_after_the_steps_before(tmp_pat
         assert f"{what} has other values on a than on b" in run.refusal(exit_code=1)
     assert [event["step"] for event in run.events("commit")] == committed
     assert len(run.events("step")) == max(committed, default=0) and run.events("abort")
+
+
+def test_an_evaluation_does_not_mix_the_machines_files(tmp_path, start):
+    with second_machine(tmp_path, write_data(tmp_path / "stale", changed=np.s_[7, 2])) as flags:
+        run = start(*flags, "--commit-every=100", "--eval-every=3", steps=3, evaluates="yes")
+        assert 'batch 3 of the evaluation "valid" has other values on a than on b' in run.refusal(exit_code=1)
+    assert [event["step"] for event in run.events("commit")] == [2] and not run.events("eval")
+
+
+class RoundsDifferently(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RoundsDifferently, reason="NumPy's kernels are not the same on all machines")
+def test_machines_whose_numpy_rounds_differently_train_together(tmp_path, start):
+    features = np._core._multiarray_umath
+    if not features.__cpu_features__.get("AVX2"):
+        pytest.skip("NumPy has only one kernel for this processor")
+    older = "NPY_DISABLE_CPU_FEATURES=" + " ".join(filter(features.__cpu_features__.get, features.__cpu_dispatch__))
+    with second_machine(tmp_path, tmp_path / "data", older) as flags:
+        run = start(*flags, steps=1, kind="exp")
+        eventually(lambda: run.events("failure") or run.events("commit"))
+        if any("round floats" in event["reason"] for event in run.events("failure")):
+            raise RoundsDifferently
+        run.result()
 
 
 @pytest.mark.parametrize("kind", ["array", "rows"])

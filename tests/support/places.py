@@ -28,7 +28,9 @@ class PaperRun:
             return made, hash_dataset(leaves_in(made)), block.reached
 
         if may_change and self.step:
-            commit = Commit(self.step, record, lambda: make(self.step - 1)[1] == self.last_batch)
+            commit = Commit(
+                self.step, record, lambda: make(self.step - 1)[1] == self.last_batch, lacks_places=self.places == ()
+            )
             record = hand_over(job, commit, is_built_again=False).record
         batches = []
         for number in range(self.step, self.step + steps):

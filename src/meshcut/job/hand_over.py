@@ -16,7 +16,7 @@ from meshcut.data import Rows
 from meshcut.errors import BadInput
 from meshcut.job.definition import Job
 from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Record
-from meshcut.turns import PROBED_BATCHES, Calls, Name, Probed, Turn, probe
+from meshcut.turns import Calls, Name, Probed, Turn, probe
 
 MOST_NOTES = 8
 NOT_RECORDED = (
@@ -60,7 +60,7 @@ def hand_over(job: Job, commit: Commit, is_built_again: bool = True) -> HandedOv
     try:
         record = survey.hand_over()
     except BadInput:
-        if not commit.is_as_before():
+        if not survey.is_as_before():
             raise
         record = survey.unchanged()
     notes = list(survey.describe(record.hand_over))
@@ -80,14 +80,18 @@ class _Survey:
             for leaf in jax.tree.leaves(job.batch(number)):
                 _ = leaf[:1] if isinstance(leaf, Rows) else None
 
-        self._past = probe(job.batch, range(step)[-PROBED_BATCHES:], old)
+        self._past = turns.survey(
+            job.batch, range(step)[::-1], old, [each.order.hash for each in commit.record.reached]
+        )
         self._next, self._again = probe(job.batch, [step], old), probe(job.batch, [step], old)
         self._own_positions = turns.with_own_positions(job.batch, old)
         later = [number for number in job.shape_changes if number > step]
         in_use = {order for _, order in self._past | self._next}
         self._coming = dict(self._next)
         """The first calls of the next batches, but for those that are to follow another turn of the same order."""
-        for name, calls in probe(job.batch, (step + 1 + each for each in turns.FIRST_BATCHES), old).items():
+        is_mixture = len(self._past | self._next) > len(self._next)
+        ahead = range(step + 1, step + 1 + (turns.MOST_PROBED if is_mixture else len(turns.FIRST_BATCHES)))
+        for name, calls in turns.survey(job.batch, ahead, old).items():
             if name[1] not in in_use and calls.turn.begins <= step:
                 self._coming[name] = calls
                 in_use.add(name[1])
@@ -95,6 +99,13 @@ class _Survey:
         self._next_call = {name: calls.stop for name, calls in self._past.items()}
         for name, calls in self._coming.items():
             self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
+
+    def is_as_before(self) -> bool:
+        """Returns whether the job gives the commit's batches, and has lately called no source that the run lacks."""
+        record = self._commit.record
+        known = {place.key for place in record.reached} | record.hand_over.by_key.keys()
+        has_others = record.reached and any(key not in known for key, _ in self._past)
+        return not has_others and self._commit.is_as_before()
 
     def unchanged(self) -> Record:
         """Returns the commit's record, with any place that it lacks taken from the job, which is as it was."""
@@ -127,7 +138,7 @@ class _Survey:
                     "different places. Give one of them another batch size."
                 )
             offsets[turn.key] = min(offset, offsets[turn.key], key=lambda each: each.offset_from)
-        if any(calls in new for name, calls in self._all.items() if name in self._past) and commit.is_as_before():
+        if any(calls in new for name, calls in self._all.items() if name in self._past) and self.is_as_before():
             return self.unchanged()
         turns.refuse_to_part(new, (calls for name, calls in self._all.items() if self._place_for(name, base)))
         handed = replace(base, offsets=(*(each for each in base.offsets if each.key not in offsets), *offsets.values()))
