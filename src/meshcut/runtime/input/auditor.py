@@ -22,6 +22,7 @@ from meshcut.runtime.input.loader import build_job, outlive_stop_signals
 from meshcut.runtime.input.program_file import read_program
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.request_queue import RequestQueue
+from meshcut.runtime.os.streams import drop_unwritable_output
 from meshcut.runtime.protocol.messages import Load, MadeAgain, MakeAgain
 
 NICENESS = 5
@@ -63,6 +64,7 @@ class Auditor:
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs an auditor in a process that the fork server has just made."""
     outlive_stop_signals()
+    drop_unwritable_output()
     os.nice(NICENESS)
     with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
         Path("/proc/self/oom_score_adj").write_text("1000")

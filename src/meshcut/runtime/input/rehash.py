@@ -20,6 +20,7 @@ from meshcut.job.hashes import DataRecord, hash_of_batch
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.os import processes
+from meshcut.runtime.os.streams import drop_unwritable_output
 from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S
 
 
@@ -36,6 +37,7 @@ class Request(msgspec.Struct, frozen=True):
 def main(file: Path) -> None:
     """Answers the request."""
     processes.die_with_parent()
+    drop_unwritable_output()
     request = msgspec.msgpack.decode(file.read_bytes(), type=Request)
     source, record = request.source, request.record
     try:
