@@ -1,5 +1,6 @@
 """`meshcut submit --hosts`, against real SSH servers."""
 
+import dataclasses
 import json
 import math
 import shutil
@@ -11,13 +12,13 @@ import time
 import pytest
 from safetensors.numpy import load_file
 
+from meshcut.checkpoint import storage_of
+from meshcut.deploy.mandate import supersede
 from meshcut.deploy.roles import Report, Submission
 from meshcut.deploy.ssh import survey
-from meshcut.deploy.ssh.holdings import Holding
 from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.ssh.launch import Launch, Wishes, verdict
-from meshcut.deploy.ssh.remote import Facts
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import read_events
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.deploy.support import STEPS, assert_no_credentials, command_lines, connection_to, needs_hosts, submit
@@ -161,17 +162,23 @@ def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile
             assert "in use" in second.refusal() and first.process.poll() is None
 
 
-@pytest.mark.xfail(reason="a known issue", raises=pytest.fail.Exception, strict=True)
 def test_a_second_submission_is_refused_although_neither_can_write_to_the_hosts_directory(tmp_path, monkeypatch):
-    (host,) = parse_hosts("a", "/bin/false", sys.executable)
-    run = Submission(run_dir := str(tmp_path / "run"), [], "native", 1, 1, 1 << 30)
-    facts = Facts("127.0.0.1", "", 9, {}, False, 1 << 40, 0, {"mark": ""}, {}, {run_dir: Holding(("1d",), True)})
-    found = survey.Survey(run_dir, {host: facts}, {}, {host: "mark"}, is_seen_here=True, is_own_here=False)
+    (ssh := tmp_path / "ssh").write_text('shift $(($# - 1)); SSH_CONNECTION="- - 127.0.0.1 -" exec sh -c "$1"')
+    hosts, run_dir = parse_hosts("a", f"sh {ssh}", sys.executable), str(tmp_path / "run")
+    found = dataclasses.replace(survey.Survey.take(hosts, run_dir, [], None), is_own_here=False)
     monkeypatch.setattr(survey.Survey, "take", lambda *_: found)
-    monkeypatch.setattr(survey.Survey, "lacks_to_start", lambda *_: iter(()))
-    first, second = (Launch(Wishes([host], run_dir)) for _ in range(2))
+    run = Submission(run_dir, [], "native", 1, 1, 1 << 30)
+    first, second = (Launch(Wishes(hosts, run_dir)) for _ in range(2))
     with first._prepared(lambda *_: run), pytest.raises(BadInput, match="in use"), second._prepared(lambda *_: run):
         pass
+
+
+def test_a_submission_that_wakes_after_another_starts_no_coordinator(tmp_path):
+    storage = storage_of(tmp_path)
+    first, second = (supersede(storage) for _ in range(2))
+    second.await_run(storage)
+    with pytest.raises(MeshcutError, match="submitted again"):
+        first.await_run(storage)
 
 
 @needs_hosts

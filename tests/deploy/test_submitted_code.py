@@ -11,6 +11,7 @@ import pytest
 import yaml
 
 from meshcut.deploy.kubernetes import image
+from meshcut.deploy.mandate import Mandate
 from meshcut.errors import MeshcutError
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.deploy.support import connection_to, needs_hosts, submit
@@ -88,8 +89,28 @@ def test_a_pod_whose_image_was_pushed_again_is_refused(tmp_path, monkeypatch):
     (package / "RECORD").write_text("lm.py,sha256=first,1")
     monkeypatch.syspath_prepend(package.parent)
     for _ in ("the first pod", "another"):
-        image.check_image(str(tmp_path / "run"), b"a Job")
+        image.check_image(str(tmp_path / "run"), "first")
     (package / "RECORD").write_text("lm.py,sha256=second,1")
     with pytest.raises(MeshcutError, match="pushed again"):
-        image.check_image(str(tmp_path / "run"), b"a Job")
-    image.check_image(str(tmp_path / "run"), b"the next Job")
+        image.check_image(str(tmp_path / "run"), "first")
+    image.check_image(str(tmp_path / "run"), "second")
+
+
+def test_a_permission_is_spent_once_its_submission_has_committed(tmp_path):
+    def started(submission, steps, rate, exit_code=0):
+        flags = "--mesh", "data=1,model=1", "--run-dir", tmp_path, "--steps", steps, "--allow-change", "program"
+        environment = os.environ | Mandate(submission=submission).offer()
+        return meshcut("train", JOB, *flags, "--set", f"rate={rate}", environment=environment, exit_code=exit_code)
+
+    started("first", 1, 0.1)
+    assert "--allow-change" in started("first", 2, 0.2, exit_code=2)
+    started("second", 2, 0.2)
+
+
+def test_a_submitted_fork_keeps_the_step_that_was_planned(tmp_path):
+    common = JOB, "--mesh", "data=1,model=1", "--run-dir"
+    meshcut("train", *common, tmp_path / "parent", "--steps", 2)
+    script = meshcut(
+        "submit", *common, tmp_path / "fork", "--steps", 9, "--fork-from", tmp_path / "parent", "--dry-run"
+    )
+    assert f"--fork-from {tmp_path}/parent@2" in script

@@ -14,16 +14,19 @@ import psutil
 import pytest
 
 from meshcut import checkpoint
+from meshcut.checkpoint.etcd_settings import TLS_FILE_NAMES
 from meshcut.deploy import mandate
-from meshcut.deploy.roles import MESHCUT
+from meshcut.deploy.etcd.members import Members
+from meshcut.deploy.roles import MESHCUT, secret_in_memory
 from meshcut.deploy.slurm import commands
 from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.rpc import Address
+from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.deploy.support import STEPS, needs_hosts, submit
-from tests.runtime.commands import JOB, eventually
+from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
 
 
@@ -77,6 +80,37 @@ def test_a_submitted_coordinator_waits_for_its_log_with_no_limit(monkeypatch):
     monkeypatch.setattr(mandate, "LOOK_EVERY_S", 0.0)
     mandate.Mandate("1d").await_run(storage)
     assert storage.open_log.call_count == 3601
+
+
+@pytest.mark.needs("etcd")
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, tmp_path, monkeypatch):
+    def command(*arguments, closed=Members.command):
+        dropped = "--peer-" if scheme == "http" else ("--peer-client-cert-auth", "--peer-trusted-ca-file")
+        kept = [word for word in closed(*arguments) if not word.startswith(dropped)]
+        return [word if "client-urls" in word else word.replace("https:", f"{scheme}:") for word in kept]
+
+    monkeypatch.delenv(TRUST_VARIABLE, raising=False)
+    monkeypatch.setattr(Members, "command", command)
+    with TrialCluster(tmp_path / "etcd", size=1) as etcd:
+        for name, file in zip(TLS_FILE_NAMES, etcd.members.tls[:3], strict=True):
+            (tmp_path / name).write_bytes(Path(file).read_bytes())
+        flags = "--etcd", etcd.members.endpoints[0], "--etcd-tls", tmp_path
+        assert "--peer-client-cert-auth" in meshcut("status", tmp_path / "run", *flags, exit_code=2)
+
+
+def test_the_remembered_path_of_a_secret_in_memory_never_leads_to_another_file(tmp_path):
+    for path, is_followed in {secret_in_memory(b"x" * 32): True, f"/proc/{os.getpid()}/fd/0": False}.items():
+        checkpoint.remember_etcd(tmp_path, checkpoint.Etcd(("https://127.0.0.1:9",), "run", secret_file=path))
+        assert (checkpoint.remembered_etcd(tmp_path).secret_file == path) is is_followed
+
+
+def test_a_submitted_coordinator_waits_for_a_store_that_is_down(monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{free_ports(1)}")
+    monkeypatch.setenv(*mandate.Mandate("1d", "mark").offer().popitem())
+    with train("s3://lab/run") as run:
+        eventually(lambda: "This command waits" in run.errors or run.process.poll() is not None)
+        assert run.process.poll() is None
 
 
 def test_a_job_inherits_nothing_from_the_slurm_job_that_submits_it(stand_in, monkeypatch):

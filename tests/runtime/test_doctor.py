@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 
 import meshcut
+from meshcut.cli.trial_flags import TrialFlags
 from meshcut.doctor import job
 from meshcut.sharding import Kind
 from tests.runtime.commands import Command, eventually
@@ -84,3 +85,25 @@ def test_it_stops_at_missing_gpus(tmp_path):
     prefix = "env", "CUDA_VISIBLE_DEVICES=", *PREFIX
     with Command("doctor", "--target", "h100", "--json", run_dir=tmp_path, prefix=prefix) as run:
         assert failed(run.result(exit_code=1)) == {"devices"}
+
+
+def test_it_names_a_save_that_fails_and_minds_no_64_bit_types(tmp_path):
+    """The disk takes no shard."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import errno, sys\n"
+        "def refuse(event, details):\n"
+        "    if event == 'open' and '/shards/step-' in str(details[0]):\n"
+        "        raise OSError(errno.EROFS, 'Read-only file system')\n"
+        "sys.addaudithook(refuse)\n"
+    )
+    prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}", "JAX_ENABLE_X64=1"
+    with Command("doctor", "--workers-per-machine", 2, "--json", run_dir=tmp_path / "run", prefix=prefix) as run:
+        assert "saving" in failed(run.result(exit_code=1))
+
+
+def test_each_trial_has_a_log_of_its_own_in_etcd(tmp_path):
+    def name():
+        with TrialFlags(etcd="http://127.0.0.1:9").place("doctor", tmp_path / "run", 1) as (_, cluster):
+            return cluster.etcd.name
+
+    assert name() != name()

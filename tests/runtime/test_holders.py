@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from meshcut.checkpoint import Checkpoint, Commit, Machine, Placement, Save
+from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.deploy.slurm.holders import Holders
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
@@ -40,3 +41,10 @@ def test_a_smaller_job_keeps_a_copy_of_every_shard_or_is_refused():
     assert holders().are_among("ac") and not holders().are_among("abef")
     with pytest.raises(BadInput, match="1 more --spares"):
         holders().choose(1)
+
+
+def test_a_job_that_may_shrink_keeps_only_nodes_that_hold_the_commit(monkeypatch):
+    latest = Checkpoint(Commit.of(Save(1, 10), [1, 2, 3, 4]), None, placement("abcd"))
+    monkeypatch.setattr(SubmittedRun, "open_log", lambda _: SimpleNamespace(checkpoint=lambda: latest, placement=None))
+    run = SubmittedRun("/run", 9, "an etcd", None)
+    assert run.can_restore_on("ac", "abcd") and not run.can_restore_on("ab", "abcd")

@@ -605,7 +605,6 @@ def test_with_no_watcher_a_job_that_loses_its_first_node_at_once_is_requeued(tmp
             raise StillQueued
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
 def test_a_second_job_for_the_same_log_is_refused_before_the_first_has_started(tmp_path):
     with Site(tmp_path, None) as site:
         slurm, held = site.start(2, local_disks=True), (*ONE_NODE, "--etcd-name", "sweep", "--sbatch=--hold")

@@ -111,13 +111,21 @@ def _place_of(run_dir: str | Path) -> dict[str, str | int]:
     return {"directory": path, "inode": os.stat(run_dir).st_ino}
 
 
+def _without_lost_secret(etcd: Etcd, run_dir: str | Path) -> Etcd:
+    """A launcher's secret is in the memory of a process. Once that has ended, its path may be any file or pipe."""
+    path = etcd.secret_file or ""
+    if path.startswith("/proc/") and not os.path.realpath(path).startswith("/memfd:secret"):
+        return msgspec.structs.replace(etcd, secret_file=os.path.abspath(Path(run_dir, "secret")))
+    return etcd
+
+
 def remembered_etcd(run_dir: str | Path) -> Etcd | None:
     """Returns the settings that `remember_etcd` stored, or None if there are none."""
     if bucket_url(run_dir):
         return None
     path = Path(run_dir) / _ETCD_FILE
     try:
-        return msgspec.json.decode(read_whole(Disk(), path), type=Etcd)
+        return _without_lost_secret(msgspec.json.decode(read_whole(Disk(), path), type=Etcd), run_dir)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:

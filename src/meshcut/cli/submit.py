@@ -19,7 +19,7 @@ from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import Etcd, default_etcd_name, storage_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
-from meshcut.deploy.mandate import Mandate, begin_run
+from meshcut.deploy.mandate import Mandate, Planned, begin_run
 from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, make_run_directory, say
 from meshcut.deploy.slurm import queueing
 from meshcut.deploy.slurm.commands import batch_script
@@ -258,11 +258,11 @@ def _plan(
     access = ["--secret-file", str(flags.secret_file)] if flags.has("--etcd") else []  # The trial reads the log.
     trial = [*arguments, *access, "--run-dir", flags.run_dir, "--engine", engine, *in_trial, "--dry-run", "--json"]
     skips_bucket = flags.dry_run and bucket_url(flags.run_dir)  # A dry run needs neither the cluster nor its store.
-    with tempfile.TemporaryDirectory() as scratch, contextlib.closing(MemoryFile("code")) as planned:
+    with tempfile.TemporaryDirectory() as scratch, contextlib.closing(MemoryFile("planned")) as reply:
         trial += ["--run-dir", scratch, "--rehearsal"] if skips_bucket else []
-        environment = os.environ | flags.code.offer() | Mandate(code_path=planned.path).offer()
+        environment = os.environ | flags.code.offer() | Mandate(code_path=reply.path).offer()
         answer = subprocess.run([*MESHCUT, "train", *trial], stdout=subprocess.PIPE, text=True, env=environment)
-        code = Path(planned.path).read_bytes()
+        encoded = Path(reply.path).read_bytes()
     if answer.returncode == DoesNotFit.exit_code:
         raise DoesNotFit("Nothing was submitted.")
     if answer.returncode:
@@ -270,6 +270,9 @@ def _plan(
     figures = json.loads(answer.stdout.splitlines()[-1])
     if skips_bucket:
         figures["process_bytes"] += BUCKET_CLIENT_BYTES
+    planned = msgspec.msgpack.decode(encoded, type=Planned)
+    if parent := planned.parent:  # The later flag counts.
+        arguments += ["--fork-from", f"{parent.run_dir}@{parent.save.step}"]
     workers, arguments = Mesh.of(figures["mesh"]).size, [*arguments, *more]
     copies = int(flag_value(arguments, "--copies") or Policy().copies) if flag_value(arguments, "--etcd") else 1
     run = Submission(
@@ -285,7 +288,7 @@ def _plan(
         warning_s=flags.warning,
         copies=copies,
         failure_domain=flags.failure_domain,
-        code=msgspec.msgpack.decode(code, type=SubmittedCode),
+        code=planned.code,
     )
     del figures["sources"]
     return run, figures

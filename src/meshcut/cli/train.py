@@ -183,11 +183,12 @@ def train(
         copies=_if_given(copies),
     )
     if dry_run:
+        training = mandate.for_trial(training, cluster)
         bundle, sources = runtime.preview(training, cluster, partial(print, file=sys.stderr if as_json else sys.stdout))
         figures = bundle.figures | {"sources": sources}
         print(json.dumps(figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
-    mandate.await_run(cluster.storage(run_dir))
+    training = mandate.for_run(training, cluster)
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
     with Monitor(run, True, tensorboard, metrics_port, wandb) as monitor, planning_progress(monitor.say):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None

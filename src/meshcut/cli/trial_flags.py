@@ -1,6 +1,7 @@
 """What `meshcut calibrate` and `meshcut doctor` share: each makes a short run, which other machines may join."""
 
 import contextlib
+import secrets
 import socket
 import tempfile
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Annotated
 
 from meshcut import runtime, storage
+from meshcut.checkpoint.etcd_settings import remembered_name
 from meshcut.cli import agent as machines
 from meshcut.cli import etcd as disks
 from meshcut.errors import BadInput
@@ -44,6 +46,7 @@ class TrialFlags:
         """Yields the run's directory, which is a temporary one unless the user has named one, and its cluster."""
         with tempfile.TemporaryDirectory(prefix=f"meshcut-{command}-") as scratch:
             directory = str(run_dir or scratch)
+            name = self.etcd_name or remembered_name(directory) or f"{command}-{secrets.token_hex(8)}"
             cluster = runtime.Cluster(
                 listen=Address.parse(self.listen),
                 secret_file=self.secret_file,
@@ -52,7 +55,9 @@ class TrialFlags:
                 host=self.host,
                 ports=parse_ports(self.ports),
                 failure_domain=self.failure_domain,
-                etcd=disks.etcd_settings(directory, self.etcd, self.etcd_name, self.etcd_tls, self.secret_file),
+                etcd=disks.etcd_settings(directory, self.etcd, name, self.etcd_tls, self.secret_file),
                 rehearsal=run_dir is None or storage.is_rehearsal(),  # Nothing in `scratch` is meant to last.
             )
+            if self.etcd and self.etcd_name and cluster.storage(directory).open_log().run_id:
+                raise BadInput(f"etcd has an earlier run called {name}. Leave out --etcd-name, or give a new one.")
             yield directory, cluster

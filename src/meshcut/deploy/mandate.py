@@ -4,9 +4,12 @@ A path does not say which run is meant: after a reboot it may lead to an empty m
 the run's log itself, which gives the run its id. Each coordinator is told that id, and never begins a run of its own.
 """
 
+import contextlib
+import dataclasses
 import hashlib
 import itertools
 import os
+import secrets
 import time
 from pathlib import Path
 from typing import Any
@@ -17,17 +20,31 @@ from msgspec.structs import replace
 from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.log.files import FileLog
-from meshcut.deploy.roles import Progress, say
+from meshcut.checkpoint.records import Parent
+from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.frozen import JobCode
-from meshcut.job.submitted import submitted_code
+from meshcut.job.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
+from meshcut.runtime.launch.beginning import find_beginning
+from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.storage import bucket_url, is_rehearsal
 
 MANDATE_VARIABLE = "MESHCUT_MANDATE"
 LOOK_EVERY_S = 1.0
 
 _PROGRESS_BYTES = 128
+_SUBMISSION_FILE = "submission"
+_PERMISSION_FILE = "allowed-at"
+_PARENT = "<parent>"
+"""The name of a fork's first commit among the digests of what was submitted."""
+
+
+class Planned(msgspec.Struct, frozen=True):
+    """What a trial has read, and what the run must therefore begin with."""
+
+    code: SubmittedCode
+    parent: Parent | None
 
 
 class Mandate(msgspec.Struct):
@@ -35,12 +52,17 @@ class Mandate(msgspec.Struct):
 
     run_id: str = ""
     """The run that it is to continue."""
+    submission: str = ""
+    """A mark that all the commands of one submission have, however often they are started."""
+    is_marked: bool = False
+    """Whether the run has been given that mark. Once it has another, this submission starts no more coordinators."""
     waits: bool = True
     """Whether it waits for that run to be there. Under Slurm it fails, since it would hold nodes meanwhile."""
     code_path: str = ""
-    """Where a trial leaves the `SubmittedCode` that it has planned."""
+    """Where a trial leaves what it has `Planned`."""
     progress_path: str = ""
     """Where the command keeps its `Progress`, which so outlives a command that is killed."""
+    parent: Parent | None = None
     progress: Progress = msgspec.field(default_factory=Progress)
 
     def offer(self) -> dict[str, str]:
@@ -52,12 +74,55 @@ class Mandate(msgspec.Struct):
         """Returns this command's. The commands that the job may start do not get it."""
         return msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
 
+    def for_trial(self, training: Training, cluster: Cluster) -> Training:
+        """Fixes the commit at which a new fork begins, since its parent may go on while the job waits."""
+        if self.code_path and training.origin and (parent := _parent_of_new_fork(training, cluster)):
+            self.parent = parent
+            return dataclasses.replace(training, origin=training.origin._replace(step=parent.save.step))
+        return training
+
+    def for_run(self, training: Training, cluster: Cluster) -> Training:
+        """Waits for the run that was submitted, and returns the request as it stands for this start."""
+        if not self.submission:
+            return training
+        storage = cluster.storage(training.run_dir)
+        with storage.awaited(say) if bucket_url(storage.run_dir) else contextlib.nullcontext():
+            self.await_run(storage)
+            if (planned := submitted_code().digests.get(_PARENT)) and training.origin:
+                parent = _parent_of_new_fork(training, cluster)
+                if parent and _name_of(parent) != planned:
+                    raise BadInput(f"{parent.run_dir} no longer has the commit at which this fork was submitted.")
+            if (training.allow_changes or training.readmit) and self._has_committed(storage):
+                return dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset())
+        return training
+
+    def _has_committed(self, storage: checkpoint.Storage) -> bool:
+        """Returns whether this submission has used its permissions. Its first command notes the latest commit."""
+        latest = storage.open_log().latest
+        found = f"{self.submission} {latest and tuple(latest.save)}"
+        try:
+            first = storage.read_file(_PERMISSION_FILE).decode(errors="replace")
+        except FileNotFoundError:
+            first = ""
+        except OSError as error:
+            raise MeshcutError(f"Cannot read {storage.run_dir}: {error.strerror}.") from None
+        if first.partition(" ")[0] == self.submission:
+            return first != found
+        try:
+            if storage.shares_history:
+                make_run_directory(storage.run_dir)
+            storage.write_file(_PERMISSION_FILE, found.encode())
+        except OSError as error:
+            raise MeshcutError(f"Cannot note the allowed change in {storage.run_dir}: {error.strerror}.") from None
+        return False
+
     def await_run(self, storage: checkpoint.Storage) -> None:
         """Returns once the storage holds the run that was submitted."""
         for attempt in itertools.count() if self.run_id else ():
             storage.check(is_rehearsal())
             try:
                 if (found := storage.open_log(skip_damaged=True).run_id) == self.run_id:
+                    self._refuse_if_superseded(storage)
                     return
                 problem = describe_absence(storage, self.run_id, found)
                 if found or not self.waits:
@@ -68,6 +133,11 @@ class Mandate(msgspec.Struct):
                 say(f"{problem}\nThis command waits for the run.")
             time.sleep(LOOK_EVERY_S)
 
+    def _refuse_if_superseded(self, storage: checkpoint.Storage) -> None:
+        with contextlib.suppress(OSError, checkpoint.LogUnavailable):
+            if self.is_marked and storage.read_file(_SUBMISSION_FILE).decode() != self.submission:
+                raise MeshcutError(f"{storage.run_dir} has been submitted again since, so this submission leaves it.")
+
     def vet_code(self, code: JobCode) -> JobCode:
         """Refuses other code than was submitted. A trial hands the launcher the very texts that it has run."""
         files, submitted = {"": code.job_file, **code.modules}, submitted_code()
@@ -75,8 +145,9 @@ class Mandate(msgspec.Struct):
         for name in (name for name, digest in digests.items() if submitted.digests.get(name, digest) != digest):
             raise BadInput(f"This machine has another {files[name].path} than was submitted. Give it the same code.")
         if self.code_path:
+            digests |= {_PARENT: _name_of(self.parent)} if self.parent else {}
             planned = replace(submitted, texts={file.path: file.text for file in files.values()}, digests=digests)
-            Path(self.code_path).write_bytes(msgspec.msgpack.encode(planned))
+            Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
 
     def observe(self, event: dict[str, Any]) -> None:
@@ -91,6 +162,18 @@ class Mandate(msgspec.Struct):
             file.write(msgspec.json.encode(self.progress).ljust(_PROGRESS_BYTES))
 
 
+def _parent_of_new_fork(training: Training, cluster: Cluster) -> Parent | None:
+    cluster.check_storage(training.run_dir)
+    if (log := cluster.storage(training.run_dir).open_log()).latest:
+        return None
+    with contextlib.ExitStack() as pins:
+        return find_beginning(training, cluster, log, pins).parent
+
+
+def _name_of(parent: Parent) -> str:
+    return f"{parent.run}.{parent.save.generation}.{parent.save.step}"
+
+
 def begin_run(storage: checkpoint.Storage) -> str:
     """Returns the id of the run in this storage. A new run gets the first entry of its log, which holds one."""
     if not (log := storage.open_log()).run_id:
@@ -98,6 +181,22 @@ def begin_run(storage: checkpoint.Storage) -> str:
         if storage.is_shared:
             storage.claim(log.identity)
     return log.run_id
+
+
+def only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:
+    """Keeps a second submission out. The coordinators' own locks cannot, since those are shared and taken late."""
+    if not bucket_url(run_dir):
+        make_run_directory(run_dir)
+    return checkpoint.storage_of(f"{run_dir}/submit").lock(shared=False)
+
+
+def supersede(storage: checkpoint.Storage, run_id: str = "") -> Mandate:
+    """Gives the run a new submission's mark, unless its disk is full. If its id is not known, it is begun first."""
+    mandate = Mandate(run_id or begin_run(storage), secrets.token_hex(8))
+    with contextlib.suppress(OSError):
+        storage.write_file(_SUBMISSION_FILE, mandate.submission.encode())
+        mandate.is_marked = True
+    return mandate
 
 
 def side_log(run_dir: str, name: str) -> EntryStore:

@@ -40,7 +40,8 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
 
     def init(key: jax.Array) -> dict[str, Any]:
         up, down = jax.random.split(key)
-        weights = {"up": jax.random.normal(up, (WIDTH, 96)) / 6, "down": jax.random.normal(down, (96, WIDTH)) / 10}
+        normal = partial(jax.random.normal, dtype=np.float32)
+        weights = {"up": normal(up, (WIDTH, 96)) / 6, "down": normal(down, (96, WIDTH)) / 10}
         return {"weights": weights, "totals": jnp.zeros(devices, np.uint32)}
 
     def batch(number: int) -> dict[str, Any]:
@@ -90,8 +91,8 @@ def _collectives(words: jax.Array) -> dict[str, jax.Array]:
     long_rows = (words[:, 0, :1] + jnp.arange(1 << 14, dtype=np.uint32)).ravel()
     results = (
         copies(constrain(words + 1, P(AXES))),
-        constrain(words + 2, P(AXES)).sum(0),
-        copies(constrain(words + 3, P(AXES)).sum((0, 1))),
+        constrain(words + 2, P(AXES)).sum(0, np.uint32),
+        copies(constrain(words + 3, P(AXES)).sum((0, 1), np.uint32)),
         constrain(constrain(words + 4, P(AXES)), P(None, AXES)).swapaxes(0, 1),
         constrain(jnp.roll(constrain(long_rows, P(AXES)), 1), P(AXES)).reshape(len(words), -1),
     )
@@ -101,7 +102,7 @@ def _collectives(words: jax.Array) -> dict[str, jax.Array]:
 def _checksums(rows: jax.Array) -> jax.Array:
     """Sums each device's row. It weighs each word by its position, so that a misplaced block shows too."""
     weights = 2 * jnp.arange(rows[0].size, dtype=np.uint32).reshape(rows.shape[1:]) + 1
-    return constrain((rows * weights).sum(range(1, rows.ndim)), P(AXES))
+    return constrain((rows * weights).sum(range(1, rows.ndim), np.uint32), P(AXES))
 
 
 def _gather_often(mesh: Mapping[str, int], axis: str, gathered_bytes: int, repeats: jax.Array) -> jax.Array:
@@ -114,6 +115,6 @@ def _gather_often(mesh: Mapping[str, int], axis: str, gathered_bytes: int, repea
         return constrain(constrain(whole[:, ::-1], P(other)), split)
 
     def repeat() -> jax.Array:
-        return lax.fori_loop(0, repeats, gather, constrain(jnp.full(shape, repeats), split))[..., 0].sum()
+        return lax.fori_loop(0, repeats, gather, constrain(jnp.full(shape, repeats), split))[..., 0].sum(dtype=np.int32)
 
     return lax.cond(repeats > 0, repeat, lambda: repeats)

@@ -64,6 +64,7 @@ class Trial:
                 if error.exit_code > 128:
                     raise
                 yield Finding("workers", "failed", str(error))
+                yield from self._judge_saves()
                 return
         if result.stopped_by:
             raise KeyboardInterrupt
@@ -71,13 +72,18 @@ class Trial:
         yield Finding("workers", "ok", f"{len(self._ranks)} ran the program, on {', '.join(sorted(hosts))}")
         yield from self._judge_answers()
         yield from (self._judge_link(axis) for axis in self._links if self._repeats[axis])
-        yield from self._judge_recovery()
+        yield from self._judge_saves() or self._judge_recovery()
+
+    def _judge_saves(self) -> list[Finding]:
+        return [Finding("saving", "failed", event["reason"]) for event in self._named("save_failed")[:1]]
 
     def _observe(self, event: Event) -> None:
         """Once a commit has steps after it, which will have to be replayed, kills one of this machine's workers."""
         self._events.append(event)
         if event["event"] in ("waiting", "slow"):
             self._say(str(event.get("reason")))
+        if event["event"] == "save_failed":  # No commit may ever come.
+            self._gate.unlink(missing_ok=True)
         is_ready = self._named("commit") and any(each["step"] == job.LAST_STEP - 1 for each in self._named("step"))
         if is_ready and self._gate.exists():
             latest = {each["rank"]: each for each in self._named("worker_started")}

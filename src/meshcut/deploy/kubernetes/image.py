@@ -15,14 +15,13 @@ from meshcut.errors import MeshcutError
 from meshcut.storage import bucket_url, is_rehearsal
 
 
-def check_image(run_dir: str, submission: bytes) -> None:
+def check_image(run_dir: str, submission: str) -> None:
     """Raises MeshcutError if an earlier pod of this submission had other packages."""
-    (storage := checkpoint.storage_of(run_dir)).check(is_rehearsal())
-    if not bucket_url(run_dir):
-        make_run_directory(run_dir)
-    name = hashlib.sha256(submission + platform.machine().encode()).hexdigest()[:16]
-    with storage.awaited(say):
-        records, own = side_log(run_dir, f"images/{name}"), _hash_of_packages()
+    with (storage := checkpoint.storage_of(run_dir)).awaited(say):
+        storage.check(is_rehearsal())
+        if not bucket_url(run_dir):
+            make_run_directory(run_dir)
+        records, own = side_log(run_dir, f"images/{submission}-{platform.machine()}"), _hash_of_packages()
         if records.read(0) is None:
             records.create(0, own)
         if records.read(0) != own:

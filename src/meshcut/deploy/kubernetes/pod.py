@@ -7,6 +7,7 @@ a coordinator that reports an error while no other is running exits with `RUN_FA
 import argparse
 import contextlib
 import gzip
+import hmac
 import os
 import signal
 import subprocess
@@ -44,7 +45,7 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
     packed = {file: args.secret_file.with_name(source_key(number)) for number, file in enumerate(args.source)}
     texts = {file: gzip.decompress(path.read_bytes()) for file, path in packed.items()}
     code = SubmittedCode(texts, args.submitted_at, tuple(args.folder), dict(each.split("=") for each in args.digest))
-    submitted = code.offer() | Mandate(args.run_id).offer()
+    submitted = code.offer() | Mandate(args.run_id, _mark(args)).offer()
     with open_listener(Address(host, Address.parse(own).port)) as listener:
         environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}
         return subprocess.Popen([*MESHCUT, *command], pass_fds=[listener.fileno()], env=environment)
@@ -54,7 +55,7 @@ def run(args: argparse.Namespace) -> int:
     """Runs the command to its end, and returns the pod's exit code."""
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
     try:
-        check_image(args.run_dir, args.secret_file.read_bytes() + str(args.submitted_at).encode())
+        check_image(args.run_dir, _mark(args))
     except MeshcutError as error:
         say(str(error))
         code = error.exit_code
@@ -65,6 +66,11 @@ def run(args: argparse.Namespace) -> int:
         say(f"this coordinator ended with {code}, and no other is running, so the Job fails.")
         return RUN_FAILED
     return code if code >= 0 else 128 - code
+
+
+def _mark(args: argparse.Namespace) -> str:
+    """Returns what tells this Job from the run's others, even if the user applies the same manifest again."""
+    return hmac.digest(args.secret_file.read_bytes(), f"Job of {args.submitted_at}".encode(), "sha256")[:8].hex()
 
 
 def _wait_for(process: subprocess.Popen[bytes]) -> int:

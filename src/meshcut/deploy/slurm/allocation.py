@@ -42,6 +42,8 @@ PLANNING_PATIENCE_S = 600.0
 """A run that should have shrunk has this long to find a plan. Then its job goes back to the queue."""
 RETRY_S = 2.0
 
+_QUEUED_FILE = "queued"
+
 T = TypeVar("T")
 
 
@@ -87,12 +89,23 @@ class SubmittedRun(msgspec.Struct, frozen=True):
 
     def job_elsewhere(self) -> str | None:
         """Describes the job that last had this run's log in etcd, if it is still queued with another directory."""
-        if self.etcd is None or (index := (records := self.open_records()).last()) < 0:
+        if self.etcd is None:
             return None
-        if (last := _read(records, index)) is None or last.run_dir in ("", self.run_dir):
-            return None
-        queued = slurm.queued_jobs(Path(last.run_dir))
-        return next((f"{job}, in {last.run_dir}" for job in queued if job.split()[0] == last.job), None)
+        claims = [_read(records, index)] if (index := (records := self.open_records()).last()) >= 0 else []
+        with contextlib.suppress(OSError, ValueError):
+            queued = checkpoint.storage_of(self.run_dir, self.etcd).read_file(_QUEUED_FILE)
+            claims.append(msgspec.json.decode(queued, type=_Record))
+        for claim in (each for each in claims if each and each.run_dir not in ("", self.run_dir)):
+            for job in slurm.queued_jobs(Path(claim.run_dir)):
+                if job.split()[0] == claim.job:
+                    return f"{job}, in {claim.run_dir}"
+        return None
+
+    def reserve_for(self, job: str) -> None:
+        """Notes in etcd that a job which has yet to start has this run's log."""
+        if self.etcd:
+            record = _Record(job, 0, None, 0, run_dir=self.run_dir)
+            checkpoint.storage_of(self.run_dir, self.etcd).write_file(_QUEUED_FILE, msgspec.json.encode(record))
 
     def committed_step(self) -> int | None:
         """Returns the step of the log's latest commit."""
@@ -116,6 +129,10 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         if not (run and policy.min_workers and policy.min_workers <= workers and nodes >= self.copies()):
             return False
         return run.saved_schema.mesh.size <= workers or waited_s < policy.shrink_after_s + PLANNING_PATIENCE_S
+
+    def can_restore_on(self, left: Sequence[str], nodes: Sequence[str]) -> bool:
+        """Returns whether those that are left of an allocation's nodes can read the latest commit."""
+        return not self.etcd or Holders(self.open_log(), dict.fromkeys(nodes, True)).are_among(left)
 
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""

@@ -21,7 +21,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -230,7 +230,7 @@ class _Script:
             losses = sum(not report.has_ended_well for report in gone.values())
             if any(step in gone for step in self._coordinators):
                 losses = len(gone)  # The other coordinator may be frozen, with nobody left to work for it.
-            if is_over or (losses > self._args.spares and not self._goes_on_with(len(self._steps) - losses)):
+            if is_over or (losses > self._args.spares and not self._goes_on_with(len(self._steps) - losses, gone)):
                 deadline = min(deadline, time.monotonic() + SETTLE_S)
         led = [report for step, report in gone.items() if step in self._coordinators]
         finished = next((report for report in led if report.result), None)
@@ -242,7 +242,7 @@ class _Script:
             return led[-1]
         raise _Unfinished(", ".join(f"{step.node} {report}" for step, report in gone.items()))
 
-    def _goes_on_with(self, nodes: int) -> bool:
+    def _goes_on_with(self, nodes: int, gone: Collection[_JobStep]) -> bool:
         """Returns whether the run has shrunk to fit this many nodes, or may yet. The log is asked once in a while."""
         if not self._may_shrink:
             return False
@@ -251,6 +251,8 @@ class _Script:
         if now - asked_at >= SETTLE_S:
             with contextlib.suppress(checkpoint.LogUnavailable):
                 answer = self._allocation.run.goes_on_with(nodes, nodes * int(self._args.workers), now - since)
+                left = [step.node for step in self._steps if step not in gone]
+                answer = answer and self._allocation.run.can_restore_on(left, self._allocation.nodes)
             if answer and nodes not in self._shrinking:
                 say(f"the job is left with {nodes} nodes, and keeps them for a smaller mesh.")
             self._shrinking[nodes] = since, now, answer

@@ -87,7 +87,10 @@ class _Node:
     def _start(self, orders: Orders, listener: socket.socket | None) -> subprocess.Popen[bytes]:
         """Starts the command. Only it keeps the port, so that callers are refused once it has ended."""
         arguments, submitted = orders.arguments, orders.submitted
-        given = submitted.code.offer() | Mandate(submitted.run_id, waits=False).offer() if submitted else {}
+        given = {}
+        if submitted:
+            mark = f"{self._allocation.job}-{submitted.code.time}"
+            given = submitted.code.offer() | Mandate(submitted.run_id, mark, waits=False).offer()
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []
             self._process = subprocess.Popen(

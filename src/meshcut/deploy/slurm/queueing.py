@@ -74,6 +74,7 @@ def queue(request: slurm.Request) -> str:
         finally:
             with contextlib.suppress(checkpoint.LogUnavailable):  # The job is queued, and needs no number.
                 Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
+                run.reserve_for(job)
     Watcher(run, job, request.nodes, bool(run.etcd) and not request.named_nodes, str(script)).start()
     return job
 

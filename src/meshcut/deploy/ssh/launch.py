@@ -24,8 +24,8 @@ from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint.locks import in_use
-from meshcut.deploy.mandate import begin_run, refuse_another_run
-from meshcut.deploy.roles import COORDINATORS, Report, Submission, flag_value, make_run_directory, say
+from meshcut.deploy.mandate import Mandate, only_submission, refuse_another_run, supersede
+from meshcut.deploy.roles import COORDINATORS, Report, Submission, flag_value, say
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
@@ -109,18 +109,19 @@ class Launch:
     def run(self, plan: Plan) -> Report:
         """Runs it to its end, and returns the report with which the command is to end."""
         signals = Signals()
-        with contextlib.suppress(Interrupted), signals.caught(), self._prepared(plan) as run:
+        with contextlib.suppress(Interrupted), signals.caught(), self._prepared(plan) as (run, mandate):
             signals.deferred = True
-            return self._keep(run, signals)
+            return self._keep(run, mandate, signals)
         return Report(128 + (signals.received or 0))
 
     @contextlib.contextmanager
-    def _prepared(self, plan: Plan) -> Iterator[Submission]:
+    def _prepared(self, plan: Plan) -> Iterator[tuple[Submission, Mandate]]:
         """Plans the run and has etcd running. A new run is planned first, so that a refusal leaves nothing behind."""
         if (note := self._note) is None:
             planned = self._checked(plan((), ()))
-            with _only_submission(str(planned.run_dir)) if self._survey.is_own_here else contextlib.nullcontext():
-                yield dataclasses.replace(planned, run_id=self._begin(self._wishes.labs_etcd))
+            lock = only_submission(str(planned.run_dir)) if self._survey.is_own_here else contextlib.nullcontext()
+            with lock, self._begun(self._wishes.labs_etcd) as mandate:
+                yield planned, mandate
             return
         run = None
         if note.has_labs_etcd:
@@ -128,16 +129,17 @@ class Launch:
         elif self._is_new or not note.members:
             with tempfile.TemporaryDirectory() as scratch:
                 run = self._checked(plan(note.etcd_flags, ["--run-dir", scratch, "--rehearsal"]))
-        with _only_submission(note.run_dir):
+        with only_submission(note.run_dir):
             if HostedRun.read(note.run_dir) != self._earlier:
                 raise BadInput(f"Another submission has used {note.run_dir} meanwhile. Run the command again.")
             Secret.read_or_create(note.secret_file)
             note = note if self._is_new else self._with_members_spread(note)
             with self._running_etcd(note):
                 run = run or self._checked(plan(note.etcd_flags, [*note.etcd_flags, "--secret-file", note.secret_file]))
-                self._note = replace(note, run_id=self._begin(note.etcd if note.members else self._wishes.labs_etcd))
-                _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
-                yield dataclasses.replace(run, run_id=self._note.run_id)
+                with self._begun(note.etcd if note.members else self._wishes.labs_etcd) as mandate:
+                    self._note = replace(note, run_id=mandate.run_id)
+                    _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
+                    yield run, mandate
 
     def _running_etcd(self, note: HostedRun) -> contextlib.AbstractContextManager[None]:
         """A member may be replaced before the run can be checked, so the earlier note must lead to it from now on."""
@@ -159,15 +161,18 @@ class Launch:
                 self._sites = LogSites(note.run_dir, facts, members)
         return note
 
-    def _begin(self, etcd: checkpoint.Etcd | None) -> str:
-        """Returns the run's id. A new run's log is begun by whoever can write it."""
+    @contextlib.contextmanager
+    def _begun(self, etcd: checkpoint.Etcd | None) -> Iterator[Mandate]:
+        """Makes the run this submission's, and begins its log if it is new. A host does so if this machine cannot."""
         run_dir, first = self._wishes.run_dir, self._hosts[0]
-        if self._run_id or etcd or self._survey.is_own_here:
-            return self._run_id or begin_run(checkpoint.storage_of(run_dir, etcd))
+        if etcd or self._survey.is_own_here:
+            storage = checkpoint.storage_of(run_dir, etcd)
+            yield supersede(storage, self._run_id)
+            return
         with Call(first, Begin(run_dir)) as call:
-            if run_id := call.answer(str, ANSWER_PATIENCE_S):
-                return run_id
-        raise MeshcutError(f"{first.name} cannot begin the run: {call.last_words}")
+            if not (mandate := call.answer(Mandate, ANSWER_PATIENCE_S)):
+                raise BadInput(f"{first.name} cannot begin the run: {call.last_words}")
+            yield mandate
 
     def _checked(self, run: Submission) -> Submission:
         if len(self._survey.facts) < run.fewest_machines:
@@ -176,7 +181,7 @@ class Launch:
         refuse(self._survey.lacks_to_train(run))
         return run
 
-    def _keep(self, run: Submission, signals: Signals) -> Report:
+    def _keep(self, run: Submission, mandate: Mandate, signals: Signals) -> Report:
         path = self._note.secret_file if self._note else self._wishes.secret_file
         key = (Secret.read_or_create(path) if path else Secret.generate()).key
         ends: queue.Queue[tuple[Connection, Report]] = queue.Queue()
@@ -188,7 +193,7 @@ class Launch:
             arguments += ["--failure-domain", self._domains[host]] if host in self._domains else []
             orders = Orders(host.name, arguments, key, dict(self._wishes.variables), os.getcwd(), run.warning_s)
             if host in self._coordinators:
-                orders = replace(orders, code=run.code, run_id=run.run_id)
+                orders = replace(orders, code=run.code, mandate=mandate)
             return Connection(host, orders, on_end)
 
         def on_end(connection: Connection, report: Report) -> None:
@@ -270,13 +275,6 @@ def conclusion(end: Report, reports: Sequence[Report]) -> Report:
             "output above says why. Mend that, and run the same command to resume from the last commit."
         )
     return Report(end.exit_code, result=end.result or ("" if end.is_diagnosis else latest))
-
-
-def _only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:
-    """Keeps a second submission out. The coordinators' own locks cannot, since those are shared and taken late."""
-    if not bucket_url(run_dir):
-        make_run_directory(run_dir)
-    return checkpoint.storage_of(f"{run_dir}/submit").lock(shared=False)
 
 
 def verdict(coordinators: Sequence[Report | None], received: int | None) -> Report | None:

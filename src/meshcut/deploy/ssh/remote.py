@@ -28,7 +28,7 @@ import psutil
 from meshcut import checkpoint
 from meshcut.checkpoint.locks import open_lock_file
 from meshcut.deploy import roles
-from meshcut.deploy.mandate import Mandate, begin_run
+from meshcut.deploy.mandate import Mandate, only_submission, supersede
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.holdings import Holding, holding_of, taken_etcd_ports
 from meshcut.errors import BadInput, MeshcutError
@@ -61,7 +61,10 @@ class Question(msgspec.Struct, frozen=True, tag=True):
 
 
 class Begin(msgspec.Struct, frozen=True, tag=True):
-    """Has a host begin the run in a directory, unless there is one. The answer is its id."""
+    """Has a host begin the run in a directory, unless there is one, and keep other submissions out for now.
+
+    The answer is a `Mandate`.
+    """
 
     run_dir: str
 
@@ -113,7 +116,7 @@ class Orders(msgspec.Struct, frozen=True, tag=True):
     """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone."""
     secret_flag: str = "--secret-file"
     code: SubmittedCode = msgspec.field(default_factory=SubmittedCode)
-    run_id: str = ""
+    mandate: Mandate = msgspec.field(default_factory=Mandate)
     turn: list[str] | None = None
     """What it has in common with the commands that must have left before it starts. By default, all its arguments."""
 
@@ -189,7 +192,7 @@ def _run(orders: Orders) -> Report:
             return Report(was_stopped=True)
         orphans.adopt()
         secret = orders.secret_flag, roles.secret_in_memory(orders.key)
-        mandate = Mandate(orders.run_id, progress_path=progress.path)
+        mandate = msgspec.structs.replace(orders.mandate, progress_path=progress.path)
         process = subprocess.Popen(
             [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
             cwd=orders.directory if os.path.isdir(orders.directory) else None,
@@ -237,10 +240,12 @@ def _turn(orders: Orders, must_leave: threading.Event) -> Iterator[None]:
         yield
 
 
-def _begin(run_dir: str) -> str:
+def _begin(run_dir: str) -> None:
     try:
-        roles.make_run_directory(run_dir)
-        return begin_run(checkpoint.storage_of(run_dir))
+        with only_submission(run_dir):
+            storage = checkpoint.storage_of(run_dir)
+            _answer(supersede(storage, min(holding_of(run_dir).runs, default="")))
+            processes.wait_readable([0])
     except MeshcutError as error:
         sys.exit(" ".join(str(error).split()))
 
@@ -271,7 +276,7 @@ def main() -> None:
         case Mark() as mark:
             _keep_mark(mark)
         case Begin(run_dir):
-            _answer(_begin(run_dir))
+            _begin(run_dir)
         case Orders() as orders:
             _answer(_run(orders))
 

@@ -1,0 +1,13 @@
+# A lab's etcd with an open peer port is accepted
+
+**Found by.** A reading of the known limits.
+
+**How it showed.** An etcd that demanded certificates of its clients, but not of its peers, was used with no word.
+
+**Cause.** Only the client port was checked.
+
+**Fix.** Each command asks for the members' peer URLs, and calls each with no certificate. It refuses if that very cluster answers.
+
+**Test.** `test_a_labs_etcd_with_an_open_peer_port_is_refused` in `tests/deploy/test_surroundings.py`.
+
+**Cost.** One more request and one handshake for each member, as a command starts. A peer port behind a firewall that drops packets costs 2 s.
