@@ -1,9 +1,12 @@
 """Chooses what goes into a run's charts, whichever service draws them. tensorboard.py and wandb.py only write it."""
 
 import abc
+import contextlib
 import queue
+import sys
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +16,7 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.telemetry.events import Event
 
 MOST_WAITING = 10_000
-"""While this many points wait to be written, further ones are dropped."""
+"""While this many points wait to be written, so does the observer."""
 RUN_FIGURES_EVERY_S = 1.0
 
 
@@ -36,12 +39,15 @@ class Point(NamedTuple):
     step: int
     time: float
     values: dict[str, Value]
+    begins_turn: bool
+    """Whether it is the first since this command began to lead. It replaces what others have written of later steps."""
 
 
 class Charts(abc.ABC):
     """An observer that charts the job's metrics at every step, and the run's own figures once a second.
 
-    It writes from a thread of its own, so that a hung disk or service costs only values.
+    It writes from a thread of its own, so that a hung disk or service costs only values. One that is only slow
+    is waited for.
     """
 
     closing_patience_s = 10.0
@@ -51,7 +57,8 @@ class Charts(abc.ABC):
         self._waiting = queue.SimpleQueue[Point | None]()
         self._written = {"step": 0, "eval": 0}
         self._run_figures_at = float("-inf")
-        points = iter(self._waiting.get, None)
+        self._begins_turn, self._dropped, self._taken_at = True, 0, time.monotonic()
+        points = self._points()
         self._thread = threading.Thread(target=self.write, args=(points,), name="meshcut-charts", daemon=True)
         self._thread.start()
 
@@ -62,6 +69,7 @@ class Charts(abc.ABC):
     def __call__(self, event: Event) -> None:
         kind, run = event["event"], self._run
         if not run.leads:
+            self._begins_turn, self._written = True, dict.fromkeys(self._written, 0)
             return
         if kind == "failure" and self._written["step"]:
             self._add(event, {"failures": event["reason"]})
@@ -73,9 +81,29 @@ class Charts(abc.ABC):
         self._add(event, values | self._run_figures(event["time"]))
 
     def close(self) -> None:
-        """Writes what is left, if that can be done in time."""
-        self._waiting.put(None)
-        self._thread.join(self.closing_patience_s)
+        """Writes what is left, unless the writing is stuck. Then it says how much is missing."""
+        self._put(None)
+        is_written = self._outlast(self._thread.is_alive)
+        if missing := self._dropped + (0 if is_written else self._waiting.qsize()):
+            with contextlib.suppress(OSError):
+                name = type(self).__name__
+                print(f"meshcut: {name} lacks the values of {missing:,} events. See events.jsonl.", file=sys.stderr)
+
+    def _points(self) -> Iterator[Point]:
+        for point in iter(self._waiting.get, None):
+            self._taken_at = time.monotonic()
+            yield point
+
+    def _put(self, point: Point | None) -> None:
+        if self._waiting.empty():
+            self._taken_at = time.monotonic()
+        self._waiting.put(point)
+
+    def _outlast(self, is_behind: Callable[[], bool]) -> bool:
+        """Waits for as long as points are being written, and returns whether the writer has caught up."""
+        while is_behind() and time.monotonic() - self._taken_at < self.closing_patience_s:
+            time.sleep(0.01)
+        return not is_behind()
 
     def _run_figures(self, now: float) -> dict[str, Value]:
         run = self._run
@@ -96,8 +124,11 @@ class Charts(abc.ABC):
         return {f"run/{name}": value for name, value in figures.items() if value is not None}
 
     def _add(self, event: Event, values: dict[str, Value]) -> None:
-        if values and self._waiting.qsize() < MOST_WAITING:
-            self._waiting.put(Point(event["step"], event["time"], values))
+        if values and self._outlast(lambda: self._waiting.qsize() >= MOST_WAITING):
+            self._put(Point(event["step"], event["time"], values, self._begins_turn))
+            self._begins_turn = False
+        elif values:
+            self._dropped += 1
 
 
 def _media(event: Event) -> dict[str, Value]:

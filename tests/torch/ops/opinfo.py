@@ -229,7 +229,7 @@ def main():
     ]
     totals, whole, used = defaultdict(Counter), defaultdict(Counter), set()
     with ProcessPoolExecutor(flags.jobs, multiprocessing.get_context("fork")) as pool:
-        for (name, dtype, _), (verdicts, ops) in zip(jobs, pool.map(_run_and_forget, jobs), strict=True):
+        for (name, dtype, *_), (verdicts, ops) in zip(jobs, pool.map(_run_and_forget, jobs), strict=True):
             counts = Counter(verdict for verdict, _, _ in verdicts)
             totals[dtype] += counts
             whole[dtype].update({"all": int(bool(counts)), "right": int(set(counts) == {"right"})})
