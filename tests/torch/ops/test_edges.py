@@ -7,6 +7,7 @@ import pytest
 import torch
 import torch.nn.functional as F
 
+from tests.torch.eager_loop import assert_matches_eager
 from tests.torch.ops.support import assert_same, draw, eager, replayed, trace, with_gradients
 
 EXACT = {"rtol": 0, "atol": 0}
@@ -24,6 +25,19 @@ EXACT = {"rtol": 0, "atol": 0}
 )
 def test_two_constants_of_a_sum_are_not_joined(function):
     assert_same(function, torch.ones(4), **EXACT)
+
+
+def test_a_jobs_step_keeps_its_epsilon_on_a_mesh():
+    def make():
+        return (model := torch.nn.Linear(4, 1)), torch.optim.SGD(model.parameters())
+
+    def step(model, optimizer, x):
+        (loss := torch.log(1 - (model(x) + 100).sigmoid() + 1e-8).mean()).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return {"loss": loss}
+
+    assert_matches_eager(make, step, lambda _: torch.ones(4, 4), steps=2, mesh={"data": 2})
 
 
 @pytest.mark.parametrize("value", [torch.nan, torch.inf])

@@ -10,7 +10,7 @@ import xxhash
 from jax.extend import source_info_util
 
 from meshcut.frontend.torch import values
-from meshcut.frontend.torch.values import Call, Value
+from meshcut.frontend.torch.values import Call, Value, run
 
 Key = TypeVar("Key")
 ON_DEMAND = math.inf
@@ -65,7 +65,7 @@ def emit(results: Mapping[Key, Value], inputs: Callable[[Call], Any], merges_sca
             operands = [arrays[each.call][each.index] for each in call.operands]
             if (key := (call.routine, *map(id, operands))) not in scalars:
                 with source_info_util.user_context(call.origin.traceback, name_stack=outer + call.origin.names):
-                    arrays[call] = call.routine.run(*operands)
+                    arrays[call] = run(call, operands)
                 if merges_scalars and not any(each.shape for each in (*operands, *arrays[call])):
                     scalars[key] = arrays[call]
             else:

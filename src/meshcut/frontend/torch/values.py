@@ -126,22 +126,24 @@ def emit(calls: Iterable[Call]) -> None:
         for call in _needed(calls, lambda call: call.emitted_in is not None and call.emitted_in == trace):
             assert call.routine
             with source_info_util.user_context(call.origin.traceback, name_stack=outer + call.origin.names):
-                call.arrays = call.routine.run(*_arrays_for(call))
+                call.arrays = run(call, [operand.call.arrays[operand.index] for operand in call.operands])
             call.emitted_in = trace
 
 
-def _arrays_for(call: Call) -> list[Any]:
-    """Rounds a computed term before a constant is added to it. XLA would turn `1 - p + 1e-8` into `(1 + 1e-8) - p`.
+def run(call: Call, operands: Sequence[Any]) -> Any:
+    """Adds one call to the current JAX trace.
 
+    XLA would turn `1 - p + 1e-8` into `(1 + 1e-8) - p`. So a computed term is rounded before a constant is added to it.
     That changes no value, and XLA fuses it, but does not see through it. It would flush float16's subnormal numbers.
     """
-    arrays = [operand.call.arrays[operand.index] for operand in call.operands]
+    assert call.routine
+    arrays = list(operands)
     unknown = [at for at, operand in enumerate(call.operands) if not operand.is_known]
-    if call.routine and call.routine.is_sum and len(unknown) == 1:
+    if call.routine.is_sum and len(unknown) == 1:
         term = call.operands[at := unknown[0]]
         if term.call.routine and term.dtype in (np.float32, np.float64, jnp.bfloat16):
             arrays[at] = jax.lax.reduce_precision(arrays[at], jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
-    return arrays
+    return call.routine.run(*arrays)
 
 
 def contents(value: Value) -> Array:
