@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 JOB = """
 import numpy as np, meshcut
@@ -18,5 +19,5 @@ def test_a_print_that_nobody_reads_does_not_end_the_run(tmp_path):
     os.close(reading)
     with open(writing, "w") as unread:
         for steps in ("3", "4"):  # The second command audits the first's batches.
-            words = "-m", "meshcut", "train", job, "--mesh", "data=1", "--steps", steps, "--run-dir", tmp_path / "run"
-            subprocess.run([sys.executable, *words], stdout=unread, check=True)
+            words = "train", job, "--mesh", "data=1", "--steps", steps, "--run-dir", tmp_path / "run"
+            subprocess.run([Path(sys.executable).with_name("meshcut"), *words], stdout=unread, check=True)

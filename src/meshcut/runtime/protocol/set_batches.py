@@ -84,19 +84,28 @@ class MachineSets:
         return self._ready < self._wanted and self._ready == min(self._used.values())
 
     def want(self, now: float, rank: int, used: int, last: int, depth: int) -> bool:
-        """Takes a worker's progress, and returns whether the machine's has changed."""
-        before, was_making = (self._wanted, min(self._used.values())), self.is_making
+        """Takes a worker's progress, and returns whether the agent has to act on it."""
+        self.began_at = self.began_at if self.is_making else now
         self._used[rank], self._wanted, self._depth = used, max(last, self._wanted), depth
-        self.began_at = self.began_at if was_making else now
-        return before != (self._wanted, min(self._used.values()))
+        return self._next_request is not None or self._error is not None
+
+    @property
+    def _next_request(self) -> tuple[int, int] | None:
+        """The ring is refilled once half of it is used, which saves messages."""
+        first, last = self._requested + 1, min((used := min(self._used.values())) + self._depth, self._wanted)
+        is_due = first <= last and self._requested - used <= max(self._depth // 2, 2)
+        return (first, last) if is_due and not (self._error or self._is_final) else None
 
     def request(self, now: float) -> tuple[int, int] | None:
-        """Returns the first and the last batch that the loader is to be asked for, if the ring has room."""
-        first, last = self._requested + 1, min(min(self._used.values()) + self._depth, self._wanted)
-        if first > last or self._error or self._is_final:
-            return None
-        self.began_at, self._requested = self.began_at if self.is_making else now, last
-        return first, last
+        """Returns the first and the last batch that the loader is to be asked for, if any."""
+        if numbers := self._next_request:
+            self.began_at, self._requested = self.began_at if self.is_making else now, numbers[1]
+        return numbers
+
+    @property
+    def may_offer(self) -> bool:
+        """Whether all that it last offered has been granted. Until then it offers no more, which saves messages."""
+        return self._offered.keys().isdisjoint(self._ungranted)
 
     def deliver(self, now: float, number: int, hashes: BatchHashes) -> None:
         """Notes that the next batch is in the ring."""
@@ -127,8 +136,8 @@ class MachineSets:
         self._ungranted = {number: each for number, each in self._ungranted.items() if number > grant.last}
 
     def offer(self, now: float, slow_s: float) -> SetOffer:
-        """Returns its part of a Status. It offers more batches only once the last are granted, which saves messages."""
-        if self._offered.keys().isdisjoint(self._ungranted):
+        """Returns its part of a Status."""
+        if self.may_offer:
             self._offered = dict(self._ungranted)
         return SetOffer(self._offered, self.is_awaited and now - self.began_at >= slow_s)
 
