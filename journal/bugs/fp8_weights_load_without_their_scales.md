@@ -11,3 +11,6 @@
 **Test.** `test_quantized_codes_load_only_with_their_scales` and `test_a_model_that_lacks_a_stored_array_is_refused_until_that_is_ignored`.
 
 **Cost.** Loading a part of a file may need `--ignore-weights`.
+
+**What an independent test of the fix found.** Scales in a tree of their own passed as an unrelated part, and two layers of 24 passed as an excerpt. GPT-2's masks were refused beside a new head.
+Each has a test in tests/weights/test_names.py. All three were faults of the exceptions, which exist only for the two older scripts.

@@ -11,3 +11,6 @@
 **Test.** `test_new_leaves_come_from_init_and_dropped_ones_are_listed`.
 
 **Cost.** Replacing an optimizer needs one more flag.
+
+**What an independent test of the fix found.** A renamed leaf counted as given if the run's usual `--init-from` still matched it, and so went back to the first weights. And any loaded leaf excused
+the reset of a renamed optimizer. Now only arrays that the run did not start from count, and only those that take a dropped leaf's place excuse zeros. The test is `test_a_renaming_is_not_excused_by_the_first_weights`.

@@ -87,10 +87,8 @@ def test_a_model_that_lacks_a_stored_array_is_refused_until_that_is_ignored(name
     assert_same(first_state(job, file, ignore=name), {"model.0.q.weight": A})
 
 
-@pytest.mark.parametrize(
-    ("name", "array"), [("model.attention.bias", np.tri(5)), ("head.w", A), ("vision.patches", values(7, 7))]
-)
-def test_a_mask_a_copy_or_another_models_array_may_go_unused_only_if_every_weight_is_loaded(name, array):
+@pytest.mark.parametrize(("name", "array"), [("head.w", A), ("vision.patches", values(7, 7))])
+def test_a_copy_or_another_models_array_may_go_unused_only_if_every_weight_is_loaded(name, array):
     file = saved("w.safetensors", {"model.w": A, name: array})
     assert_same(first_state(random_job("model.w"), file), {"model.w": A})
     assert f"Not in the state, and ignored: {name}." in start_of(random_job("model.w"), file).note
@@ -112,10 +110,24 @@ def test_quantized_codes_load_only_with_their_scales(stored, wanted, scale, igno
 
 
 def test_a_small_excerpt_of_a_model_needs_no_flag_if_its_modules_are_whole():
-    file = saved("w.safetensors", {f"h.{n}.{name}": A + n for n in range(12) for name in "wb"})
+    layers = {f"h.{n}.{name}": A + n for n in range(12) for name in "wb"}
+    with pytest.raises(BadInput, match="is the name of no leaf"):
+        start_of(random_job("h.1.w", "h.1.b"), saved("w.safetensors", layers))
+    file = saved("w.safetensors", layers | {f"h.1.{name}.w": B for name in "cdefghi"})
     assert_same(first_state(random_job("h.1.w", "h.1.b"), file), {"h.1.w": A + 1, "h.1.b": A + 1})
     with pytest.raises(BadInput, match=r"h\.1\.b of .* is the name of no leaf"):
         start_of(random_job("h.1.w"), file)
+
+
+def test_a_mask_needs_no_flag_beside_a_new_head():
+    file = saved("w.safetensors", {"model.w": A, "model.attention.bias": np.tri(5)})
+    assert list(start_of(random_job("model.w", "head"), file).choice.arrays) == ["model.w"]
+
+
+def test_scales_in_a_tree_of_their_own_are_not_passed_over():
+    file = saved("w.safetensors", {"params/w": A.astype("float8_e4m3fn"), "scales/w": values(1)})
+    with pytest.raises(BadInput, match="scales/w"):
+        start_of(random_job("params/w"), file)
 
 
 def test_a_whole_model_wins_over_the_shards_beside_it_as_in_transformers(tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from safetensors.numpy import load_file
 
 import meshcut
-from tests.weights.support import saved
+from tests.weights.support import holding, saved, values
 
 pytestmark = pytest.mark.processes
 
@@ -56,3 +56,18 @@ def test_first_weights_that_have_changed_or_gone_refuse_only_a_leaf_that_needs_t
     assert train(2, "mu") == {"params": 102, "mu": 0}
     with pytest.raises(meshcut.BadInput, match="no weights at"):
         train(1, "mu", from_step=0)
+
+
+def test_a_renaming_is_not_excused_by_the_first_weights_or_by_another_loaded_leaf(tmp_path):
+    def train(steps, names, *files):
+        job = holding(lambda _: {name: jnp.zeros(4) for name in names}, {"x": 1})
+        meshcut.train(job, steps=steps, run_dir=tmp_path / "run", allow_changes={"state"}, init_from=files)
+
+    first, teacher = (
+        saved(tmp_path / f"{part}.safetensors", {f"{part}/a.w": values(4)}) for part in ("params", "teacher")
+    )
+    train(1, ["params/a.w", "opt/0"], first)
+    with pytest.raises(meshcut.BadInput, match=r"params/a\.w would be dropped"):
+        train(2, ["params/a/w", "opt/0"], first)
+    with pytest.raises(meshcut.BadInput, match="opt/0 would be dropped"):
+        train(2, ["params/a.w", "opt/1", "teacher/a.w"], teacher)

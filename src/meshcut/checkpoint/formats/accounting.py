@@ -37,10 +37,12 @@ def refuse_unscaled_codes(choice: WeightChoice) -> None:
 def refuse_unused(choice: WeightChoice, unloaded_weights: Sequence[str]) -> None:
     """Refuses an array that is neither loaded nor ignored by name, unless the job can lose nothing by that.
 
-    While a weight of the job is left to `init`, any such array may have been meant for it.
+    While a weight of the job is left to `init`, any such array may have been meant for it. While codes of 8 bits are
+    loaded, any may be their scale.
     """
-    unused = choice.unused()
-    if not unloaded_weights:
+    wanted = {choice.leaves[leaf].shape for leaf in unloaded_weights}
+    unused = [found for found in choice.unused() if found.array.shape in wanted or not _is_mask(found.array)]
+    if not unloaded_weights and not any(_is_narrow(found.array) for found in choice.paired):
         parts = {(found.source.path, _top(found.name)) for found in choice.paired}
         modules = {(found.source.path, _split(found.name)[0]) for found in choice.paired}
         sources = {found.source.path: found.source for found in unused}
@@ -71,16 +73,17 @@ def refuse_unused(choice: WeightChoice, unloaded_weights: Sequence[str]) -> None
 
 
 def _is_excerpted(source: Weights, choice: WeightChoice) -> bool:
-    """Tells whether the job takes under a tenth of a model's arrays, so that nobody could take it for that model."""
-    taken = {found.location for found in choice.paired if found.source.path == source.path}
-    return 10 * len(taken) < len(choice.stored(source))
+    """Tells whether nobody could take the job for this model. One that only has fewer layers takes every kind."""
+    taken, stored = {found.name for found in choice.paired if found.source.path == source.path}, choice.stored(source)
+    kinds_taken, kinds = ({re.sub(r"[0-9]+", "", name) for name in names} for names in (taken, stored))
+    return 10 * len(taken) < len(stored) and 4 * len(kinds_taken) < len(kinds)
 
 
 def _is_needless(found: NamedArray, choice: WeightChoice, loaded_parts: Collection[tuple[str, str]]) -> bool:
-    """Tells whether an array is a mask, a second copy of a loaded one, or unlike the job in both place and shape."""
+    """Tells whether an array is a second copy of a loaded one, or unlike the job in both place and shape."""
     shape = found.array.shape
     if (found.source.path, _top(found.name)) in loaded_parts:
-        return len(shape) > 1 and _is_mask(found.array)
+        return False
     if all(leaf.shape not in (shape, shape[::-1]) for leaf in choice.leaves.values()):
         return True
     alike = [other for other in choice.paired if other.array.shape == shape]
@@ -88,7 +91,8 @@ def _is_needless(found: NamedArray, choice: WeightChoice, loaded_parts: Collecti
 
 
 def _is_mask(array: StoredArray) -> bool:
-    return "unknown" not in array.dtype and all(
+    is_table = len(array.shape) > 1 and "unknown" not in array.dtype
+    return is_table and all(
         ((values := np.frombuffer(piece, array.dtype)) == (values != 0)).all() for piece in array.pieces()
     )
 

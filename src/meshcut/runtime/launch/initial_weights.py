@@ -114,9 +114,17 @@ def initial_weights(
     gone = tuple(source for source in remembered if saved and not any_path(source.path, is_new=True).exists())
     start = choose_start(job, given, options, tuple(source for source in remembered if source not in gone), committed)
     is_replay = training.origin and not training.origin.is_fork  # It repeats what the run has already done.
-    if saved and "state" in training.allow_changes and not is_replay:
-        _refuse_if_moved(training, committed, _init_of(job, options), start, given)
     found = start.describe() if start else None
+    if (
+        saved
+        and "state" in training.allow_changes
+        and not is_replay
+        and not (run and _has_leaves_of(run, job, options))
+    ):
+        first = set(recorded.arrays.values() if recorded else ())  # The run's first weights are not trained ones.
+        flagged = [name for name, array in start.choice.arrays.items() if array.source in given] if start else []
+        trained = [name for name in flagged if found and found.arrays[name] not in first]
+        _refuse_if_moved(training, saved.schema, _init_of(job, options), trained)
     if recorded and gone:
         _refuse_if_needed(gone, _init_of(job, options), recorded, found, committed)
         found = found or WeightChoice({}).describe(())
@@ -220,19 +228,19 @@ def _refuse_if_wrongly_shared(job: Job, graph: InitGraph, choice: WeightChoice, 
         )
 
 
-def _refuse_if_moved(
-    training: Training, committed: Collection[str], graph: InitGraph, start: Start | None, given: tuple[Weights, ...]
-) -> None:
+def _refuse_if_moved(training: Training, saved: checkpoint.Schema, graph: InitGraph, flagged: Sequence[str]) -> None:
     """Refuses to drop leaves that the job may still have under other names, unless `--init-from` gives those.
 
     Weights that it gives under new names get a new optimizer, so zeros in other parts of the state then do not count.
     """
-    flagged = [name for name, array in start.choice.arrays.items() if array.source in given] if start else []
+    committed = saved.by_name
+    dropped = [name for name in committed if name not in graph.leaves]
+    vacated = {(_part_of(name), tuple(committed[name].shape)) for name in dropped}
+    new = [name for name in flagged if name in graph.leaves and name not in committed]
     derivation = Derivation(graph, flagged)
     supplied = {*committed, *flagged, *derivation.sources}
-    if parts := {_part_of(name) for name in flagged if name not in committed}:
+    if parts := {_part_of(name) for name in new if (_part_of(name), graph.leaves[name].shape) in vacated}:
         supplied |= {name for name in graph.leaves if _part_of(name) not in parts and derivation.is_zero(name)}
-    dropped = [name for name in committed if name not in graph.leaves]
     untrained = [name for name in graph.leaves if name not in supplied]
     refuse_unnamed_drops(dropped, untrained, parse_patterns(training.drop_leaves))
 
