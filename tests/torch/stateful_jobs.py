@@ -10,11 +10,12 @@ import enum
 import functools
 import io
 import itertools
+import logging
 import os
 import random
 import time
 import uuid
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 
 import numpy as np
 import torch
@@ -444,6 +445,62 @@ def counter_in_an_installed_package():
 
     nn.calls_so_far = 0
     return job(factor)
+
+
+def counted_on(owner):
+    owner.calls_so_far = 0
+    return job(lambda: setattr(owner, "calls_so_far", owner.calls_so_far + 1) or 1 + np.exp(-owner.calls_so_far / 5))
+
+
+MATCHING["counter_on_a_librarys_class"] = lambda: counted_on(nn.Bilinear)
+MATCHING["counter_on_a_module_of_pythons"] = lambda: counted_on(uuid)
+MATCHING["counter_on_a_logger"] = lambda: counted_on(logging.Logger("own"))
+MATCHING["counter_on_a_member_of_an_enum"] = lambda: counted_on(enum.Enum("Phase", "A").A)
+
+
+@refused("callbacks")
+def counter_that_only_a_set_holds():
+    class Callback:
+        calls = 0
+
+        def __call__(self):
+            self.calls += 1
+            return 1 + self.calls // 6
+
+    callbacks = {Callback()}
+    return job(lambda: sum(each() for each in callbacks))
+
+
+@refused("weights")
+def generator_whose_variables_stay_the_same():
+    weights = (lambda: (yield from [1] * 6 + [2] * 50))()
+    return job(lambda: next(weights))
+
+
+@refused("weight")
+def batch_changes_what_a_read_only_view_shows():
+    view = MappingProxyType(config := {"weight": 1})
+    return job(lambda: view["weight"], batch=after(lambda n: config.update(weight=1 + n // 5)))
+
+
+@refused("weight")
+def batch_passes_an_object_that_it_changes():
+    config = SimpleNamespace(weight=1)
+    passes = lambda n: (setattr(config, "weight", 1 + n // 5), batch(n), config)
+    return job(batch=passes, step=lambda model, optimizer, given: step(model, optimizer, given[1], given[2].weight))
+
+
+def numbering_layers(numbers):
+    def numbers_it():
+        model, optimizer = make()
+        model.bias.data += next(numbers)
+        return model, optimizer
+
+    return job(make=numbers_it, step=counting()[1])
+
+
+MATCHING["make_takes_from_a_count"] = lambda: numbering_layers(itertools.count())
+REFUSED["make_takes_from_a_generator"] = lambda: numbering_layers(n for n in range(9)), "numbers"
 
 
 # A GradScaler skips steps.

@@ -169,6 +169,45 @@ def test_a_called_function_sees_a_setting_however_it_reads_it():
     assert len(known) == 4
 
 
+def test_before_the_first_step_nothing_sees_what_that_step_creates():
+    def averages(model, optimizer, x):
+        model.average = getattr(model, "average", model.bias.detach()) * 0.5
+        return stateful_jobs.step(model, optimizer, x)
+
+    def bias(model, *_):
+        return {"bias": getattr(model, "average", model.bias).sum()}
+
+    job, want = built(step=averages, evaluate=bias, eval_batch=batch), stateful_jobs.net().bias.sum().item()
+    assert caller(job)[0](bias)["bias"] == pytest.approx(want)
+    assert job.evaluate(state := initial_state(job), job.eval_batch(0))["bias"] == pytest.approx(want)
+    assert job.evaluate(translated(job, state, 1).tensors, job.eval_batch(1))["bias"] == pytest.approx(want / 2)
+
+
+@pytest.mark.parametrize("reader", ["factor", "schedule"])
+def test_nothing_may_wait_for_the_result_of_an_evaluation(reader):
+    latest = {"loss": 1.0}
+    reads = {"factor": lambda: latest["loss"], "schedule": stateful_jobs.by_lambda(lambda _: 1 / latest["loss"])}
+    notes = lambda model, x: latest.update(loss=model(x).mean().item()) or {}
+    with pytest.raises(BadInput, match=r"(?s)latest\[loss\].*evaluation.*test_python_state.py:\d+"):
+        initial_state(built(**{reader: reads[reader]}, evaluate=notes, eval_batch=batch))
+
+
+def test_generators_go_by_their_states():
+    def make():
+        model, optimizer = stateful_jobs.make()
+        model.state, model.generators = torch.get_rng_state(), [torch.Generator().manual_seed(1) for _ in range(2)]
+        torch.rand(3, generator=model.generators[1])
+        return model, optimizer
+
+    def draws(model, *_):
+        torch.set_rng_state(model.state)
+        return {"drawn": torch.stack([torch.rand((), generator=each) for each in (None, *model.generators)])}
+
+    job = built(make=make, step=draws)
+    first, second = (x["drawn"] for x in translated(job, initial_state(job), 2).metrics)
+    assert first[0] == second[0] and len({*first, *second}) == 5
+
+
 def test_a_called_function_may_not_draw_in_python():
     with pytest.raises(BadInput, match=r"(?s)changes `random`.*test_python_state.py:\d+"):
         caller(built())[0](lambda model, x: x * random.random(), torch.ones(()))

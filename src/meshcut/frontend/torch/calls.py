@@ -51,6 +51,11 @@ class _Recording:
         self.function, self.number, self.recorded, self.kinds = function, phase.batches.number, record(), returned.kinds
         roots = {name: recorded_run.roots()[name] for name in ("model", "os.environ")} | {"function": function}
         self.sentry = Sentry(roots, lambda: record().is_like(self.recorded))
+        self.original = self
+        """The earliest recording that computes the same. That one is compiled already."""
+
+    def is_like(self, other: "_Recording") -> bool:
+        return repr(self.kinds) == repr(other.kinds) and self.recorded.is_like(other.recorded)
 
 
 class _Kinds:
@@ -71,10 +76,10 @@ class TorchDialect:
         return wall.recorded_run.phase_of(step).batches.flatten(given, "The batch") | wall.scheduled(step)
 
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
-        given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.phase_of(step - 1)
-        signature = repr(map_leaves(_describe, given.first)), phase.batches.number
+        given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.after(step)
+        signature = repr(map_leaves(_describe, given.first))
         draw = self._next_draw(title, arrays := given(0), step)
-        recording = partial(self._recording, phase, given, signature)
+        recording = partial(self._recording, phase, given, (signature, phase))
         return Arguments((arrays, *draw), signature, lambda function: self._translate(recording(function)), recording)
 
     def _recording(self, phase: Phase, given: Batches, signature: Hashable, function: Callable[..., Any]) -> _Recording:
@@ -85,8 +90,10 @@ class TorchDialect:
                     break
             else:
                 entry = signature, _Recording(wall.recorded_run, phase, function, given)
+                alike = (each for _, each in self._recordings if each.function == function and each.is_like(entry[1]))
+                entry[1].original = next(alike, entry[1]).original
         self._recordings = [entry, *(each for each in self._recordings if each is not entry)][:_MOST_RECORDINGS]
-        return entry[1]
+        return entry[1].original
 
     def _next_draw(self, title: str, arrays: dict[str, Any], step: int) -> tuple[np.uint32, np.uint32]:
         """Returns a call's stream of random numbers, and its place in that stream since the last step.

@@ -58,7 +58,7 @@ class EagerPyTorch:
             key = evaluation_key(state, number if self._evaluations[function][1].is_numbered else None)
         tensors = {name: np.asarray(wide.join(name, dtype, state)) for name, dtype in self._dtypes().items()}
         with torch.random.fork_rng([]):
-            (replay := Replay(key)).begin_step(key)
+            (replay := Replay(key)).begin_step(key, number + 1)
             results = apart(_Request(function, number, tensors), {"draw": partial(_draw, replay)})
         return {
             name: each.astype(jax.dtypes.canonicalize_dtype(each.dtype), copy=False) for name, each in results.items()
@@ -80,7 +80,7 @@ class _Loop:
 
     def __init__(self, code: Code) -> None:
         torch.set_grad_enabled(True)
-        with devices.as_on_gpu():
+        with devices.as_on_gpu(), Draws(is_step=False).seeded():
             self._session = Session(code)
         self._scheduler, self._position = code.schedule(self._session.optimizer) if code.schedule else None, 0
 
@@ -93,7 +93,7 @@ class _Loop:
             self._schedule_for(request.number)
         batch = map_leaves(_as_in_step, batches.raw(request.number))
         session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
-        with devices.as_on_gpu(), Draws(is_step=True).seeded(), _SameDraws():
+        with devices.as_on_gpu(), Draws(True, request.number + 1).seeded(), _SameDraws():
             returned = session.evaluate(evaluate, batch) if evaluate else session.step(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
         results |= {} if evaluate else self._tensors(request)

@@ -143,11 +143,27 @@ class Snapshot:
         """The places that hold a number which is known only when the step runs."""
         self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
+        self._members: list[_Group] = []
         self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
             for path, root in roots.items():
                 self._link(root, path, None)
             self._walk.finish()
+            self._reach_members()
+
+    def _reach_members(self) -> None:
+        """Looks into the objects that only sets hold. No path leads to them, so they cannot be state."""
+        tensors, numbers, done = self.tensors.copy(), self.numbers.copy(), 0
+        while waiting := list(self._by_path.values())[done:]:
+            done += len(waiting)
+            for found in waiting:
+                if type(found.thing) is set and len(found.thing) <= self._most_items:
+                    members = {id(each): each for each in found.thing.copy() if not _is_atom(each)}
+                    group = _Group(found, Holder("{path}", members.copy, is_copy=True, is_fixed=True), members, {}, {})
+                    group.described.update((key, self._describe(each, group, key)) for key, each in members.items())
+                    self._members.append(group)
+            self._walk.finish()
+        self.tensors, self.numbers = tensors, numbers
 
     def _link(self, thing: Any, path: str, place: Place | None) -> Link:
         visit, is_new = self._walk.reach(thing)
@@ -218,7 +234,7 @@ class Snapshot:
     @cached_property
     def _holding(self) -> dict[int, list[tuple[_Group, Any]]]:
         holding: dict[int, list[tuple[_Group, Any]]] = {}
-        for group in self.groups():
+        for group in (*self.groups(), *self._members):
             for key, value in group.described.items():
                 if type(value) is Link:
                     holding.setdefault(id(self._by_path[value.path].thing), []).append((group, key))
@@ -297,8 +313,10 @@ def _first_out_of_order(old: dict[Any, Any], new: dict[Any, Any]) -> tuple[Any, 
 
 def _is_atom(value: Any) -> bool:
     """Tells whether a value is immutable, and so can be compared with `==`."""
-    if type(value) in _ATOMS or isinstance(value, enum.Enum | np.generic | np.dtype):
+    if type(value) in _ATOMS or isinstance(value, np.generic | np.dtype):
         return True
+    if isinstance(value, enum.Enum):  # A member may have been given attributes, or a value that can change.
+        return _is_atom(value.value) and all(name.endswith("_") for name in vars(value))
     return type(value) is tuple and len(value) > 2 and all(map(_is_atom, value))
 
 

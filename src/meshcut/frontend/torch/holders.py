@@ -4,7 +4,6 @@ The user's own code is followed everywhere: its classes, its modules and the glo
 installed library the instances and closures are, and those globals that hold plain settings or counters.
 """
 
-import builtins
 import collections
 import contextvars
 import functools
@@ -33,7 +32,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import cells_of, closure_of, delegates_of, names_in, slots_of
-from meshcut.own_code import installed_path, is_model_file, is_users_class, is_users_file
+from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_function
 
 UNKNOWN = "a state that cannot be read"
 """What a holder has for an object that may change without showing it."""
@@ -41,10 +40,12 @@ _OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
 _COPIED_BYTES = 1 << 20
 """An array up to this size is copied, so that it can be put back. A larger one is only hashed."""
-_BY_NAME = frozenset({"globals", "vars", "eval", "exec"})
+_BY_NAME = frozenset({"globals", "vars", "eval", "exec", "__globals__", "f_globals", "import_module", "__import__"})
 """A function that names one of these may reach any of its globals."""
 _NUMBERS = (bool, int, float, Number, Tripwire)
 _MOST_SETTINGS = 100
+_STORES = ("sqlite3", "_dbm", "_gdbm")
+"""The modules whose objects keep their state in files."""
 _CACHED = type(functools.cache(len))
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 
@@ -77,19 +78,24 @@ def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
     if type(thing) is Holder:
         yield thing
-    elif isinstance(thing, _OUTPUTS) or thing is os.environ or _is_meshcuts(thing):
+    elif thing is os.environ or _is_meshcuts(thing):
         return
+    elif isinstance(thing, _OUTPUTS):
+        yield _attributes(thing, [x for x, value in vars(thing).items() if type(value) in _NUMBERS and x[0] != "_"])
     elif isinstance(thing, io.IOBase):
         yield Holder("{path}", lambda: {0: _position_in(thing)}, is_copy=True)
     elif isinstance(thing, types.ModuleType):
         if is_users_file(vars(thing).get("__file__")):
             yield _mapping("{path}.{key}", vars(thing), [name for name in vars(thing) if not name.startswith("__")])
-        elif installed_path(vars(thing).get("__file__") or "") or thing is builtins:
-            yield _of_package(vars(thing))
+        else:
+            yield _of_library(thing)
     elif isinstance(thing, type):
         if _has_users_code(thing):
             yield _of_class(thing)
             yield _fixed(dict(enumerate(thing.__bases__)))
+        else:
+            yield _of_library(thing)
+            yield _fixed({"__module__": _library_of(thing)})
     elif isinstance(thing, types.FunctionType):
         yield from _of_function(thing)
     elif isinstance(thing, torch.Tensor):
@@ -104,19 +110,21 @@ def _is_meshcuts(thing: Any) -> bool:
     return str(type(thing).__module__).startswith("meshcut.") and not isinstance(thing, torch.Tensor)
 
 
-def _of_package(variables: dict[str, Any]) -> Holder:
-    """Returns the globals of an installed module that hold settings or counters, and not its registries or caches."""
+def _of_library(owner: Any) -> Holder:
+    """Returns the settings and the counters of an installed module or class, and not its registries or caches."""
 
     def read() -> dict[str, Any]:
         return {name: x for name, x in list(variables.items()) if _is_setting(x) and not name.startswith("__")}
 
     def write(contents: dict[str, Any]) -> None:
         for name in read().keys() - present - contents.keys():
-            del variables[name]
-        variables.update({name: x for name, x in contents.items() if _is_setting(variables.get(name))})
+            delattr(owner, name)
+        for name, value in contents.items():
+            if (held := variables.get(name)) is not value and _is_setting(held):
+                setattr(owner, name, value)
 
-    present = set(variables)
-    return Holder(f"{variables.get('__name__')}.{{key}}", read, write, live=variables)
+    present = set(variables := vars(owner))
+    return Holder(f"{getattr(owner, '__name__', '')}.{{key}}", read, write, live=variables)
 
 
 def _is_setting(value: Any) -> bool:
@@ -137,12 +145,14 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
     yield Holder("{key}", functools.partial(closure_of, function), write, is_fixed=not cells)
     yield _mapping("{path}.{key}", vars(function))
     yield _fixed({"code": code})
-    if is_users_file(code.co_filename):
-        yield _fixed({"defaults": function.__defaults__, "keyword_defaults": function.__kwdefaults__})
+    if is_users_function(function):
+        yield Holder(
+            "{path}.{key}", lambda: {"defaults": function.__defaults__, "keyword_defaults": function.__kwdefaults__}
+        )
         names = set(names_in(code))
         modules = {name: sys.modules[name] for name in sorted(names) if name in sys.modules}
-        yield _fixed({name: each for name, each in modules.items() if is_users_file(getattr(each, "__file__", None))})
-        if not names.isdisjoint(_BY_NAME):
+        yield _fixed(modules)
+        if not names.isdisjoint(_BY_NAME) or names >= {"sys", "modules"}:
             names = names | {name for name in function.__globals__ if not name.startswith("__")}
         yield _globals(function.__globals__, sorted(names))
     elif is_model_file(code.co_filename):
@@ -160,16 +170,14 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}[{key}]", read, write, is_sequence=True, is_fixed=not write, live=live)
     elif isinstance(thing, set):
         yield Holder("{path}", lambda: {0: frozenset(thing)}, lambda x: _refill(thing, x[0]), is_copy=True, live=thing)
-    elif not hasattr(thing, "__slots__"):
+    elif isinstance(thing, weakref.ref) or not hasattr(thing, "__slots__"):
         yield from _of_native(thing)
     if isinstance(getattr(thing, "__dict__", None), dict):
         yield _mapping("{path}.{key}", vars(thing))
     if slots := slots_of(kind):
         yield _attributes(thing, slots)
-    if _has_users_code(kind):
+    if _has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):
         yield Holder(kind.__name__, lambda: {"class": kind}, is_fixed=True)
-    elif module := _library_of(kind):
-        yield _fixed({"__module__": module})
 
 
 def _of_native(thing: Any) -> Iterator[Holder]:
@@ -180,7 +188,7 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, np.ndarray):
         if thing.dtype.hasobject:
             yield Holder("{path}.{key}", lambda: dict(enumerate(thing.flat)))
-        elif thing.flags.writeable and not isinstance(thing, np.memmap):
+        elif thing.nbytes <= _COPIED_BYTES or (thing.flags.writeable and not isinstance(thing, np.memmap)):
             yield _of_array(lambda: thing)
     elif isinstance(thing, np.random.Generator):
         yield Holder("{path}", lambda: {0: thing.bit_generator}, is_copy=True, is_fixed=True)
@@ -194,6 +202,7 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         yield Holder("{path}.{key}", lambda: {"position": frame.f_lasti, **frame.f_locals} if frame else {})
+        yield Holder("{path}", functools.partial(_iterators_in, thing), is_copy=True)
     elif isinstance(thing, _CACHED):
         yield Holder("{path}", functools.partial(_referents, thing), lambda _: thing.cache_clear(), is_cache=True)
     elif delegates := delegates_of(thing):
@@ -205,7 +214,7 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, weakref.ref):
         yield _fixed({"referent": thing()})
     elif isinstance(thing, torch.Generator):
-        yield _pickled(functools.partial(_state_of, thing), functools.partial(_set_state, thing))
+        yield _pickled(functools.partial(state_of_generator, thing), functools.partial(_set_state, thing))
     elif isinstance(thing, Iterator) and not hasattr(thing, "__dict__"):
         yield Holder("{path}", functools.partial(_state_of_iterator, thing), is_copy=True)
     elif isinstance(thing, contextvars.ContextVar):
@@ -216,6 +225,15 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}", lambda: {0: thing.digest(*[16] * (not thing.digest_size))}, is_copy=True)
     elif _is_writable_buffer(thing):
         yield _of_array(lambda: np.frombuffer(thing, np.uint8))
+    elif type(thing).__module__ in _STORES:
+        yield Holder("{path}", lambda: {0: UNKNOWN}, is_copy=True)
+    elif not hasattr(thing, "__dict__") and not isinstance(thing, types.FrameType | types.TracebackType):
+        yield Holder("{path}", functools.partial(_referents, thing), is_fixed=hasattr(thing, "__objclass__"))
+
+
+def _iterators_in(generator: Any) -> dict[int, Any]:
+    """Returns the iterators of a generator's loops, which are in none of its variables."""
+    return dict(enumerate(each for each in gc.get_referents(generator) if isinstance(each, Iterator)))
 
 
 def _referents(thing: Any) -> dict[int, Any]:
@@ -228,7 +246,7 @@ def _pickled(get: Callable[[], Any], put: Callable[[Any], object]) -> Holder:
 
 def _of_array(get: Callable[[], np.ndarray]) -> Holder:
     def write(contents: dict[int, bytes]) -> None:
-        if len(contents[0]) == (array := get()).nbytes:
+        if len(contents[0]) == (array := get()).nbytes and array.flags.writeable:
             array[...] = np.frombuffer(contents[0], array.dtype).reshape(array.shape)
 
     if get().nbytes > _COPIED_BYTES:
@@ -244,18 +262,22 @@ def hash_of_bytes(array: np.ndarray) -> int:
 def _is_writable_buffer(thing: Any) -> bool:
     try:
         with memoryview(thing) as view:
-            return view.c_contiguous and not view.readonly and not isinstance(thing, mmap.mmap)
+            return (
+                view.c_contiguous
+                and not view.readonly
+                and not (isinstance(thing, mmap.mmap) and view.nbytes > _COPIED_BYTES)
+            )
     except (TypeError, ValueError, BufferError):
         return False
 
 
 def _position_in(file: io.IOBase) -> Any:
-    """Returns how far a file has been read. One that is only written, or that is a stream, has no such state."""
-    if file.closed or file in (sys.stdout, sys.stderr) or not (file.readable() and file.seekable()):
+    """Returns how far a file has been read. One that is only written has no such state."""
+    if file.closed or file in (sys.stdout, sys.stderr) or not file.readable():
         return None
     try:
         return file.tell()
-    except OSError:  # A text file does not tell while its lines are iterated over.
+    except OSError:  # A pipe cannot tell, and neither can a text file while its lines are iterated over.
         return UNKNOWN
 
 
@@ -268,8 +290,9 @@ def _state_of_iterator(iterator: Any) -> dict[int, Any]:
         return {0: UNKNOWN}
 
 
-def _state_of(generator: torch.Generator) -> bytes:
-    with private.without_modes():
+def state_of_generator(generator: torch.Generator) -> bytes:
+    """Returns all that decides what a generator draws."""
+    with private.without_modes(), private.without_function_modes():
         return generator.get_state().numpy().tobytes()
 
 

@@ -10,6 +10,11 @@ import torch
 from meshcut.frontend.torch import callers, private
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
+_UFUNCS = {name: name for name in "add sqrt exp log log1p log2 log10 sin cos tanh floor ceil minimum maximum".split()}  # noqa: SIM905
+_UFUNCS |= {"subtract": "sub", "multiply": "mul", "divide": "truediv", "floor_divide": "floordiv", "remainder": "mod"}
+_UFUNCS |= {"power": "pow", "absolute": "abs", "negative": "neg", "equal": "eq", "not_equal": "ne", "less": "lt"}
+_UFUNCS |= {"less_equal": "le", "greater": "gt", "greater_equal": "ge"}
+_UFUNCS |= {"bitwise_and": "and_", "bitwise_or": "or_", "bitwise_xor": "xor"}
 
 
 class Number:
@@ -18,7 +23,6 @@ class Number:
     It can be an operand of PyTorch's functions, and a metric. Asking for its value raises BadInput.
     """
 
-    __array_ufunc__ = None
     seems_negative = False
     """Whether it was made by a negation, as the exponent of `2 ** -count` is."""
 
@@ -34,6 +38,17 @@ class Number:
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         """Lets a number past PyTorch's parser of arguments, and so on to functions.py."""
         return NotImplemented
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
+        """Lets NumPy's functions of single numbers stand in for `math`'s, as in `np.cos(np.pi * count / 100)`."""
+        operands = tuple(x.item() if isinstance(x, np.generic | np.ndarray) and not x.shape else x for x in operands)
+        name = _UFUNCS.get(ufunc.__name__)
+        if not name or method != "__call__" or options or not all(isinstance(x, (Number, *_DTYPES)) for x in operands):
+            return NotImplemented
+        if hasattr(operator, name):
+            return getattr(operator, name)(*operands)
+        tensors = [x.tensor if isinstance(x, Number) else torch.full((), x, dtype=_DTYPES[type(x)]) for x in operands]
+        return Number(getattr(torch, name)(*(tensors if len(tensors) > 1 else [tensors[0].double()])))
 
     def __bool__(self) -> bool:
         return bool(self.tensor)

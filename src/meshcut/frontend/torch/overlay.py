@@ -28,6 +28,8 @@ class _Entry(NamedTuple):
         if self.is_whole:
             self.holder.write(self.contents)
             return self._replace(contents=held)
+        if self.holder.is_sequence and not self.contents.keys() <= held.keys():  # The list has become shorter.
+            return self
         self.holder.write({key: value for key, value in (held | self.contents).items() if value is not _ABSENT})
         return self._replace(contents={key: held.get(key, _ABSENT) for key in self.contents})
 

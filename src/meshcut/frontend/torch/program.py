@@ -50,13 +50,12 @@ class Program:
 
     def _merge(self, recorded_run: RecordedRun, later: Recorded) -> None:
         recorder, steps = recorded_run.recorder, (recorded_run.first_results, recorded_run.phases[0].results)
-        self._is_first = recorder.inputs["is_first", "", (), np.dtype(bool)]
         made = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in recorder.made.state.items()}
         carried = {recorder.inputs["state", name, x.shape, x.dtype].call: name for name, x in later.state.items()}
         self._initial = {call: recorder.made.state[name] for call, name in made.items()}
         self._leaves = {call: _FIRST_ONLY + name for call, name in made.items()} | carried
         """The name of the leaf behind each of the state's placeholders."""
-        self._merged = Merge(*steps, carried.keys() - made.keys(), self._is_first)
+        self._merged = Merge(*steps, carried.keys() - made.keys(), recorder.is_first)
         self._initial |= self._merged.initial
         lines = {text: [each.call.origin.traceback for each in values] for text, values in later.checks.items()}
         self._check_lines = {

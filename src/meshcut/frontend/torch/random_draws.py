@@ -31,13 +31,14 @@ def restart(generator: torch.Generator, stream: int) -> None:
 class Draws:
     """The draws of one step, or of the making of a model."""
 
-    def __init__(self, is_step: bool) -> None:
-        self._is_step = is_step
+    def __init__(self, is_step: bool, serial: int = 0) -> None:
+        """`serial` tells steps apart by the seed's upper half, which does not affect the draws."""
+        self._is_step, self._seed = is_step, _SEED + ((serial + 1) << 32)
         self._owners: dict[int, int] = {}
         self._real_bytes = 0
 
     def seed(self) -> None:
-        torch.default_generator.manual_seed(_SEED)
+        torch.default_generator.manual_seed(self._seed)
 
     @contextmanager
     def seeded(self) -> Iterator[None]:
@@ -52,7 +53,7 @@ class Draws:
     def next(self, arguments: Sequence[Any]) -> tuple[int, bool]:
         """Returns the number of a draw with these arguments, and whether it must be the same in every step.
 
-        It must if the step has seeded the generator itself, since it would be the same in eager PyTorch.
+        It must if the step has seeded the generator itself, or has put back a state from before it began.
         """
         generator = next((each for each in arguments if isinstance(each, torch.Generator)), torch.default_generator)
         with private.without_modes():
@@ -60,7 +61,7 @@ class Draws:
         number = drawn % (1 << 32)
         while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
             number = (number + 1) % (1 << 32)
-        return number, self._is_step and generator.initial_seed() != _SEED
+        return number, self._is_step and generator.initial_seed() not in (_SEED, self._seed)
 
     def in_pytorch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> torch.Tensor | None:
         """Returns PyTorch's own numbers for a draw that `make` takes from a generator of its own, and else None.

@@ -5,6 +5,8 @@ host's code can run among them (wall.py), and so that more can be recorded.
 """
 
 import contextlib
+import copy
+import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -13,14 +15,16 @@ import jax
 import torch
 
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.frontend.torch.batches import Batches, Evaluations
-from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
+from meshcut.frontend.torch.changes import definition_of
+from meshcut.frontend.torch.heap import Place, Snapshot
 from meshcut.frontend.torch.overlay import Overlay
 from meshcut.frontend.torch.recorder import Changing, Moment, Recorded, Recorder
 from meshcut.frontend.torch.recordings import Numbering
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Code, generators
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.values import Value
 from meshcut.garbage import without_garbage_collection
 
@@ -52,6 +56,7 @@ class RecordedRun:
         key = jax.eval_shape(jax.random.key, 0)
         while not is_done:
             before, drawn = code.snapshot(), Snapshot(generators())
+            unused = _copies_of_iterators(before)
             try:
                 with jax.core.eval_context(), torch.enable_grad(), Replay(key) as self._replay:
                     self.recorder = Recorder(code, self._replay, self._changing)
@@ -61,11 +66,20 @@ class RecordedRun:
                 self.variables = Overlay.back_to(before).apply()
                 """What `make` and the steps have made of the user's variables."""
                 before.restore()
+            if not is_done:
+                _rewind(code, before, unused)
+        with self.variables.shown():
+            self._require_deaf_to_evaluations()
+            self._evaluate_at_start()
 
     def _record(self, shapes: Sequence[Batches]) -> bool:
         """Returns False if it has found that more has to be in the state."""
         recorder, self.phases = self.recorder, list[Phase]()
+        for batches in (*shapes, *(each for _, each in self._evaluations.values())):
+            recorder.session.passed += [x for name, x in leaves_of(batches.first).items() if name not in batches.arrays]
         snapshots = [Snapshot(self.roots())]
+        self.start = Phase(shapes[0], recorder.made, recorder.moment(), {})
+        """The run before its first step."""
         first = recorder.step(shapes[0])
         for batches in shapes:
             try:
@@ -82,10 +96,36 @@ class RecordedRun:
         self.first_results, self.phases[0].results = recorder.results(first, self.phases[0].step, checks)
         for phase in self.phases[1:]:
             phase.results = recorder.results(phase.step, phase.step, checks)[1]
-        self._at_first = Overlay.back_to(snapshots[0])
+        self.start.variables = Overlay.back_to(snapshots[0])
         for phase, snapshot in zip(self.phases, snapshots[1:], strict=False):
             phase.variables = Overlay.back_to(snapshot)
         return True
+
+    def _require_deaf_to_evaluations(self) -> None:
+        """Refuses a step that reads a variable in which an evaluation leaves a result, since that is discarded."""
+        alarm, phase = Alarm(), self.phases[-1]
+        if wires := [(place, Tripwire(alarm, place.path)) for place in self.recorder.noted]:
+            try:
+                with self.resumed(phase), self.recorder.at(phase.moment), Overlay(wires).shown(), alarm.armed():
+                    self.recorder.step(phase.batches)
+            except BadInput:
+                if alarm.path:
+                    reason = f"The step reads `{alarm.path}`, which an evaluation sets, but that is always discarded."
+                    raise BadInput("\n".join([reason, *alarm.lines, "Compute the value in the step."])) from None
+
+    def _evaluate_at_start(self) -> None:
+        """Records the evaluations as they would go before the first step, which may create what they use."""
+        noted = self.recorder.noted.copy()
+        for name, each in self._evaluations.items():
+            later = self.phases[0].evaluated[name]
+            try:
+                with self.resumed(self.start):
+                    first = self.recorder.evaluate(*each, self.start.moment)
+                    self.phases[0].evaluated[name] = self.recorder.by_turns(first, later)
+            except BadInput:
+                with self.resumed(self.start):
+                    later.checks["it cannot be made before the first step"] = [self.recorder.is_later()]
+        self.recorder.noted[:] = noted
 
     def _after_first(self, batches: Batches) -> Recorded | None:
         """Records the second step, and a third to see that no state has escaped the snapshots."""
@@ -125,9 +165,9 @@ class RecordedRun:
         """Returns the recordings for the shapes of a batch."""
         return next((each for each in reversed(self.phases) if each.batches.number <= number), self.phases[0])
 
-    def after(self, steps: int) -> Overlay:
-        """Returns how the variables after so many steps differ from `variables`."""
-        return self.phase_of(steps - 1).variables if steps else self._at_first
+    def after(self, steps: int) -> Phase:
+        """Returns the phase whose variables and moment are those after so many steps."""
+        return self.phase_of(steps - 1) if steps else self.start
 
     @contextlib.contextmanager
     def resumed(self, phase: Phase) -> Iterator[None]:
@@ -146,6 +186,28 @@ class RecordedRun:
                     if not self.recorder.evaluate(*each, phase.moment).is_like(phase.evaluated[name]):
                         return False
         return True
+
+
+def _copies_of_iterators(snapshot: Snapshot) -> dict[int, Any]:
+    copies = {}
+    for iterator in snapshot.instances(Iterator):
+        with contextlib.suppress(TypeError), warnings.catch_warnings(action="ignore"):
+            if type(iterator).__module__ in ("builtins", "itertools"):
+                copies[id(iterator)] = copy.copy(iterator)
+    return copies
+
+
+def _rewind(code: Code, before: Snapshot, unused: dict[int, Any]) -> None:
+    """Makes sure that `make` can be called again as if for the first time. A used iterator gives way to its copy."""
+
+    def still_changed() -> list[Place]:
+        return [old.outermost_copy or old for old, _ in before.changes_until(code.snapshot()) if not old.is_writable]
+
+    used = {id(place.group.owner.thing) for place in still_changed()}
+    before.replace({key: iterator for key, iterator in unused.items() if key in used})
+    if used and (left := [place for place in still_changed() if not place.group.is_in_cache]):
+        reason = f"`make` or the step uses up `{left[0].group.owner.path}`, but they have to be run more than once."
+        raise BadInput("\n".join([reason, *definition_of(code.make), "Create it inside make()."]))
 
 
 def _refusal(reason: str, one: Recorded, other: Recorded) -> BadInput:

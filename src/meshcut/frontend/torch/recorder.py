@@ -26,6 +26,7 @@ from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
+from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.numbers import Number
@@ -115,6 +116,8 @@ class Recorder:
         self._prepare_optimizers()
         self.schedule = self._start_schedule()
         self._snapshot = self.session.snapshot()
+        self.noted: list[Place] = []
+        """The variables in which an evaluation would leave one of its results."""
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
         self.made = self._latest = Recorded(self._read_state())
@@ -191,7 +194,7 @@ class Recorder:
             tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
             return Number(tensor) if type(leaf) in (bool, int, float) else tensor
 
-        self._replay.begin_step(self._key.call.arrays[0])
+        self._replay.begin_step(self._key.call.arrays[0], values.next_serial() + 1)
         self._replay.key, self._start = self._key, values.next_serial()
         self._bind_state()
         self._counters.begin_step(self._by_placeholder(self._latest.state))
@@ -317,7 +320,8 @@ class Recorder:
         with self.at(moment, roots):
             recorded = self._finished(run(before := self.session.snapshot(roots)))
             self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
-            found = before.changes_until(after := self.session.snapshot(roots))
+            found = list(before.changes_until(after := self.session.snapshot(roots)))
+            self.noted.extend(each.before for each in found if _notes_a_result(each))
             if self.seal.file_read or any(each.after.key != "training" for each in found):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
         return recorded
@@ -361,6 +365,23 @@ class Recorder:
                 self._all(later.checks.get(message, [])),
             )
         return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
+
+    def by_turns(self, first: Recorded, later: Recorded) -> Recorded:
+        """Returns an evaluation that is `first` until a step has been taken, and `later` from then on."""
+        if first.is_like(later):
+            return later
+        merged = Merge(*self.results(first, later, first.checks | later.checks), (), self.is_first).results
+        checks = {text: [merged[f"checks/{text}"]] for text in first.checks | later.checks}
+        return Recorded({}, {name: merged[f"metrics/{name}"] for name in later.metrics}, checks, later.prints)
+
+    @property
+    def is_first(self) -> Value:
+        """Whether no step has been taken yet."""
+        return self.inputs["is_first", "", (), np.dtype(bool)]
+
+    def is_later(self) -> Value:
+        """Returns whether a step has been taken."""
+        return self._replay.value(~self._replay.tensor(self.is_first))
 
     def _all(self, conditions: list[Value]) -> Value:
         return self._replay.apply(_conjunction(len(conditions)), conditions)[0]
@@ -408,6 +429,11 @@ def _is_numeric(change: Change) -> bool:
     is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
     is_one_place = change.before.path == change.after.path and change.after.is_writable
     return are_numbers and is_one_place and not is_too_large and not change.after.outermost_copy
+
+
+def _notes_a_result(change: Change) -> bool:
+    is_result = isinstance(change.after.was, Number) or tensors.is_unknown_scalar(change.after.was)
+    return is_result and change.before.is_variable and isinstance(change.before.was, Real | None)
 
 
 def _kind(change: Change) -> type:

@@ -95,10 +95,10 @@ class Replay(Interpreter):
             return nullcontext()
         return mock.patch("transformers.masking_utils.is_tracing", lambda x=None: x is None or not self.is_known(x))
 
-    def begin_step(self, key: Any) -> None:
-        """Starts a step that draws from `key`, with no checks."""
+    def begin_step(self, key: Any, serial: int = 1) -> None:
+        """Starts a step that draws from `key`, with no checks. No other step may have its `serial`."""
         self.key = values.given(key)
-        self._random = Draws(is_step=True)
+        self._random = Draws(is_step=True, serial=serial)
         self._random.seed()
         self.conditions.clear()
         self._gradients.clear()

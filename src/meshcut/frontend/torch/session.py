@@ -13,6 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, random_draws
 from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.holders import state_of_generator
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.views import Geometry
 from meshcut.job.user_code import user_code
@@ -58,15 +59,22 @@ class Session:
                 "nn.ModuleDict."
             )
         self.code, self.model, self.optimizer = code, made[0], made[1]
-        self._seeds: dict[torch.Generator, int] = {}
+        self.passed: list[Any] = []
+        """The objects in the batches that are no arrays. A step can reach them like any variable."""
+        self._streams: dict[torch.Generator, int] = {}
+        self._states: dict[int, dict[bytes, int]] = {}
         found = leaves_of(self.optimizer).values()
         self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
 
     def restart_generators(self, snapshot: Snapshot) -> None:
-        """Readies the user's own generators for a step. Two that had the same seed still draw the same."""
+        """Readies the user's own generators for a step. Two that had the same state still draw the same."""
         for generator in snapshot.instances(torch.Generator):
             if generator is not torch.default_generator:
-                random_draws.restart(generator, self._seeds.setdefault(generator, hash((generator.initial_seed(),))))
+                if generator not in self._streams:
+                    alike = self._states.setdefault(seed := generator.initial_seed(), {})
+                    place = alike.setdefault(state_of_generator(generator), len(alike))
+                    self._streams[generator] = hash((seed, place) if place else (seed,))
+                random_draws.restart(generator, self._streams[generator])
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
@@ -100,6 +108,7 @@ class Session:
             "optimizer": self.optimizer,
             "step": self.code.step,
             "evaluate": self.code.evaluate,
+            "batch": self.passed,
         }
 
     def snapshot(self, more: Mapping[str, Any] = {}) -> Snapshot:

@@ -24,6 +24,7 @@ from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.schedule import PROBED_STEPS
 from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects
+from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 
 T = TypeVar("T")
@@ -68,15 +69,20 @@ class Wall:
 
     def __init__(self, recorded_run: RecordedRun) -> None:
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
-        self._lock, self._of_step, self._of_batch = threading.RLock(), _Fence("the step"), _Fence("`batch`")
+        self._lock, self._of_step, self._of_batch = (
+            threading.RLock(),
+            _Fence("the step or an evaluation"),
+            _Fence("`batch`"),
+        )
         with self.as_recorded():
             roots = recorded_run.roots()
             reached = Snapshot(roots)
             for place in reached.numbers.values():
                 self._of_step.add([place] if place.is_variable else reached.places_of(place.group.owner.thing))
+            self._of_step.add(recorded_run.recorder.noted)
             self._sentry = Sentry(roots, recorded_run.repeats)
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
-            self._of_scheduler = Watch(reached, large_objects(reached))
+            self._of_scheduler = Watch(reached, [*large_objects(reached), *reached.instances(TracedTensor)])
 
     @contextlib.contextmanager
     def as_recorded(self) -> Iterator[None]:
@@ -118,7 +124,7 @@ class Wall:
             return {}
         with self._lock:
             if schedule.has_passed(step):
-                with self.as_recorded(), self.recorded_run.after(0).shown():
+                with self.as_recorded(), self.recorded_run.after(0).variables.shown():
                     schedule.restart()
             call = partial(self._of_batch.run, "schedule", partial(schedule, step), schedule.function)
             settings = self._run("schedule", step, call, schedule.function)
@@ -131,7 +137,7 @@ class Wall:
 
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
         with self.as_recorded():
-            with self.recorded_run.after(steps).shown():
+            with self.recorded_run.after(steps).variables.shown():
                 result = self._of_step.run(who, function, source)
             self._require_unchanged(f"The job's `{who}`, or other code outside the step,", source)
         return result
