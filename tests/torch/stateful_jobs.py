@@ -13,8 +13,10 @@ import itertools
 import logging
 import os
 import random
+import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from types import MappingProxyType, SimpleNamespace
 
 import numpy as np
@@ -258,6 +260,34 @@ def trainer_whose_methods_share_it():
 
     trainer = Trainer()
     return job(step=trainer.step, batch=trainer.batch, schedule=by_lambda(trainer.factor))
+
+
+@matches
+def trainer_whose_thread_prefetches():
+    class Trainer:
+        def __init__(self):
+            self.pool, self.ahead, self.made, self.count = ThreadPoolExecutor(1), {}, {}, 0
+
+        def load(self, n):
+            time.sleep(0.02)
+            self.made[n] = batch(n)
+            self.count += 1
+
+        def batch(self, n):
+            self.pool.submit(self.load, n).result()
+            self.ahead |= {k: self.pool.submit(self.load, k) for k in range(n + 1, 2 * n)}
+            return self.made[n]
+
+        def step(self, model, optimizer, x):
+            return step(model, optimizer, x)
+
+    return job(step=(trainer := Trainer()).step, batch=trainer.batch)
+
+
+@refused("halves")
+def step_asks_an_event():
+    halves = threading.Event()
+    return job(lambda: 0.5 if halves.is_set() else 1.0)
 
 
 @matches

@@ -188,7 +188,7 @@ def test_nothing_may_wait_for_the_result_of_an_evaluation(reader):
     latest = {"loss": 1.0}
     reads = {"factor": lambda: latest["loss"], "schedule": stateful_jobs.by_lambda(lambda _: 1 / latest["loss"])}
     notes = lambda model, x: latest.update(loss=model(x).mean().item()) or {}
-    with pytest.raises(BadInput, match=r"(?s)latest\[loss\].*evaluation.*test_python_state.py:\d+"):
+    with pytest.raises(BadInput, match=r"(?s)latest\[loss\].*evaluation.*\.py:\d+"):
         initial_state(built(**{reader: reads[reader]}, evaluate=notes, eval_batch=batch))
 
 

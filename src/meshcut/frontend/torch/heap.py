@@ -9,7 +9,7 @@ and names each object by the shortest path to it, such as `model.norm.running_me
 import enum
 import math
 import types
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -128,7 +128,7 @@ class Snapshot:
     """The Python state that can be reached from some roots, at one moment.
 
     `names` gives some tensors their paths, by `id`. `identify` returns what must stay the same about a tensor.
-    What a container of over `most_items` holds is not looked into.
+    What a container of over `most_items` holds is not looked into, and the `unseen` places seem to hold nothing.
     """
 
     def __init__(
@@ -137,12 +137,16 @@ class Snapshot:
         names: Mapping[int, str] = types.MappingProxyType({}),
         identify: Callable[[torch.Tensor, str], Any] = lambda tensor, path: None,
         most_items: float = math.inf,
+        unseen: Iterable[Place] = (),
     ) -> None:
         self.tensors: dict[str, torch.Tensor] = {}
         self.numbers: dict[str, Place] = {}
         """The places that hold a number which is known only when the step runs."""
         self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
+        self._unseen: dict[int, set[Any]] = {}
+        for place in unseen:
+            self._unseen.setdefault(id(place.group.owner.thing), set()).add(place.key)
         self._members: list[_Group] = []
         self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
@@ -186,6 +190,8 @@ class Snapshot:
     def _look_into(self, _: Walk, visit: Visit) -> _Object:
         found: _Object = visit.found
         for holder in holders_of(found.thing):
+            if keys := self._unseen.get(id(found.thing)):
+                holder = holder.blind_to(keys)
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
             if len(contents) > self._most_items:

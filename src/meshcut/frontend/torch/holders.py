@@ -20,8 +20,9 @@ import threading
 import types
 import warnings
 import weakref
-from collections.abc import Callable, Collection, Iterator, MutableMapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, MutableMapping, Set
+from concurrent import futures
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -36,6 +37,9 @@ from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_us
 
 UNKNOWN = "a state that cannot be read"
 """What a holder has for an object that may change without showing it."""
+_BLANK = "not looked at"
+_BETWEEN_THREADS = (queue.Queue, queue.SimpleQueue, threading.Event, futures.Executor, futures.Future)
+"""Other threads change these, so they can be neither compared nor put back."""
 _OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
 _COPIED_BYTES = 1 << 20
@@ -73,6 +77,21 @@ class Holder:
     live: Any = None
     """The dict or the list that has the places, if that is faster to compare than to read."""
 
+    def blind_to(self, keys: Set[Any]) -> "Holder":
+        """Returns the same places, with a blank for whatever some of them hold."""
+        if not (write := self.write) or self.is_copy:
+            return self
+
+        def write_seen(contents: dict[Any, Any]) -> None:
+            held = self.read()
+            write({key: held.get(key) if value is _BLANK else value for key, value in contents.items()})
+
+        def read() -> dict[Any, Any]:
+            contents = self.read()
+            return contents | dict.fromkeys(contents.keys() & keys, _BLANK)
+
+        return replace(self, read=read, write=write_seen, live=None)
+
 
 def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
@@ -80,6 +99,8 @@ def holders_of(thing: Any) -> Iterator[Holder]:
         yield thing
     elif thing is os.environ or _is_meshcuts(thing):
         return
+    elif isinstance(thing, _BETWEEN_THREADS) or type(thing).__module__ in _STORES:
+        yield Holder("{path}", lambda: {0: UNKNOWN}, is_copy=True)
     elif isinstance(thing, _OUTPUTS):
         yield _attributes(thing, [x for x, value in vars(thing).items() if type(value) in _NUMBERS and x[0] != "_"])
     elif isinstance(thing, io.IOBase):
@@ -219,14 +240,10 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}", functools.partial(_state_of_iterator, thing), is_copy=True)
     elif isinstance(thing, contextvars.ContextVar):
         yield Holder("{path}", lambda: {0: thing.get(None)}, is_copy=True)
-    elif isinstance(thing, queue.SimpleQueue):
-        yield Holder("{path}", lambda: {0: thing.qsize()}, is_copy=True)
     elif hasattr(type(thing), "hexdigest"):
         yield Holder("{path}", lambda: {0: thing.digest(*[16] * (not thing.digest_size))}, is_copy=True)
     elif _is_writable_buffer(thing):
         yield _of_array(lambda: np.frombuffer(thing, np.uint8))
-    elif type(thing).__module__ in _STORES:
-        yield Holder("{path}", lambda: {0: UNKNOWN}, is_copy=True)
     elif not hasattr(thing, "__dict__") and not isinstance(thing, types.FrameType | types.TracebackType):
         yield Holder("{path}", functools.partial(_referents, thing), is_fixed=hasattr(thing, "__objclass__"))
 
@@ -321,7 +338,7 @@ def _fixed(contents: dict[Any, Any]) -> Holder:
 
 def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection[Any] | None = None) -> Holder:
     def write(contents: dict[Any, Any]) -> None:
-        for key in [key for key in mapping if key not in contents]:
+        for key in set(mapping) - contents.keys():
             del mapping[key]
         for key, value in contents.items():
             if key not in mapping or mapping[key] is not value:

@@ -10,6 +10,7 @@ from meshcut.frontend.torch import private, tensors
 from meshcut.frontend.torch.heap import Place, Snapshot, is_same, is_unchanged
 from meshcut.frontend.torch.holders import Holder
 from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.views import Geometry
 
 _ABSENT = object()
@@ -28,8 +29,6 @@ class _Entry(NamedTuple):
         if self.is_whole:
             self.holder.write(self.contents)
             return self._replace(contents=held)
-        if self.holder.is_sequence and not self.contents.keys() <= held.keys():  # The list has become shorter.
-            return self
         self.holder.write({key: value for key, value in (held | self.contents).items() if value is not _ABSENT})
         return self._replace(contents={key: held.get(key, _ABSENT) for key in self.contents})
 
@@ -37,11 +36,8 @@ class _Entry(NamedTuple):
 class Overlay:
     """Contents for some places. All other places are left alone."""
 
-    def __init__(self, values: Iterable[tuple[Place, Any]] = ()) -> None:
-        by_group: dict[int, _Entry] = {}
-        for place, value in values:
-            by_group.setdefault(id(place.group), _Entry(place.group.holder, {}, False)).contents[place.key] = value
-        self._entries = list(by_group.values())
+    def __init__(self) -> None:
+        self._entries: list[_Entry] = []
         self._left: list[dict[Any, Any]] = []
         """What each holder held when this overlay was made by `apply`."""
 
@@ -82,6 +78,26 @@ class Overlay:
             yield
         finally:
             vars(self).update(vars(undoing.apply()))
+
+
+@contextlib.contextmanager
+def wired(places: Iterable[Place], alarm: Alarm) -> Iterator[list[str]]:
+    """Returns a context in which some variables hold armed tripwires. Afterwards its list has those that were set."""
+    wires: list[tuple[Place, Any, Tripwire]] = []
+    assigned: list[str] = []
+    for place in places:
+        if (real := place.group.holder.read().get(place.key, _ABSENT)) is not _ABSENT and type(real) is not Tripwire:
+            place.put(wire := Tripwire(alarm, place.path, real))
+            wires.append((place, real, wire))
+    try:
+        with alarm.armed():
+            yield assigned
+    finally:
+        for place, real, wire in wires:
+            if place.get() is wire:
+                place.put(real)
+            else:
+                assigned.append(place.path)
 
 
 class TensorStates:

@@ -18,13 +18,13 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
 from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.heap import Place, Snapshot
-from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.overlay import Overlay, wired
 from meshcut.frontend.torch.recorder import Changing, Moment, Recorded, Recorder
 from meshcut.frontend.torch.recordings import Numbering
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Code, generators
-from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.tripwires import Alarm
 from meshcut.frontend.torch.values import Value
 from meshcut.garbage import without_garbage_collection
 
@@ -104,9 +104,9 @@ class RecordedRun:
     def _require_deaf_to_evaluations(self) -> None:
         """Refuses a step that reads a variable in which an evaluation leaves a result, since that is discarded."""
         alarm, phase = Alarm(), self.phases[-1]
-        if wires := [(place, Tripwire(alarm, place.path)) for place in self.recorder.noted]:
+        if noted := self.recorder.noted:
             try:
-                with self.resumed(phase), self.recorder.at(phase.moment), Overlay(wires).shown(), alarm.armed():
+                with self.resumed(phase), self.recorder.at(phase.moment), wired(noted, alarm):
                     self.recorder.step(phase.batches)
             except BadInput:
                 if alarm.path:

@@ -30,7 +30,7 @@ from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.numbers import Number
-from meshcut.frontend.torch.overlay import Overlay, TensorStates
+from meshcut.frontend.torch.overlay import TensorStates, wired
 from meshcut.frontend.torch.prints import Print, recording_prints
 from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.replay import Replay
@@ -39,7 +39,7 @@ from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_o
 from meshcut.frontend.torch.seal import Seal
 from meshcut.frontend.torch.session import Code, Session, leaf_name, storage_id
 from meshcut.frontend.torch.tensors import TracedTensor
-from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.tripwires import Alarm
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 from meshcut.own_code import is_users_file
@@ -139,7 +139,7 @@ class Recorder:
         """Chooses the plain one among the implementations of each optimizer. The compiler does the fusing."""
         for optimizer in self.session.optimizers:
             for group in optimizer.param_groups:
-                group.update({name: False for name in ("foreach", "fused", "capturable") if name in group})
+                group.update({name: False for name in ("foreach", "capturable") if name in group})
                 if isinstance(optimizer, torch.optim.RAdam | torch.optim.ASGD):
                     group["capturable"] = True  # Otherwise Python branches on the number of the step.
 
@@ -231,12 +231,11 @@ class Recorder:
         functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
         namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
         with (
-            Overlay((place, Tripwire(alarm, place.path)) for place in self._unknown_in(reached)).shown(),
             recording_prints(self._replay.value) as (prints, printed),
             tracing_python_math(reached),
         ):
             try:
-                with alarm.armed(), self.seal.closed(namespaces):
+                with wired(self._unknown_in(reached), alarm), self.seal.closed(namespaces):
                     returned = call(batch)
             finally:
                 if alarm.path:

@@ -5,9 +5,11 @@ So a change is put on trial. The code is recorded again, once as things now are,
 place. If both give the same graph, the code does not read that place, and it is not watched any more.
 """
 
+import collections
 import enum
 import operator
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from types import FunctionType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,12 +19,13 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same
 from meshcut.frontend.torch.holders import hash_of_bytes
 from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
-from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.overlay import wired
 from meshcut.frontend.torch.tensors import TracedTensor
-from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.tripwires import Alarm
 
 _MANY_ITEMS, _MANY_BYTES = 2000, 1 << 20
 """A container or an array above this size is costly to watch, so it is put on trial before it has changed."""
+_CONTAINERS = (dict, list, set, collections.deque, np.ndarray)
 _OF_LEAVES = [operator.attrgetter(name) for name in ("requires_grad", "grad", *private.TENSOR_HOOKS)]
 
 
@@ -39,37 +42,37 @@ class Sentry:
 
     def __init__(self, roots: dict[str, Any], repeats: Callable[[], bool]) -> None:
         self._roots, self._repeats, self._alarm = roots, repeats, Alarm()
-        self._unread: list[tuple[Place, Tripwire]] = []
+        self._unread: list[Place] = []
         self._read: dict[str, Stale] = {}
         self._tried: set[Hashable] = set()
         self._accept()
         large = [place for thing in large_objects(self._seen) for place in self._seen.places_of(thing)]
-        while large and not self._excuse(large):
+        while large and not self._passes(large):
             large = [place for place in large if self._alarm.path not in (place.path, None)]
         if large:
+            self._unread += large
             self._accept()
 
     def find_stale(self) -> Stale | None:
         """Returns a variable that has changed and that the code reads, if there is one."""
-        with Overlay(self._unread).shown():
-            now = None if self._watch.is_unchanged() else self._look()
-        changes = [each for each in self._seen.changes_until(now) if not each.after.group.is_in_cache] if now else []
-        untried = [place for place, _ in self._unread if _identity_in(place) not in self._tried]
-        if not (now or untried):
+        untried = [place for place in self._unread if _identity_in(place) not in self._tried]
+        if self._watch.is_unchanged() and not untried:
             return None
-        places = [place for change in changes for place in _assigned(change, now or self._seen)]
+        now = self._look()
+        changes = [each for each in self._seen.changes_until(now) if not each.after.group.is_in_cache]
+        places = [place for change in changes for place in _assigned(change, now)]
         if known := next((self._read[place.path] for place in places if place.path in self._read), None):
             return known
-        if (changes or untried) and not self._passes([]):
-            self._passes(self._wired(places))  # This finds the line.
-            return self._culprit([*places, *untried, *(change.after for change in changes)])
-        if now and places:
-            grown = {id(x.group): x.group.owner.thing for old, x in changes if old.key not in old.group.contents}
-            for container in grown.values():  # Or each new item of a cache would need a trial.
-                if isinstance(container, dict) and self._excuse(now.places_of(container)):
-                    places = [place for place in places if place.group.owner.thing is not container]
-            if places and not self._excuse(places):
-                return self._culprit(places)
+        grown = {id(new.group): new.group.owner.thing for old, new in changes if old.key not in old.group.contents}
+        for container in grown.values():  # Or each new item of a cache would need a trial.
+            others = [place for place in places if place.group.owner.thing is not container]
+            if isinstance(container, dict) and (outer := now.places_of(container)) and self._passes(others + outer):
+                places = others + outer
+        if places and not self._passes(places):
+            return self._culprit(places)
+        if (changes or untried) and not self._passes(places, is_true_to_life=True):
+            return self._culprit([*untried, *(change.after for change in changes)])
+        self._unread += places
         self._accept()
         return None
 
@@ -79,26 +82,21 @@ class Sentry:
         return Stale(suspects[0].path, [])
 
     def _look(self) -> Snapshot:
-        return Snapshot(self._roots, identify=lambda tensor, _: state_of_tensor(tensor))
+        return Snapshot(self._roots, identify=lambda tensor, _: state_of_tensor(tensor), unseen=self._unread)
 
     def _accept(self) -> None:
         """Takes things as they are now for what the recording stands for."""
-        self._tried.update(_identity_in(place) for place, _ in self._unread)
-        with Overlay(self._unread).shown():
-            self._seen = self._look()
-            self._watch = Watch(self._seen)
+        self._tried.update(map(_identity_in, self._unread))
+        self._seen = self._look()
+        self._watch = Watch(self._seen)
 
-    def _wired(self, places: Sequence[Place]) -> list[tuple[Place, Tripwire]]:
-        return [(place, Tripwire(self._alarm, place.path)) for place in places]
+    def _passes(self, places: list[Place], is_true_to_life: bool = False) -> bool:
+        """Holds a trial with tripwires in these places and the unread ones, or if true to life, only for containers.
 
-    def _excuse(self, places: Sequence[Place]) -> bool:
-        """Stops watching some places if the code reads none of them, and tells whether that is so."""
-        if is_unread := bool(places) and self._passes(wired := self._wired(places)):
-            self._unread += wired
-        return is_unread
-
-    def _passes(self, wired: Sequence[tuple[Place, Tripwire]]) -> bool:
-        with Overlay(wired).shown(), self._alarm.armed():
+        A recording is undone afterwards, and that must not take from a container what another thread has put there.
+        """
+        chosen = [x for x in self._unread + places if not is_true_to_life or isinstance(x.get(), _CONTAINERS)]
+        with wired(chosen, self._alarm):
             try:
                 return self._repeats() and not self._alarm.path
             except Exception:  # The code ran well before, so it has met the change.
@@ -173,7 +171,9 @@ def large_objects(snapshot: Snapshot) -> Iterator[Any]:
 def _identity_in(place: Place) -> Hashable:
     """Returns what `is` could find out about a place's value. No tripwire sees that, so each needs its own trial."""
     value = place.get()
-    return place.path, value if isinstance(value, bool | enum.Enum | type | torch.dtype) else type(value)
+    if isinstance(value, bool | enum.Enum | type | torch.dtype):
+        return place.path, value
+    return place.path, id(value.__code__ if isinstance(value, FunctionType) else type(value))
 
 
 def _assigned(change: Change, now: Snapshot) -> list[Place]:

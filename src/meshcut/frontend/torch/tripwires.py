@@ -1,22 +1,23 @@
 """Defines what stands in a variable while code runs that must not read it."""
 
 import contextlib
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from meshcut.frontend.torch import callers, refusals
 from meshcut.frontend.torch.refusals import Crossing
 
 _ARITHMETIC = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
-_OTHER_USES = """bool int float complex index neg pos abs invert round trunc floor ceil eq ne lt le gt ge hash len iter
-    next reversed contains getitem setitem delitem call enter bytes fspath"""
+_OTHER_USES = """int float complex index neg pos abs invert round trunc floor ceil eq ne lt le gt ge hash len iter
+    next reversed contains getitem setitem delitem call enter exit bytes fspath"""
 
 
 class Alarm:
     """Notes the first use of any of its tripwires, so that it counts even if the code catches the exception."""
 
-    def __init__(self) -> None:
-        self.is_armed = False
+    def __init__(self, hears_all_threads: bool = False) -> None:
+        self._hears_all_threads, self._thread = hears_all_threads, 0
         self.path: str | None = None
         """The variable that was read."""
         self.lines: list[str] = []
@@ -25,40 +26,49 @@ class Alarm:
     @contextlib.contextmanager
     def armed(self) -> Iterator[None]:
         """Returns a context in which any use of a tripwire raises `Crossing`."""
-        self.is_armed, self.path, self.lines = True, None, []
+        self._thread, self.path, self.lines = threading.get_ident(), None, []
         try:
             yield
         finally:
-            self.is_armed = False
+            self._thread = 0
 
     def ring(self, path: str) -> None:
-        if self.is_armed:
+        if self._thread == threading.get_ident() or (self._thread and self._hears_all_threads):
             if self.path is None:
                 self.path, self.lines = path, refusals.lines_of_the_job()
             raise Crossing(f"`{path}` cannot be read here.")
 
 
 class Tripwire:
-    """Rings an alarm when it is used in any way but to be shown. Only a test with `is` escapes it."""
+    """Rings an alarm when it is used in any way but to be shown. Only a test with `is` escapes it.
 
-    __slots__ = ("_alarm", "_path")
+    For a thread that the alarm does not hear, such as one that prefetches, it acts as the object that it stands for.
+    """
 
-    def __init__(self, alarm: Alarm, path: str) -> None:
-        self._alarm, self._path = alarm, path
+    __slots__ = ("_alarm", "_path", "_real")
 
-    def _use(self, *_: Any, **__: Any) -> Any:
+    def __init__(self, alarm: Alarm, path: str, real: Any) -> None:
+        self._alarm, self._path, self._real = alarm, path, real
+
+    def _use(self) -> Any:
         self._alarm.ring(self._path)
-        return NotImplemented
+        return self._real
 
     def __getattr__(self, name: str) -> Any:
-        self._use()
-        raise AttributeError(name)
+        return getattr(self._use(), name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name in Tripwire.__slots__:
+            object.__setattr__(self, name, value)
+        else:
+            setattr(self._use(), name, value)
+
+    def __bool__(self) -> bool:
+        return bool(self._use())
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
-        if callers.is_model_code():
-            self._use()
-        return Tripwire
+        return type(self._use()) if callers.is_model_code() else Tripwire
 
     def __deepcopy__(self, memo: Any) -> "Tripwire":
         return self
@@ -72,5 +82,9 @@ class Tripwire:
         return f"<{self._path}>"
 
 
+def _passed_on(name: str) -> Callable[..., Any]:
+    return lambda self, *args, **kwargs: getattr(self._use(), name)(*args, **kwargs)
+
+
 for _name in (*_ARITHMETIC.split(), *(f"r{name}" for name in _ARITHMETIC.split()), *_OTHER_USES.split()):
-    setattr(Tripwire, f"__{_name}__", Tripwire._use)
+    setattr(Tripwire, f"__{_name}__", _passed_on(f"__{_name}__"))

@@ -18,14 +18,14 @@ from meshcut.data import Rows
 from meshcut.frontend.torch import changes
 from meshcut.frontend.torch.batches import Batches, DerivedRows
 from meshcut.frontend.torch.heap import Place, Snapshot
-from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.overlay import wired
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.schedule import PROBED_STEPS
 from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects
 from meshcut.frontend.torch.tensors import TracedTensor
-from meshcut.frontend.torch.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.tripwires import Alarm
 
 T = TypeVar("T")
 
@@ -39,29 +39,25 @@ _TELL_THE_STEP = (
 class _Fence:
     """Tripwires for the variables that one side changes, which stand there while another side runs."""
 
-    def __init__(self, owner: str) -> None:
-        self._owner, self._alarm = owner, Alarm()
-        self.wires: list[tuple[Place, Tripwire]] = []
+    def __init__(self, owner: str, alarm: Alarm) -> None:
+        self._owner, self._alarm = owner, alarm
+        self._places: dict[tuple[int, Any], Place] = {}
 
     def add(self, places: Iterable[Place]) -> None:
-        known = {(id(place.group), place.key) for place, _ in self.wires}
-        self.wires += [(x, Tripwire(self._alarm, x.path)) for x in places if (id(x.group), x.key) not in known]
+        self._places |= {(id(place.group), place.key): place for place in places}
 
     def run(self, who: str, function: Callable[[], T], source: Any) -> T:
         """Calls a function, and refuses it if it reads or sets one of the variables."""
-        if not self.wires:
-            return function()
-        with Overlay(self.wires).shown(), self._alarm.armed():
-            try:
+        assigned: list[str] = []
+        try:
+            with wired(self._places.values(), self._alarm) as assigned:
                 return function()
-            finally:
-                overwritten = (place.path for place, wire in self.wires if type(place.get()) is not type(wire))
-                if path := self._alarm.path or next(overwritten, None):
-                    reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
-                    remedy = "Work the value out from the number of the step, or move this code into the step."
-                    raise Crossing(
-                        "\n".join([reason, *(self._alarm.lines or changes.definition_of(source)), remedy])
-                    ) from None
+        finally:
+            if path := self._alarm.path or next(iter(assigned), None):
+                reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
+                lines = self._alarm.lines or changes.definition_of(source)
+                remedy = "Work the value out from the number of the step, or move this code into the step."
+                raise Crossing("\n".join([reason, *lines, remedy])) from None
 
 
 class Wall:
@@ -69,11 +65,9 @@ class Wall:
 
     def __init__(self, recorded_run: RecordedRun) -> None:
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
-        self._lock, self._of_step, self._of_batch = (
-            threading.RLock(),
-            _Fence("the step or an evaluation"),
-            _Fence("`batch`"),
-        )
+        self._lock = threading.RLock()
+        self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True))
+        self._of_batch = _Fence("`batch`", Alarm())
         with self.as_recorded():
             roots = recorded_run.roots()
             reached = Snapshot(roots)
