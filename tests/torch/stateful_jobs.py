@@ -409,6 +409,15 @@ def logs():
 
 
 @matches
+def step_asserts_a_comparison():
+    def asserts(model, optimizer, x):
+        assert x.max() < 100
+        return step(model, optimizer, x)
+
+    return job(step=asserts)
+
+
+@matches
 def first_step_reads_a_file():
     return job(functools.cache(lambda: len(np.fromfile(__file__, np.uint8, 2))))
 

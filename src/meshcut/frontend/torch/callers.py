@@ -69,6 +69,8 @@ def outcome_without_error() -> bool | None:
         return None
     code = [each for each in dis.get_instructions(frame.f_code) if each.opname not in _PASSED_OVER]
     branch, *following = _from(code, frame.f_lasti)
+    if branch.opname == "COMPARE_OP" and branch.argrepr.startswith("bool("):  # From Python 3.13 on, this asks itself.
+        branch, *following = following
     if not (branch.opname.startswith("POP_JUMP") and branch.opname.endswith(("_IF_TRUE", "_IF_FALSE"))):
         return None
     jumps_if = branch.opname.endswith("_IF_TRUE")

@@ -8,10 +8,8 @@ traced back to the box of a leaf that it is a view of.
 import contextlib
 import importlib.util
 import inspect
-import os
 import tempfile
-from collections.abc import Iterator, Mapping, Set
-from fnmatch import fnmatch
+from collections.abc import Callable, Iterator, Mapping, Set
 from pathlib import Path, PurePosixPath
 from typing import Any
 from unittest import mock
@@ -24,16 +22,14 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, values
 from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.patching import replaced
+from meshcut.frontend.torch.preprocessing import read_files
 from meshcut.frontend.torch.session import storage_id
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 
-PREPROCESSING_FILES = (
-    *("tokenizer*", "vocab*", "merges.txt", "special_tokens_map.json", "added_tokens.json", "*.model", "*.spm"),
-    *("*.tiktoken", "chat_template*", "*processor_config.json"),
-)
-"""The files of a published model that hold its tokenizer, or its processor of images or sound."""
+Preprocessing = Callable[[torch.nn.Module], dict[str, bytes]]
+"""Returns the files of a model's tokenizer."""
 
 
 class _NotAView(Exception):
@@ -108,10 +104,10 @@ def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]
 
 
 def describe_folder(
-    model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], tokenizer: Any = None
+    model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], preprocessing: Preprocessing
 ) -> ModelFolder:
     """Returns the folder for a model whose tensors have these leaf names, by `id`. It must have the `needed` ones."""
-    folder = _laid_out(model, names, needed.keys(), tokenizer)
+    folder = _laid_out(model, names, needed.keys(), preprocessing)
     saved = {array.leaf for file in folder.weights.values() for array in file.arrays.values()}
     if lacking := sorted(set(needed.values()) - saved):
         more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
@@ -124,7 +120,9 @@ def tensors_in(module: torch.nn.Module) -> set[int]:
     return {id(x) for each in module.modules() for x in private.leaves(vars(each)) if isinstance(x, torch.Tensor)}
 
 
-def _laid_out(model: torch.nn.Module, names: Mapping[int, str], needed: Set[int], tokenizer: Any) -> ModelFolder:
+def _laid_out(
+    model: torch.nn.Module, names: Mapping[int, str], needed: Set[int], preprocessing: Preprocessing
+) -> ModelFolder:
     """A single Hugging Face model that holds all that is needed gets the folder itself.
 
     Otherwise each has a subfolder, and the other modules' `state_dict` goes to the top.
@@ -133,15 +131,15 @@ def _laid_out(model: torch.nn.Module, names: Mapping[int, str], needed: Set[int]
     parts = dict(_savable_parts(model))
     whole = [name for name, part in parts.items() if needed <= tensors_in(part)]
     if len(whole) == 1:
-        _add_part(folder, "", parts[whole[0]], leaves, tokenizer)
+        _add_part(folder, "", parts[whole[0]], leaves, preprocessing)
         return folder
     for name, part in parts.items():
-        _add_part(folder, name, part, leaves, tokenizer)
+        _add_part(folder, name, part, leaves, preprocessing)
     prefixes = tuple(f"{name}." for name in parts)
     if others := {key: twin for key, twin in leaves.state_dict(model).items() if not key.startswith(prefixes)}:
         folder.weights["model.safetensors"] = WeightsFile(leaves.locate(others))
-    if tokenizer is not None and not parts:
-        folder.files.update(_preprocessing_files(model, tokenizer))
+    if not parts:
+        folder.files.update(preprocessing(model))
     return folder
 
 
@@ -153,12 +151,12 @@ def _savable_parts(module: torch.nn.Module, name: str = "") -> Iterator[tuple[st
             yield from _savable_parts(child, f"{name}.{key}".lstrip("."))
 
 
-def _add_part(folder: ModelFolder, subfolder: str, part: Any, leaves: _Leaves, tokenizer: Any) -> None:
+def _add_part(folder: ModelFolder, subfolder: str, part: Any, leaves: _Leaves, preprocessing: Preprocessing) -> None:
     try:
         saved = _saved(part, leaves, save_original_format=True)
     except _NotAView:  # Transformers also loads the layout that its modules have in memory.
         saved = _saved(part, leaves, save_original_format=False)
-    files = _preprocessing_files(part, tokenizer) | saved.files
+    files = preprocessing(part) | saved.files
     folder.files.update((str(PurePosixPath(subfolder, name)), content) for name, content in files.items())
     folder.weights.update((str(PurePosixPath(subfolder, name)), file) for name, file in saved.weights.items())
 
@@ -182,7 +180,7 @@ def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
                 part.save_pretrained(directory, **options)
         finally:
             del part.state_dict
-        return ModelFolder(weights, _read_files(Path(directory)))
+        return ModelFolder(weights, read_files(Path(directory)))
 
 
 @contextlib.contextmanager
@@ -208,25 +206,3 @@ def quiet_progress() -> Iterator[None]:
         yield
     finally:
         their_logging.set_tqdm_hook(previous)
-
-
-def _preprocessing_files(part: Any, tokenizer: Any) -> dict[str, bytes]:
-    """Returns the files of the job's own tokenizer, or else of the one that was published with the model."""
-    if tokenizer is not None:
-        with tempfile.TemporaryDirectory() as directory:
-            tokenizer.save_pretrained(directory)
-            return _read_files(Path(directory))
-    if not (source := getattr(part, "name_or_path", None)):
-        return {}
-    if not os.path.isdir(source):
-        import huggingface_hub
-
-        revision = getattr(part.config, "_commit_hash", None)
-        source = huggingface_hub.snapshot_download(source, revision=revision, allow_patterns=list(PREPROCESSING_FILES))
-    files = [path for path in sorted(Path(source).iterdir()) if path.is_file()]
-    return {path.name: path.read_bytes() for path in files if any(fnmatch(path.name, x) for x in PREPROCESSING_FILES)}
-
-
-def _read_files(directory: Path) -> dict[str, bytes]:
-    files = [path for path in sorted(directory.rglob("*")) if path.is_file()]
-    return {path.relative_to(directory).as_posix(): path.read_bytes() for path in files}

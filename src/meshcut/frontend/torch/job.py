@@ -15,6 +15,7 @@ from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.folder import describe_folder, tensors_in
+from meshcut.frontend.torch.preprocessing import preprocessing_files
 from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
@@ -172,12 +173,17 @@ class _Translation:
         """A model that cannot be exported as a folder can still be trained."""
         session, (written, drawn) = self.wall.recorded_run.recorder.session, self.program(0).irreplaceable()
         remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
+
+        def preprocessing(part: Any) -> dict[str, bytes]:
+            weights = self.program(0).files_behind({leaves.get(each, "") for each in tensors_in(part)})
+            return preprocessing_files(part, weights, self._tokenizer)
+
         try:
             with self.wall.as_recorded(), user_code("finding out how the model is saved", remedy=""):
                 leaves = {id(tensor): leaf_name(path) for path, tensor in session.snapshot().tensors.items()}
                 weights = map(id, session.model.state_dict(keep_vars=True).values())
                 needed = [each for each in weights if leaves.get(each) in written]
                 needed += [each for each in tensors_in(session.model) if leaves.get(each) in drawn - written]
-                return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, self._tokenizer)
+                return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, preprocessing)
         except BadInput as error:
             return ModelFolder({}, {}, f"{error}\n{remedy}")

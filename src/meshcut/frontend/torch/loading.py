@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 from unittest import mock
 
+import jax
+import numpy as np
 import torch
 from jax.extend.core import Literal
 
@@ -124,7 +126,7 @@ def _load_pickle(load: Callable[..., Any], f: Any, map_location: Any = None, *ar
     return private.map_leaves(lambda leaf: leaf.clone() if type(leaf) is torch.Tensor else leaf, loaded)
 
 
-def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
+def stored_behind(value: Value, stored: dict[Call, Stored]) -> Call | None:
     """Returns the stored array of which a value is a copy, perhaps in another dtype. It can be loaded in place."""
     dtypes, wanted = set[Any](), value.dtype
     while value.call.routine:
@@ -133,7 +135,24 @@ def stored_behind(value: Value, stored: dict[Call, Stored]) -> Stored | None:
         value = value.call.operands[found[0]]
         dtypes |= found[1]
     is_convertible = value.dtype == wanted or category(value.dtype) == category(wanted) == 2
-    return stored.get(value.call) if dtypes <= {wanted} and is_convertible else None
+    return value.call if value.call in stored and dtypes <= {wanted} and is_convertible else None
+
+
+def beyond_32_bits(call: Call, stored: Stored) -> np.ndarray | None:
+    """Returns a stored array if it needs all its 64 bits. Workers load in 32, so it has to be a constant instead."""
+    like = call.arrays[0]
+    if (narrow := jax.dtypes.canonicalize_dtype(like.dtype)) == like.dtype or not call.contents:
+        return None
+    if (size := like.size * like.dtype.itemsize) <= MOST_CONSTANT_BYTES:
+        array: np.ndarray = call.contents[0]
+        with np.errstate(over="ignore"):
+            return None if np.array_equal(array.astype(narrow), array, equal_nan=True) else array
+    if like.dtype.kind in "iu":  # Loading refuses an integer that does not fit.
+        return None
+    raise BadInput(
+        f"{stored.name} in {stored.path} has {describe_bytes(size)} of {like.dtype}, which would be loaded in 32 bits. "
+        'Cast it in make(), or call jax.config.update("jax_enable_x64", True) in the job\'s file.'
+    )
 
 
 @cache

@@ -59,7 +59,7 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) ->
         return (
             new.key in ("grad", "_opt_called")
             or new.group.is_in_cache
-            or type(new.group.owner.thing) is torch.Generator
+            or isinstance(new.group.owner.thing, torch.Generator)
         )
     return True
 

@@ -1,7 +1,7 @@
 """Replaces library functions for a while, also where a module has imported them under a name of its own."""
 
 import contextlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 from meshcut.own_code import loaded_namespaces
@@ -26,3 +26,11 @@ def replaced(
         yield
     finally:
         swap({id(substitute): original for original, substitute in substitutes.items()})
+
+
+def stand_in(kind: type, create: Callable[..., Any], **methods: Callable[..., Any]) -> Any:
+    """Returns a class that passes for one in C, but has these methods and makes its instances with `create`."""
+    of_class = {"__call__": create, "__instancecheck__": lambda instance: isinstance(instance, kind)}
+    of_class["__subclasscheck__"] = lambda other: issubclass(other, kind)
+    meta = type("StandIn", (type(kind),), {name: staticmethod(function) for name, function in of_class.items()})
+    return meta(kind.__name__, (kind,), {name: staticmethod(function) for name, function in methods.items()})

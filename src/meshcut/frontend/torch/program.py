@@ -19,7 +19,7 @@ from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import NUMBER
 from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
-from meshcut.frontend.torch.loading import stored_behind
+from meshcut.frontend.torch.loading import beyond_32_bits, stored_behind
 from meshcut.frontend.torch.prints import PRINTED, emit_prints
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import Recorded, Recorder
@@ -105,6 +105,11 @@ class Program:
                 random.add(call)
         return written, {self._leaves[call] for call in read if self._initial[call].call in random}
 
+    def files_behind(self, names: Collection[str]) -> list[str]:
+        """Returns the files from which `make` loads some leaves, in its order."""
+        used = set(calls_behind(value for call, value in self._initial.items() if self._leaves.get(call) in names))
+        return list(dict.fromkeys(stored.path for call, stored in self._stored.items() if call in used))
+
     @property
     def dtypes(self) -> dict[str, Any]:
         """The dtype that each tensor of the state has in PyTorch."""
@@ -113,8 +118,11 @@ class Program:
     def init(self, key: Any, read: Read) -> dict[str, Any]:
         """Returns the state before the first step."""
 
-        def loaded(path: str, name: str, like: Any) -> Any:
-            array = read(path, name, jax.ShapeDtypeStruct(like.shape, jax.dtypes.canonicalize_dtype(like.dtype)))
+        def loaded(call: Call, like: Any) -> Any:
+            narrow = jax.dtypes.canonicalize_dtype(like.dtype)
+            array = None if narrow == like.dtype else beyond_32_bits(call, self._stored[call])
+            if array is None:
+                array = read(*self._stored[call], jax.ShapeDtypeStruct(like.shape, narrow))
             return array if array.dtype == like.dtype else wide.converted(array, like.dtype)
 
         for_model, for_steps = jax.random.split(key)
@@ -124,10 +132,10 @@ class Program:
                 with jax.enable_x64():
                     arrays[name] = jnp.zeros(call.arrays[0].shape, call.arrays[0].dtype)
             elif stored := stored_behind(self._initial[call], self._stored):
-                arrays[name] = loaded(*stored, call.arrays[0])
+                arrays[name] = loaded(stored, call.arrays[0])
             else:
                 computed[name] = self._initial[call]
-        arrays |= emit(computed, lambda x: loaded(*self._stored[x], x.arrays[0]) if x in self._stored else for_model)
+        arrays |= emit(computed, lambda x: loaded(x, x.arrays[0]) if x in self._stored else for_model)
         state = {"key": for_steps, "steps": jnp.zeros((), jnp.int32)}
         return state | {name: jnp.zeros((), jnp.float32) for name in self._checks} | _as_leaves(arrays)
 

@@ -27,7 +27,7 @@ from jax.extend import source_info_util
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.frontend.torch.holders import Holder
-from meshcut.frontend.torch.patching import replaced
+from meshcut.frontend.torch.patching import replaced, stand_in
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Origin
@@ -86,10 +86,10 @@ class Seal:
                 self._entropy()
             return real(seed)  # It takes entropy before it looks at its seed, but does so below a frame of Meshcut's.
 
-        classes: dict[Any, Any] = {np.random.RandomState: _stand_in(np.random.RandomState, random_state)}
+        classes: dict[Any, Any] = {np.random.RandomState: stand_in(np.random.RandomState, random_state)}
         for kind, names in ((datetime.datetime, ("now", "utcnow", "today")), (datetime.date, ("today",))):
             clocks = {name: self._before(getattr(kind, name), self._clock(name)) for name in names}
-            classes[kind] = _stand_in(kind, kind, **clocks)
+            classes[kind] = stand_in(kind, kind, **clocks)
         own = [each for each in loaded_namespaces().values() if is_users_file(each.get("__file__"))]
 
         class Module(ModuleType):
@@ -147,18 +147,6 @@ class Seal:
     def _refuse(self, what: str, remedy: str) -> None:
         self._replay.origin = Origin()
         raise self._replay.refuse(Untraceable(f"{what}, but Python runs it only when it is compiled.", remedy))
-
-
-def _stand_in(kind: type, create: Callable[..., Any], **methods: Callable[..., Any]) -> type:
-    """Returns a class that passes for another, but has these methods and makes its instances with `create`."""
-
-    class Meta(type):
-        __call__ = staticmethod(create)
-
-        def __instancecheck__(cls, instance: Any) -> bool:
-            return isinstance(instance, kind)
-
-    return Meta(kind.__name__, (kind,), {name: staticmethod(each) for name, each in methods.items()})
 
 
 def _libraries_between() -> list[str] | None:

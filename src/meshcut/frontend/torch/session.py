@@ -12,6 +12,7 @@ import torch
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, random_draws
 from meshcut.frontend.torch.batches import leaves_of
+from meshcut.frontend.torch.device_arguments import with_any_device_map, with_any_generator
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.holders import state_of_generator
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -51,7 +52,7 @@ class Session:
     """A model and its optimizer, on traced tensors or on real ones."""
 
     def __init__(self, code: Code) -> None:
-        with user_code("calling make()", EAGER):
+        with user_code("calling make()", EAGER), with_any_generator(), with_any_device_map():
             made = code.make()
         if not (isinstance(made, tuple | list) and len(made) == 2 and isinstance(made[0], torch.nn.Module)):
             raise BadInput(
@@ -78,12 +79,16 @@ class Session:
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
-        with user_code("running step", _IN_A_STEP):
+        with user_code("running step", _IN_A_STEP), with_any_generator():
             return self.code.step(self.model, self.optimizer, batch)
 
     def evaluate(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:
         """Returns the metrics of an evaluation, which leaves the model in eval mode."""
-        with user_code(f"running {getattr(function, '__name__', 'evaluate')}", EAGER), torch.no_grad():
+        with (
+            user_code(f"running {getattr(function, '__name__', 'evaluate')}", EAGER),
+            torch.no_grad(),
+            with_any_generator(),
+        ):
             return function(self.model.eval(), batch)
 
     def names(self) -> dict[int, str]:
