@@ -356,6 +356,8 @@ class InitialWeights(msgspec.Struct, frozen=True):
     """For each Orbax array, the range of `table_data` that says where its chunks are."""
     table_data: memoryview | None = None
     """It is too large for the commit log, so only workers get it. As one value, none of it is touched by decoding."""
+    absent: dict[str, InitialArray] = {}
+    """Earlier arrays whose files were gone when the state last changed. They are known again if they come back."""
 
 
 class Invocation(msgspec.Struct, frozen=True):
