@@ -24,3 +24,15 @@ The ring is as deep as that of training, and a machine offers new batches only o
 Under `meshcut.train`, an observer still runs beside a job object's `batch`. Making each event wait for a batch would let the observers fall ever further behind.
 
 ## Costs
+
+A job object with a step of almost no work, on two workers and four busy cores. Three runs each, alternating with the last release, in milliseconds:
+
+| | Before | After |
+|---|---|---|
+| A step of `train`, with `Examples` | 1.37, 1.17, 1.47 | 1.96, 1.78, 1.86 |
+| A batch of an evaluation | 1.32, 1.24, 1.57 | 1.02, 0.97, 1.09 |
+| `run.step()` | 14.3, 11.5, 14.4 | 9.9, 9.8, 9.9 |
+| `run.call` | 6.2, 4.3, 6.3 | 6.3, 5.8, 5.9 |
+
+The first row includes every other change since that release, and was not broken down.
+The first version took 4.6 ms for an evaluation's batch. The guess was too many messages, and sending fewer changed nothing. In fact a new grant reached the workers only with the next renewal of their lease.

@@ -20,4 +20,6 @@ def test_a_print_that_nobody_reads_does_not_end_the_run(tmp_path):
     with open(writing, "w") as unread:
         for steps in ("3", "4"):  # The second command audits the first's batches.
             words = "train", job, "--mesh", "data=1", "--steps", steps, "--run-dir", tmp_path / "run"
-            subprocess.run([Path(sys.executable).with_name("meshcut"), *words], stdout=unread, check=True)
+            subprocess.run(
+                [Path(sys.executable).with_name("meshcut"), *words], stdout=unread, stderr=unread, check=True
+            )
