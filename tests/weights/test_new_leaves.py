@@ -48,14 +48,16 @@ def test_the_first_weights_are_remembered_through_a_change_of_leaves(tmp_path, t
 
 def test_first_weights_that_have_changed_or_gone_refuse_only_a_leaf_that_needs_them(train, pretrained):
     saved(pretrained, {"params": np.full(4, 7, "f4")})
-    with pytest.raises(meshcut.BadInput, match="does not give the weights that the run was started with"):
-        train(2, "reference")
-    pretrained.unlink()
     with pytest.raises(meshcut.BadInput, match="The new reference would follow from the weights"):
         train(2, "reference")
     assert train(2, "mu") == {"params": 102, "mu": 0}
+    pretrained.unlink()
+    with pytest.raises(meshcut.BadInput, match="The new reference would follow from the weights"):
+        train(3, "mu", "reference")
     with pytest.raises(meshcut.BadInput, match="no weights at"):
         train(1, "mu", from_step=0)
+    saved(pretrained, {"params": np.full(4, 100, "f4")})
+    assert train(3, "mu", "reference") == {"params": 103, "mu": 0, "reference": 100}
 
 
 def test_a_renaming_is_not_excused_by_the_first_weights_or_by_another_loaded_leaf(tmp_path):

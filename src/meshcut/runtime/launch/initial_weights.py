@@ -115,28 +115,32 @@ def initial_weights(
     start = choose_start(job, given, options, tuple(source for source in remembered if source not in gone), committed)
     is_replay = training.origin and not training.origin.is_fork  # It repeats what the run has already done.
     found = start.describe() if start else None
+    # The paths may be the log's. Whoever could forge those could not forge the checksums of a file they cannot read.
+    if recorded and remembered and start and found and not _gives_the_same(start, found, recorded, given, not saved):
+        if not saved:
+            raise BadInput(
+                f"{flags} does not give the weights that the run was started with. "
+                "To start from those all the same, give --init-from again."
+            )
+        gone, start = remembered, choose_start(job, given, options, (), committed)
+        found = start.describe() if start else None
     if (
         saved
         and "state" in training.allow_changes
         and not is_replay
         and not (run and _has_leaves_of(run, job, options))
     ):
-        first = set(recorded.arrays.values() if recorded else ())  # The run's first weights are not trained ones.
+        first = set((recorded.absent | recorded.arrays).values() if recorded else ())  # Those are not trained.
         flagged = [name for name, array in start.choice.arrays.items() if array.source in given] if start else []
         trained = [name for name in flagged if found and found.arrays[name] not in first]
         _refuse_if_moved(training, saved.schema, _init_of(job, options), trained)
     if recorded and gone:
         _refuse_if_needed(gone, _init_of(job, options), recorded, found, committed)
         found = found or WeightChoice({}).describe(())
-        return msgspec.structs.replace(found, sources=found.sources + gone), []  # `--from-step 0` still needs them.
+        absent = recorded.absent | recorded.arrays  # `--from-step 0`, or a later leaf, may still need them.
+        return msgspec.structs.replace(found, sources=found.sources + gone, absent=absent), []
     if not (start and found):
         return None, []
-    # The paths may be the log's. Whoever could forge those could not forge the checksums of a file they cannot read.
-    if recorded and remembered and not _gives_the_same(start, found, recorded, given, is_same_state=not saved):
-        raise BadInput(
-            f"{flags} does not give the weights that the run was started with. "
-            "To start from those all the same, give --init-from again."
-        )
     # Standbys with their own copies see other stamps, and must not replace the record for that.
     if recorded and (found.sources, found.arrays) == (recorded.sources, recorded.arrays):
         found = msgspec.structs.replace(found, stamps=recorded.stamps)
@@ -154,15 +158,16 @@ def _gives_the_same(
     is_same_state: bool,
 ) -> bool:
     """Returns whether each remembered path that is read gives some recorded array, and no leaf another than before."""
+    known = recorded.absent | recorded.arrays
     if is_same_state:
-        return found.arrays == recorded.arrays
-    before = set(recorded.arrays.values())
+        return found.arrays == known
+    before = set(known.values())
     for path in {source.path for source in start.given if source not in given}:
         chosen = start.choice.arrays.items()
         arrays = {
             leaf: found.arrays[leaf] for leaf, (source, *_) in chosen if source.path == path and source not in given
         }
-        is_changed = any(recorded.arrays.get(leaf, array) != array for leaf, array in arrays.items())
+        is_changed = any(known.get(leaf, array) != array for leaf, array in arrays.items())
         if is_changed or (arrays and before.isdisjoint(arrays.values())):
             return False
     return True
@@ -181,8 +186,8 @@ def _refuse_if_needed(
     follows = [*lost, *Derivation(graph, lost).sources]
     if needing := [name for name in follows if name not in committed and name not in loaded]:
         raise BadInput(
-            f"The new {some(needing)} would follow from the weights that the run was started with, and there are no "
-            f"weights at {gone[0].path}. Put them back, load the new leaves with --init-from, or give --init-from none "
+            f"The new {some(needing)} would follow from the weights that the run was started with, and those are no "
+            f"longer at {gone[0].path}. Put them back, load the new leaves with --init-from, or give --init-from none "
             "to make them from `init` alone."
         )
 
