@@ -23,7 +23,8 @@ CHUNK_CHARACTERS = 1 << 18
 _CONTEXT_CHARACTERS = 256
 _JSON_SUFFIXES = {".jsonl", ".json", ".ndjson", ".jsonlines"}
 _TABLE_SUFFIXES = {".csv", ".tsv"}
-_LAST_WORD_END = re.compile(r".*\w(?=\s)", re.DOTALL)
+_LAST_CUTS = [re.compile(f".*{cut}", re.DOTALL) for cut in (r"\w(?=\s)", r"\S\n(?=\w)", r"\w(?=[^\w\s]+\n)")]
+"""Where tokenizers split anyway, surest first: before a space, at a line's start, and before a line's last stop."""
 
 
 class Piece(NamedTuple):
@@ -147,14 +148,15 @@ def _lines(file: IO[str], path: str, field: str) -> Iterator[Lines]:
 
 
 def _parts(file: IO[str], may_be_json: bool) -> Iterator[Piece]:
-    """Cuts a text only where a word ends and a space follows, since tokenizers split there anyway."""
+    """Cuts a text only at one of `_LAST_CUTS`."""
     before, text = "", file.read(CHUNK_CHARACTERS)
     if "\0" in text:
         raise ValueError("it has NUL characters. If it is text at all, name its encoding with --encoding")
     if not may_be_json and re.match(r'\s*\{\s*"[^"\n]*"\s*:', text):
         raise ValueError("it is named like text, but begins with JSON. Give --format jsonl or --format text")
     while more := file.read(CHUNK_CHARACTERS):
-        if word := _LAST_WORD_END.match(text, max(len(text) - CHUNK_CHARACTERS, 0)):
+        cuts = (cut.match(text, max(len(text) - CHUNK_CHARACTERS, 0)) for cut in _LAST_CUTS)
+        if word := next(filter(None, cuts), None):
             yield Piece(text[: word.end()], before, is_last=False)
             before, text = text[: word.end()][-_CONTEXT_CHARACTERS:], text[word.end() :]
         text += more
