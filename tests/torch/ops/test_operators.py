@@ -1,6 +1,7 @@
 """Tests the translations: a part of PyTorch's operator database, and the operators that it has no samples for."""
 
 import math
+import re
 
 import pytest
 import scipy.stats
@@ -123,3 +124,25 @@ def test_a_draw_has_eagers_distribution(name):
     assert not failed and ours.dtype == theirs.dtype and not torch.equal(ours, again)
     assert scipy.stats.ks_2samp(ours.numpy(), theirs.numpy()).pvalue > 1e-3
     assert math.isfinite(ours.double().sum())
+
+
+SPREAD_A_NAN_OTHERWISE = r"conv_transpose|hard|relu6|shrink|margin_loss|max_pool|smooth_l1|grid_s|pdist"
+
+
+def wrong_with_a_nan(names):
+    verdicts = [(name, *verdict) for name in names for verdict in opinfo.run(name, torch.float32, 1, "nan")[0]]
+    assert verdicts
+    return [verdict for verdict in verdicts if verdict[1] in ("wrong", "crashed")]
+
+
+def test_the_layers_of_networks_treat_a_nan_as_eager_pytorch_does():
+    names = [
+        name for name in opinfo.database() if name.startswith("nn.") and not re.search(SPREAD_A_NAN_OTHERWISE, name)
+    ]
+    assert not wrong_with_a_nan(names[::2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A NaN reaches other results than in eager PyTorch.")
+@pytest.mark.parametrize("name", ["nn.functional.max_pool2d", "nn.functional.multi_margin_loss"])
+def test_every_operator_spreads_a_nan_as_eager_pytorch_does(name):
+    assert not wrong_with_a_nan([name])

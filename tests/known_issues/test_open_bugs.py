@@ -1,0 +1,69 @@
+"""Shows open bugs that have no other home. docs/limits.md describes each."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+
+import numpy as np
+import pytest
+
+import meshcut
+from tests.runtime.test_monitoring import tensorboard_scalars
+
+pytestmark = pytest.mark.processes
+
+JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+{}
+def build(mesh):
+    return meshcut.Job(mesh, lambda _: jnp.zeros(()), lambda _: np.float32(1), lambda w, x: (w, {{"rate": x * RATE}}))
+"""
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def train(folder, steps, *flags):
+    command = [
+        sys.executable,
+        "-m",
+        "meshcut.cli",
+        "train",
+        "job.py",
+        "--mesh=x=1",
+        "--run-dir=run",
+        f"--steps={steps}",
+    ]
+    return subprocess.run([*command, *flags], cwd=folder, capture_output=True, text=True)
+
+
+@pytest.mark.needs("other users")
+@known_issue("The files that a job's own code opens are not checked for their owner.")
+def test_a_job_does_not_read_a_strangers_file(tmp_path, request):
+    descriptor, planted = tempfile.mkstemp(dir="/tmp")
+    request.addfinalizer(lambda: os.unlink(planted))
+    with open(descriptor, "w") as file:
+        file.write("666")
+    os.chown(planted, 4242, 4242)
+    (tmp_path / "job.py").write_text(JOB.format(f"RATE = float(open({planted!r}).read())"))
+    if (done := train(tmp_path, 1)).returncode != 2:
+        done.check_returncode()
+    assert planted in done.stderr
+
+
+@known_issue("A job file does not see what its caller has told a library other than JAX or Gin.")
+def test_a_job_file_sees_or_refuses_a_librarys_setting(tmp_path):
+    (job := tmp_path / "job.py").write_text(JOB.format("RATE = np.get_printoptions()['precision']"))
+    with np.printoptions(precision=3), contextlib.suppress(meshcut.BadInput):
+        assert meshcut.train(job, {"x": 1}, steps=1, run_dir=tmp_path / "run").metrics["rate"] == 3
+
+
+@known_issue("A command charts only the steps that it sees, so those that a killed one had not written stay missing.")
+def test_charts_catch_up_with_the_runs_events(tmp_path):
+    (tmp_path / "job.py").write_text(JOB.format("RATE = 1"))
+    train(tmp_path, 1).check_returncode()
+    train(tmp_path, 2, "--tensorboard=curves").check_returncode()
+    assert sorted(tensorboard_scalars(tmp_path / "curves")["train/rate"]) == [(1, 1), (2, 1)]
