@@ -2,6 +2,9 @@
 
 import msgspec
 
+EXACT = "exact/"
+"""The prefix of the leaf that has all the bits of a 64-bit tensor, whose own leaf has 32."""
+
 
 class FolderArray(msgspec.Struct, frozen=True, array_like=True):
     """One array of the folder: a box of a leaf of the state, such as one expert of a stack."""

@@ -107,3 +107,14 @@ def test_eager_pytorch_has_one_loop_for_all_shapes_and_evaluations():
     result = meshcut.check(built, steps=2, virtual=True, force_rewrites=False)
     assert result, result.failures
     assert any(each.stage == "step 2 against eager PyTorch from batch 6" for each in result.comparisons)
+
+
+def test_a_job_object_that_cannot_run_in_a_fork_is_checked_and_left_as_it_was():
+    import jax
+
+    from tests.torch.stateful_jobs import counting, net
+
+    (progress, counts), outside = counting(), torch.nn.Sequential(net(), torch.nn.Dropout())
+    make = lambda: (outside, torch.optim.SGD(outside.parameters(), 0.1))
+    assert checked(make, counts, lambda n: jax.random.normal(jax.random.key(n), (8, 4)))
+    assert progress == {"examples": 0} and torch.equal(outside[0].weight, net().weight)

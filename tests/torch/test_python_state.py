@@ -221,3 +221,17 @@ def test_the_loop_of_an_open_run_cannot_set_a_variable_of_the_step():
     config["weight"] = 0.5
     with pytest.raises(BadInput, match=r"config\[weight\]"):
         job.dialect.batch(batch(2), 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A write to a tensor does not reach its NumPy array.")
+def test_a_steps_own_numpy_array_sees_a_write_to_its_tensor():
+    def factor():
+        torch.from_numpy(array := np.ones(1, np.float32)).add_(1)
+        return float(array[0])
+
+    assert_as_eager(lambda: stateful_jobs.job(factor))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="is_compiling() is true, as under torch.compile.")
+def test_a_step_that_asks_whether_it_is_compiled_goes_the_eager_way():
+    assert_as_eager(lambda: stateful_jobs.job(lambda: 1 + torch.compiler.is_compiling()))

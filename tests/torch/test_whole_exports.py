@@ -55,3 +55,56 @@ def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_
     [indices] = [leaf for name, leaf in initial_state(job).items() if name.startswith("kept/") and "query" in name]
     np.testing.assert_array_equal(indices, model().encoder.layer[0].attention.self.query.indices["default"])
     assert not job.model_folder().problem
+
+
+@pytest.mark.parametrize("place", ["adapter", "base/tuned"])
+def test_the_tokenizer_is_the_one_that_was_published_nearest_to_the_weights(tmp_path, place):
+    import peft
+
+    (base := bert()).save_pretrained(tmp_path / "base")
+    (peft.get_peft_model(bert(), peft.LoraConfig()) if place == "adapter" else base).save_pretrained(tmp_path / place)
+    for name in ("base/tokenizer.json", "base/vocab.txt", f"{place}/tokenizer.json"):
+        (tmp_path / name).write_text(name)
+
+    def model():
+        loaded = base.from_pretrained(tmp_path / "base", subfolder=place.partition("/")[2])
+        return (
+            peft.PeftModel.from_pretrained(loaded, tmp_path / place, is_trainable=True)
+            if place == "adapter"
+            else loaded
+        )
+
+    files = job_of(model, lambda model, x: model(inputs_embeds=x)).model_folder().files
+    assert files["tokenizer.json"].startswith(place.encode()) and "vocab.txt" not in files
+
+
+@pytest.mark.processes
+def test_tensors_of_64_bits_keep_them_from_the_file_to_the_export(tmp_path):
+    from safetensors.torch import load_file, save_file
+
+    wide = {"times": 1.7e9 + torch.arange(6.0).double().view(2, 3), "factor": torch.tensor(25214903917)}
+    save_file(wide, tmp_path / "wide.safetensors")
+
+    def make():
+        model = torch.nn.Linear(1, 1)
+        for name, tensor in load_file(tmp_path / "wide.safetensors").items():
+            model.register_buffer(name, tensor)
+        return model, None
+
+    job = meshcut.torch.job({"data": 1}, make, lambda model, _, x: {"y": model(x)}, lambda _: torch.ones(1))
+    meshcut.train(job, steps=1, run_dir=tmp_path / "run")
+    meshcut.export(tmp_path / "run", tmp_path / "out", huggingface=True)
+    exported = load_file(next(tmp_path.glob("out/*.safetensors")))
+    torch.testing.assert_close({name: exported[name] for name in wide}, wide, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("device_map", ["cuda", "auto", {"": 0}])
+def test_a_device_map_and_a_generators_device_stand_for_the_mesh(tmp_path, device_map):
+    (base := bert()).save_pretrained(tmp_path)
+
+    def noisy(model, x):
+        noise = torch.randn(8, device="cuda", generator=torch.Generator(device="cuda").manual_seed(0))
+        return model(inputs_embeds=x.to(model.device) + noise)
+
+    state = initial_state(job_of(lambda: base.from_pretrained(tmp_path, device_map=device_map), noisy))
+    np.testing.assert_array_equal(state["params/pooler.dense.weight"], base.pooler.dense.weight.detach())

@@ -25,7 +25,7 @@ Read = Callable[[str, str, jax.ShapeDtypeStruct], jax.Array]
 """Takes the path of some weights, an array's name there and the type to load it as, and returns the traced array."""
 
 Apart = Callable[[Any, Mapping[str, Callable[..., Any]]], Any]
-"""Has `Original.serve` answer a request in another process, which may use these callbacks through `ask_caller`."""
+"""Has the loop that `Original.start` has returned answer a request. It may ask for these callbacks by name."""
 
 
 class Original(Protocol):
@@ -37,8 +37,8 @@ class Original(Protocol):
     def run(self, function: str, state: Any, number: int, apart: Apart) -> Mapping[str, Any]:
         """Runs a function on its batch of this number, and returns arrays by leaf name or as "metrics/NAME"."""
 
-    def serve(self, request: Any) -> Any:
-        """Does the work of `run`, in the program's own process."""
+    def start(self, ask: Callable[..., Any], is_alone: bool) -> Callable[[Any], Any]:
+        """Returns the loop that does the work of `run`. Unless it `is_alone` in its process, it must leave no trace."""
 
 
 @dataclass(frozen=True)

@@ -6,52 +6,56 @@ The two then share no variable, so a mistake in the translation cannot reach the
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import jax
 
 from meshcut.errors import BadInput
 from meshcut.job import Job
-from meshcut.job.child import Child, Surroundings
+from meshcut.job.child import Child, Surroundings, ask_caller
 from meshcut.job.definition import Apart
 
-_served: list[Job] = []
-"""In that process, its job."""
+_NOT_IN_A_FORK = ("Disallowed host-to-device transfer", "fork-based multiprocessing")
+"""The errors of JAX, and of a build of PyTorch for GPUs whose autograd has run before."""
+_there = SimpleNamespace(job=None, loop=None)
+"""What that process holds."""
 
 
 @contextlib.contextmanager
 def running_apart(job: Job, rebuild: Callable[[], Job] | None) -> Iterator[Apart | None]:
-    """Yields the way to reach a job's `original` there, if it has one.
+    """Yields the way to reach a job's `original`, if it has one.
 
-    A fresh process calls `rebuild`. A job that has no file cannot be built again, so its process is a fork.
+    A fresh process calls `rebuild`. A job that has no file cannot be built again, so its process is a fork. If its
+    libraries do not work in one, it runs here after all, among variables of its own.
     """
-    if not job.original:
+    if not (original := job.original):
         yield None
         return
-    _served[:] = [job]
+    _there.job = job
     child = Child(Surroundings.here(), is_fork=not rebuild)
-    _served.clear()
+    _there.job, here = None, SimpleNamespace(loop=None, callbacks={}, has_begun=False)
 
     def ask(request: Any, callbacks: Mapping[str, Callable[..., Any]]) -> Any:
-        return child.call(partial(_serve, request, rebuild) if rebuild else partial(_serve_in_fork, request), callbacks)
+        if not here.loop:
+            try:
+                result, here.has_begun = child.call(partial(_serve, request, rebuild), callbacks), True
+                return result
+            except BadInput as error:
+                if rebuild or here.has_begun or not any(words in str(error) for words in _NOT_IN_A_FORK):
+                    raise
+            here.loop = original.start(lambda name, *arguments: here.callbacks[name](*arguments), is_alone=False)
+        here.callbacks = callbacks
+        return here.loop(request)
 
     with contextlib.closing(child):
         yield ask
 
 
-def _serve(request: Any, rebuild: Callable[[], Job] | None = None) -> Any:
-    if rebuild and not _served:
-        _served.append(rebuild())
-    assert _served[0].original
-    return _served[0].original.serve(request)
-
-
-def _serve_in_fork(request: Any) -> Any:
+def _serve(request: Any, rebuild: Callable[[], Job] | None) -> Any:
     """A fork lacks JAX's threads, so the job's code gets an error there in place of a deadlock."""
-    try:
-        with jax.transfer_guard_host_to_device("disallow_explicit"):
-            return _serve(request)
-    except BadInput as error:
-        if "Disallowed host-to-device" in str(error) or "fork" in str(error.__cause__):
-            error.args = (f"{error}\nThis ran in a fork of your process. To avoid that, give `check` the job's file.",)
-        raise
+    with jax.transfer_guard_host_to_device("allow" if rebuild else "disallow_explicit"):
+        if not _there.loop:
+            _there.job = rebuild() if rebuild else _there.job
+            _there.loop = _there.job.original.start(ask_caller, is_alone=True)
+        return _there.loop(request)

@@ -19,7 +19,7 @@ from meshcut.checkpoint.formats.export import Content, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+from meshcut.model_folder import EXACT, FolderArray, ModelFolder, WeightsFile
 from meshcut.sharding import boxes
 
 if TYPE_CHECKING:
@@ -154,6 +154,17 @@ def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray]) -> Iterator[
     for _, array in aligned:
         leaf = reader.schema.by_name[array.leaf]
         for box in boxes.strips(array.box, WINDOW_BYTES // leaf.itemsize):
-            window = np.empty(boxes.extents(box), leaf.dtype)
-            reader.read(leaf.name, box, window)
+            window = _read(reader, leaf.name, box)
+            if EXACT + leaf.name in reader.schema.by_name:
+                wide = _read(reader, EXACT + leaf.name, box).reshape(-1).view(f"{window.dtype.kind}{2 * leaf.itemsize}")
+                with np.errstate(over="ignore"):
+                    window = np.where(wide.astype(window.dtype) == window.reshape(-1), wide, window.reshape(-1))
             yield boxes.raw_bytes(converted(window, array.dtype, leaf.name))
+
+
+def _read(reader: Reader, name: str, box: tuple[tuple[int, int], ...]) -> np.ndarray:
+    """Returns a box of a leaf's first dimensions, with all of any others."""
+    leaf = reader.schema.by_name[name]
+    box += tuple((0, size) for size in leaf.shape[len(box) :])
+    reader.read(name, box, window := np.empty(boxes.extents(box), leaf.dtype))
+    return window

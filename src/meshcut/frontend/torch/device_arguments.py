@@ -35,7 +35,9 @@ def with_any_generator() -> contextlib.AbstractContextManager[Any]:
 
 @cache
 def _generator_on_the_cpu() -> Any:
-    return stand_in(_Generator, lambda device="cpu": _Generator())
+    kind = stand_in(_Generator, lambda device="cpu": _Generator())
+    kind.__module__ = "torch"  # A generator is pickled as an instance of whatever `torch.Generator` is.
+    return kind
 
 
 def _onto_the_mesh(load: Any) -> Any:

@@ -5,9 +5,10 @@ It is given only two things. Before each call its tensors get the values that th
 pile up. And it asks for the random numbers that Meshcut draws, so dropout has the same masks on both sides.
 """
 
+import contextlib
 import warnings
-from collections.abc import Callable, Mapping
-from functools import cached_property, partial, reduce
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache, partial, reduce
 from typing import Any, NamedTuple
 
 import jax
@@ -17,11 +18,12 @@ import torch
 from meshcut.frontend.torch import devices, kernels, private, wide
 from meshcut.frontend.torch.batches import ARRAYS, Batches, Evaluations, dtype_in_step, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
+from meshcut.frontend.torch.overlay import Overlay
 from meshcut.frontend.torch.program import evaluation_key, step_key
 from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.session import Code, Session, leaf_name
-from meshcut.job.child import ask_caller, is_in_fork
+from meshcut.job.child import is_in_fork
 from meshcut.job.definition import Apart
 from meshcut.job.user_code import user_code
 
@@ -64,22 +66,46 @@ class EagerPyTorch:
             name: each.astype(jax.dtypes.canonicalize_dtype(each.dtype), copy=False) for name, each in results.items()
         }
 
-    def serve(self, request: _Request) -> dict[str, Any]:
-        evaluate, batches = self._evaluations.get(request.function, (None, self._batches))
-        return self._loop(evaluate, batches, request)
-
-    @cached_property
-    def _loop(self) -> "_Loop":
+    def start(self, ask: Callable[..., Any], is_alone: bool) -> Callable[[_Request], dict[str, Any]]:
         if is_in_fork():  # It lacks the threads of PyTorch's pool.
             torch.set_num_threads(1)
-        return _Loop(self._code)
+        loop, own = cache(partial(_Loop, self._code, ask)), _OwnVariables(self._code)
+
+        def serve(request: _Request) -> dict[str, Any]:
+            evaluate, batches = self._evaluations.get(request.function, (None, self._batches))
+            with contextlib.nullcontext() if is_alone else own.shown(), torch.enable_grad():
+                return loop()(evaluate, batches, request)
+
+        return serve
+
+
+class _OwnVariables:
+    """What an eager loop that has no process of its own has made of the user's variables."""
+
+    def __init__(self, code: Code) -> None:
+        self._code, self._overlay = code, Overlay()
+
+    @contextlib.contextmanager
+    def shown(self) -> Iterator[None]:
+        before = self._code.snapshot()
+        modules = before.instances(torch.nn.Module)
+        weights = {x: x.data for module in modules for x in (*module.parameters(False), *module.buffers(False))}
+        for tensor, data in weights.items():
+            tensor.data = data.clone()
+        self._overlay.apply()
+        try:
+            yield
+        finally:
+            self._overlay = Overlay.back_to(before).apply()
+            for tensor, data in weights.items():
+                tensor.data = data
 
 
 class _Loop:
     """The user's own loop, which takes one call at a time."""
 
-    def __init__(self, code: Code) -> None:
-        torch.set_grad_enabled(True)
+    def __init__(self, code: Code, ask: Callable[..., Any]) -> None:
+        self._ask = ask
         with devices.as_on_gpu(), Draws(is_step=False).seeded():
             self._session = Session(code)
         self._scheduler, self._position = code.schedule(self._session.optimizer) if code.schedule else None, 0
@@ -93,7 +119,7 @@ class _Loop:
             self._schedule_for(request.number)
         batch = map_leaves(_as_in_step, batches.raw(request.number))
         session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
-        with devices.as_on_gpu(), Draws(True, request.number + 1).seeded(), _SameDraws():
+        with devices.as_on_gpu(), Draws(True, request.number + 1).seeded(), _SameDraws(self._ask):
             returned = session.evaluate(evaluate, batch) if evaluate else session.step(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
         results |= {} if evaluate else self._tensors(request)
@@ -125,6 +151,10 @@ def _as_in_step(_: str, leaf: Any) -> Any:
 class _SameDraws(private.DispatchMode):
     """Has the checking process run each operator that draws random numbers, and runs every other one in PyTorch."""
 
+    def __init__(self, ask: Callable[..., Any]) -> None:
+        super().__init__()
+        self._ask = ask
+
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         if op is torch.ops.aten._foreach_norm.Scalar:
@@ -136,7 +166,7 @@ class _SameDraws(private.DispatchMode):
             return op(*args, **kwargs)
         operands = (args, kwargs, torch.default_generator)
         sent = private.map_leaves(lambda x: x.detach().clone() if isinstance(x, torch.Tensor) else x, operands)
-        result, twins = ask_caller("draw", str(op), sent)
+        result, twins = self._ask("draw", str(op), sent)
         own = {id(twin): each for twin, each in zip(private.leaves(twins), private.leaves(operands), strict=True)}
         for twin in private.leaves(twins):
             if isinstance(twin, torch.Generator):

@@ -12,7 +12,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-EXACT = "exact/"
+from meshcut.model_folder import EXACT as EXACT
 
 
 def split(name: str, array: Any) -> dict[str, Any]:
