@@ -156,6 +156,17 @@ def test_a_wide_mixture_by_turns_may_gain_corpora(steps):
         assert (own := [each % 100 for each in seen if each // 100 == number]) == list(range(len(own)))
 
 
+def test_a_stream_whose_rows_format_2_did_not_count_goes_on_only_as_it_was():
+    def stream(size):
+        return Stream([UserDict(inputs=np.arange(first, first + size)) for first in range(0, 99, size)])
+
+    (run := run_of(stream(4), 5)).places = (Offset(*stream(4).key_in_format_2(), calls=5),)
+    with pytest.raises(BadInput, match="does not record the place"):
+        run.train(stream(2), 1)
+    run.train(stream(4), 1, may_change=False)
+    assert ids(run.train(stream(2), 1)) == [24, 25]
+
+
 def test_a_commit_without_places_goes_on_only_as_it_was():
     (run := run_of(corpus(0, 4), 10)).places = ()
     with pytest.raises(BadInput, match="does not record the place"):

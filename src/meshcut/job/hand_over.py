@@ -201,7 +201,9 @@ class _Survey:
         is_known = place in (*record.reached, *record.hand_over.left)
         may_be_hidden = commit.lacks_places or (base.offsets and not record.reached and not record.hand_over.left)
         is_dropped = call and not place and not record.is_whole
-        if is_dropped or (not is_known and may_be_hidden and commit.may_have_same_corpus()):
+        stored = turn.source.key_in_format_2()[0]
+        was_uncounted = not place and any((each.order - stored) % 2**64 <= commit.step for each in base.offsets)
+        if is_dropped or was_uncounted or (not is_known and may_be_hidden and commit.may_have_same_corpus()):
             raise BadInput(NOT_RECORDED.format(step=commit.step, source=type(turn.source).__name__.strip("_")))
 
 
