@@ -8,11 +8,13 @@ import pytest
 
 import meshcut
 from meshcut import checkpoint
-from meshcut.checkpoint import disk
+from meshcut.checkpoint import disk, etcd_settings
 from meshcut.checkpoint.etcd import client
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol.coordinator.retry_policy import OUTAGE_S, RetryPolicy
 from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.telemetry.events import encode_event
+from meshcut.runtime.telemetry.history import history_of
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.runtime.commands import train
@@ -150,3 +152,39 @@ def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path)
         with train(tmp_path / "fork", "--fork-from", f"{run_dir}@8", steps=10, **options) as run:
             run.result()
     assert count_in(tmp_path / "fork") == 10
+
+
+def test_a_save_that_is_restored_by_a_link_leaves_its_backup_alone(tmp_path):
+    log, shards = start_run(tmp_path / "run", small_schema()), checkpoint.Shards(tmp_path / "run")
+    folder = shards.path(save_step(log, shards, 1).save, 0).parent
+    folder.symlink_to(backup := folder.rename(tmp_path / "backup"))
+    save_step(log, shards, 2, keep=1)
+    assert [save.step for save in shards.saves()] == [2] and os.listdir(backup)
+
+
+@pytest.mark.parametrize("part", ["shards", "log"])
+def test_a_run_whose_copy_would_share_a_folder_is_read_but_not_trained(tmp_path, part):
+    save_step(log := start_run(run_dir := tmp_path / "run", small_schema()), checkpoint.Shards(run_dir), 1)
+    (run_dir / part).symlink_to((run_dir / part).rename(tmp_path / "elsewhere"))
+    assert meshcut.export(run_dir, tmp_path / "out.safetensors") == 1
+    with pytest.raises(meshcut.BadInput, match="is a link"):
+        checkpoint.storage_of(run_dir).check_free(log)
+
+
+@pytest.mark.parametrize("is_emptied", [True, False])
+def test_a_history_that_is_copied_from_a_bucket_is_whole(tmp_path, is_emptied):
+    lines = [encode_event("step", {"step": step, "metrics": {"loss": 1}}) for step in (1, 2, 3)]
+    (tmp_path / "events").mkdir()
+    for number in range(2):
+        (tmp_path / f"events/{number:06}.jsonl").write_bytes(lines[number])
+    (tmp_path / "events.jsonl").write_bytes(b"".join(lines[1 + is_emptied :]))
+    assert history_of(tmp_path).lines() == lines and history_of(tmp_path).summary().stretches == [[1, 3]]
+
+
+def test_a_copy_with_the_originals_inode_number_is_known_even_after_an_agent_has_used_it(tmp_path):
+    original, copy, etcd = tmp_path / "original", tmp_path / "copy", checkpoint.Etcd(("http://127.0.0.1:9",), "run")
+    etcd_settings.remember_etcd(original, etcd)
+    text = (shutil.copytree(original, copy) / "etcd.json").read_text()
+    (copy / "etcd.json").write_text(text.replace(f":{original.stat().st_ino}", f":{copy.stat().st_ino}"))
+    checkpoint.storage_of(copy, etcd).remember()
+    assert etcd_settings.copied_from(copy) == str(original)

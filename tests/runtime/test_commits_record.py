@@ -3,12 +3,18 @@
 import json
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 import meshcut
 from meshcut import checkpoint
 from meshcut.errors import MeshcutError
+from meshcut.runtime.launch import prepare
+from meshcut.runtime.launch.request import Training
+from meshcut.runtime.launch.run_record import record_run
+from meshcut.runtime.launch.train import _check
+from meshcut.runtime.services import admission
 from tests.runtime.test_audit import Run
 
 pytestmark = pytest.mark.processes
@@ -67,3 +73,20 @@ def test_commits_of_a_failed_audit_are_not_exported_until_the_change_is_accepted
     assert meshcut.export(run_dir, out, 100) == 100
     run.lead(run.request(is_waived=True))
     assert meshcut.export(run_dir, out) == 110
+
+
+def test_a_change_that_the_other_coordinator_has_just_recorded_is_not_refused(tmp_path, monkeypatch):
+    train(run_dir := tmp_path / "run", 1, rate=1)
+    training = Training(OLD_RUNS / "described_job.py", {"data": 1}, 2, run_dir, settings={"rate": "01"})
+    cluster = meshcut.Cluster(listen="127.0.0.1:1", coordinators=("127.0.0.1:1", "127.0.0.1:2"), workers=0)
+    prepare_run = prepare.prepare_run
+
+    def prepare_beside_a_twin(*arguments):
+        record_run(training, cluster, prepared := prepare_run(*arguments))
+        return prepared
+
+    monkeypatch.setattr(prepare, "prepare_run", prepare_beside_a_twin)
+    welcome = mock.Mock(identity=checkpoint.open_log(run_dir).identity)
+    monkeypatch.setattr(admission, "ask_identities", mock.AsyncMock(return_value=[welcome]))
+    prepared = _check(training, cluster, training.job_source, None, mock.Mock(until_commit=None))
+    assert prepared.run.key == checkpoint.open_log(run_dir).run.key != prepared.replaces.key

@@ -11,7 +11,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.calls import ToCaller, Wishes
 from meshcut.runtime.protocol.coordinator.leadership import Phase
 from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S
-from meshcut.runtime.services.log_requests import answer, check_copies
+from meshcut.runtime.services.log_requests import answer, check_copies, end_since
 from tests.simulation.caller import Line
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, sleep
@@ -28,7 +28,8 @@ class CoordinatorProcess(Process):
     def __init__(self, machine: "Machine", index: int) -> None:
         super().__init__(machine.clock)
         self.machine, self.world = machine, machine.world
-        self.core = Coordinator(self.clock.read(), self.world.coordinator_config(index))
+        self._config = self.world.coordinator_config(index)
+        self.core = Coordinator(self.clock.read(), self._config)
         self.meter = Meter(self, self._handle, self._perform)
         self.accepted: list[Connection] = []
         self._routes: dict[str, Connection] = {}
@@ -122,8 +123,11 @@ class CoordinatorProcess(Process):
         while True:
             sleep(READ_LOG_EVERY_S)
             try:
-                latest = self.world.open_log().latest if self.core.phase is Phase.STANDBY else None
+                log = self.world.open_log() if self.core.phase is Phase.STANDBY else None
+                latest, ended = (log.latest, end_since(log, self._config.log_length_at_start)) if log else (None, None)
             except checkpoint.LogUnavailable:
                 continue
-            if latest and latest.step >= self.world.setup.last_step and not self.core.hears_of_hand_over:
+            if ended and not self.core.hears_of_hand_over:
+                self.later(0, self.feed, m.Finish(self.world.PROGRAM, ended))
+            elif latest and latest.step >= self.world.setup.last_step and not self.core.hears_of_hand_over:
                 self.later(0, self.feed, m.Finish(self.world.PROGRAM, m.Outcome(latest.step, latest.digest)))

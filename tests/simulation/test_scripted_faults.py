@@ -350,7 +350,6 @@ def test_a_leader_that_slept_between_a_commit_and_its_event_reports_none_after_a
         assert world.commits == sorted(world.commits)
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too():
     world = running(num_coordinators=2)
     world.cut_off("coordinator1")
@@ -361,7 +360,6 @@ def test_a_standby_that_is_cut_off_as_the_run_is_stopped_ends_too():
     assert world.outcome(1) == world.outcome(0) is not None
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_standby_that_is_still_starting_as_the_run_is_stopped_ends_too():
     world = Scripted(num_coordinators=2)
     leader, standby = world.coordinator_hosts

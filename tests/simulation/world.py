@@ -9,7 +9,7 @@ import msgspec
 
 from meshcut import checkpoint
 from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.log.files import FileLog, last_entry
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
@@ -258,6 +258,7 @@ class World:
             stops_on_nan=setup.stops_on_nan,
             links=setup.links,
             machine=self.coordinator_hosts[index].name,
+            log_length_at_start=self.log_length,
         )
 
     def program_of(self, index: int) -> tuple[str, int]:
@@ -285,6 +286,13 @@ class World:
 
     def backend(self) -> entries.EntryStore:
         return FileLog(RUN_DIR / "log", self.shared_disk) if self.shared_disk else self.etcd
+
+    @property
+    def log_length(self) -> int:
+        """Looking takes no time, and syncs nothing."""
+        if self.shared_disk:
+            return last_entry(lambda folder: self.shared_disk.names(RUN_DIR / "log" / folder)) + 1
+        return max(self.etcd.entries, default=-1) + 1
 
     def open_log(self) -> checkpoint.CommitLog:
         return checkpoint.CommitLog(self.backend())

@@ -97,18 +97,22 @@ def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
 def copied_from(run_dir: str | Path) -> str | None:
     """Returns where this directory's settings were written, if that was another directory.
 
-    One that was renamed keeps its inode, and one that was restored in place keeps its path. A copy has neither.
+    One that was restored in place keeps its path. One that was renamed keeps its inode and its file system, and has
+    left its old path. A clone of a whole disk keeps those two as well.
     """
     with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
         written = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE))
-        if all(written[key] != value for key, value in _place_of(run_dir).items()):
-            return cast(str, written["directory"])
+        place, original = _place_of(run_dir), cast(str, written["directory"])
+        is_still_there = os.path.exists(Path(original, _ETCD_FILE)) and not os.path.samefile(original, run_dir)
+        is_other_inode = any(written.get(key, place[key]) != place[key] for key in ("inode", "file_system"))
+        if original != place["directory"] and (is_other_inode or is_still_there):
+            return original
     return None
 
 
 def _place_of(run_dir: str | Path) -> dict[str, str | int]:
     path = os.fsencode(os.path.abspath(run_dir)).decode(errors="replace")
-    return {"directory": path, "inode": os.stat(run_dir).st_ino}
+    return {"directory": path, "inode": os.stat(run_dir).st_ino, "file_system": str(os.statvfs(run_dir).f_fsid)}
 
 
 def _without_lost_secret(etcd: Etcd, run_dir: str | Path) -> Etcd:

@@ -93,6 +93,9 @@ class FileStore:
             self._disk.remove(self._root / name)
 
     def delete_folder(self, folder: str) -> None:
+        if (self._root / folder).is_symlink():  # Somebody has restored a save by a link to their backup.
+            self.delete(folder)
+            return
         for name in self.names(folder):
             self.delete(f"{folder}/{name}")
         self._disk.remove_directory(self._root / folder)

@@ -283,6 +283,11 @@ class LogReader:
         """Whether a rollback has been proposed, and is neither done nor withdrawn."""
         return self._head.proposed is not None
 
+    def end_since(self, length: int) -> str | None:
+        """Returns the outcome that a leader has recorded since the log had this length, unless the run has gone on."""
+        at = self._head.ended_at
+        return self._body(at, entries.End).outcome if at is not None and at >= length else None
+
     def stage_of(self, proposal_at: int) -> str:
         """Returns whether the rollback that an entry proposed is "done", "withdrawn" or still "proposed"."""
         for index in range(proposal_at + 1, self._length):  # No commit comes before the answer, so these are few.

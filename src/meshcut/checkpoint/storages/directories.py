@@ -47,6 +47,13 @@ class _Directory(Storage):
         if os.path.exists(self._path) and not os.path.isdir(self._path):
             raise BadInput(f"{self._path} is not a directory. Choose another --run-dir.")
 
+    def check_free(self, log: CommitLog) -> None:
+        for part in filter(os.path.islink, (self._path / "shards", self._path / "log")):
+            raise BadInput(
+                f"{part} is a link, so a copy of this run would share it, and each would delete the other's commits. "
+                f"Put the folder itself there. To use another disk, move all of {self._path}, which may be a link."
+            )
+
     def lock(self, shared: bool) -> AbstractContextManager[None]:
         return locks.lock_run(self._path, shared)
 
@@ -95,7 +102,8 @@ class LocalDisks(_Directory):
         return [self.etcd.flags]
 
     def remember(self) -> None:
-        remember_etcd(self.run_dir, self.etcd)
+        if not copied_from(self._path):  # An agent may use a copy, which must not then pass for the original.
+            remember_etcd(self.run_dir, self.etcd)
 
     def kept_commits(self, run_id: str) -> list[tuple[Commit, Placement | None]]:
         """Reads them from etcd, and never touches this machine's disk."""
@@ -183,6 +191,7 @@ class LocalDisks(_Directory):
             )
 
     def check_free(self, log: CommitLog) -> None:
+        super().check_free(log)
         if original := copied_from(self._path):
             raise BadInput(
                 f"{self._path} is a copy of {original}, and shares its commit log in etcd, so training in either would "

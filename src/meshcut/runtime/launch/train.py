@@ -154,6 +154,7 @@ def launch(
     patience = stack.enter_context(contextlib.ExitStack())
     patience.enter_context(storage.awaited(reporter.note))
     _check_etcd_name(training, cluster, claims=False)
+    log_length = open_run_log(training, cluster).extent.length if cluster.has_standbys else None
 
     # The two processes start first, so that their imports and their forking overlap the compiler's work.
     listener = stack.enter_context(open_listener(cluster.listen))
@@ -224,7 +225,9 @@ def launch(
     results = stack.enter_context(contextlib.closing(processes.MemoryFile("plans")))
     setup = msgspec.structs.replace(setup, plans=msgspec.structs.replace(setup.plans, results_path=results.path))
     verifies = is_done and may_be_repeat and not storage.is_shared
-    config = msgspec.structs.replace(setup.config, verifies_last_commit=verifies, damage=damage)
+    config = msgspec.structs.replace(
+        setup.config, verifies_last_commit=verifies, damage=damage, log_length_at_start=log_length
+    )
     coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
     patience.close()  # From here on a signal no longer interrupts a wait.
     return Launched(training, cluster, prepared, log, secret, coordinator, agent, reporter, signals, idle)
@@ -346,13 +349,14 @@ def _check(
     from meshcut.runtime.launch.prepare import prepare_run
 
     prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
+    welcomes.result()  # Whoever answers has recorded its run, which may be this very change.
     if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
     for welcome in welcomes.result():
         _check_serves_same_run(training, cluster, welcome.identity)
-    if welcomes.result() and prepared.replaces and prepared.replaces.key != prepared.run.key:
+    if welcomes.result() and (running := open_run_log(training, cluster).run) and running.key != prepared.run.key:
         raise BadInput("Another of the --coordinators is running this run as it is. Stop it before changing the run.")
     return prepared
 

@@ -3,6 +3,8 @@
 import contextlib
 from collections.abc import Callable, Iterable
 
+import msgspec
+
 from meshcut.checkpoint import (
     Commit,
     CommitLog,
@@ -20,7 +22,10 @@ from meshcut.runtime.config import (
 )
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.audit import take_up_audit
+from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.policy import Policy
+
+LONGEST_ERROR = 4000
 
 
 def answer(
@@ -38,9 +43,11 @@ def answer(
     that one has ended or is now fenced.
     """
     match request:
-        case s.BeginGeneration(reason, takeover, seen, known_generation, known_length):
+        case s.BeginGeneration(reason, takeover, seen, known_generation, known_length, length_at_start):
             if takeover:
                 log.refresh(seen)
+            if outcome := end_since(log, length_at_start):
+                return s.RunEnded(outcome)
             # A rival whose generation no agent has heard of yet may be about to tell them.
             is_rivals = not log.leads and log.leader not in ("", ADMISSION, leader)
             is_stale = known_generation is not None and known_generation < log.generation
@@ -95,9 +102,19 @@ def answer(
             log.confirm_lead()
             log.require(seen)
             return s.LogChecked()
+        case s.RecordEnd(outcome):
+            brief = msgspec.structs.replace(outcome, error=outcome.error and outcome.error[-LONGEST_ERROR:])
+            log.record_end(msgspec.json.encode(brief).decode())
+            return s.LogChecked()
         case s.RecordHeartbeat():
             log.record_heartbeat()
             return s.LogChecked()
+
+
+def end_since(log: CommitLog, length: int | None) -> Outcome | None:
+    """Returns the outcome with which the run has ended since the log had this length, unless it has gone on."""
+    text = None if length is None else log.end_since(length)
+    return msgspec.json.decode(text, type=Outcome) if text else None
 
 
 def check_copies(

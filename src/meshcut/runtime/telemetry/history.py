@@ -1,13 +1,14 @@
 """Where a run's history is kept: in its directory, or in its bucket."""
 
 import contextlib
+import itertools
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
 
 from meshcut.runtime.telemetry.events import Event, EventTail, decode_events
-from meshcut.runtime.telemetry.summary import Summary, keeping_summary, summarize
+from meshcut.runtime.telemetry.summary import Summary, copied_segments, keeping_summary, summarize
 from meshcut.storage import bucket_url
 
 
@@ -43,7 +44,7 @@ class DirectoryHistory:
         return summarize(self._run_dir)[0]
 
     def lines(self) -> list[bytes]:
-        return EventTail(self._run_dir).read()
+        return [*itertools.chain(*copied_segments(self._run_dir)), *EventTail(self._run_dir).read()]
 
 
 def history_of(run_dir: str | Path) -> History:

@@ -205,6 +205,14 @@ class Summary(msgspec.Struct):
         return [msgspec.structs.replace(each, is_replaced=each.host in replaced) for each in reports]
 
 
+def copied_segments(run_dir: str | Path) -> Iterator[list[bytes]]:
+    """Yields the earlier lines of a run that was copied from a bucket. events.jsonl may still begin with the last."""
+    for path in sorted(Path(run_dir).glob(f"events/{'[0-9]' * 6}.jsonl")):
+        with contextlib.suppress(OSError), open(events_path(run_dir), "rb") as recent:
+            if (segment := path.read_bytes()) != recent.read(len(segment)):
+                yield segment.splitlines(keepends=True)
+
+
 def summarize(run_dir: str | Path) -> tuple[Summary, int]:
     """Returns the summary of a run's whole history, and the length of the part that it covers."""
     summary, offset = Summary(), 0
@@ -212,7 +220,7 @@ def summarize(run_dir: str | Path) -> tuple[Summary, int]:
         with contextlib.suppress(msgspec.DecodeError):
             summary, offset = msgspec.msgpack.decode(bookmark.note, type=Summary), bookmark.offset
     tail = EventTail(run_dir, offset=offset)
-    for lines in tail.blocks():
+    for lines in itertools.chain(() if offset else copied_segments(run_dir), tail.blocks()):
         summary.add(lines)
     return summary, tail.offset
 

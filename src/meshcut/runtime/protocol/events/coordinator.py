@@ -175,6 +175,20 @@ class BeginGeneration(Effect, frozen=True):
     """
     known_length: int | None = None
     """If this is given, the request is also fenced if a rival leads, and has taken the log beyond this length."""
+    log_length_at_start: int | None = None
+    """If the run has ended since the log had this length, the answer is RunEnded."""
+
+
+class RecordEnd(Effect, frozen=True):
+    """Append that the run was stopped, or has failed."""
+
+    outcome: Outcome
+
+
+class RunEnded(Event, frozen=True):
+    """No generation was begun, because the run has ended since this command started."""
+
+    outcome: Outcome
 
 
 class RecordPlacement(Effect, frozen=True):
@@ -268,6 +282,7 @@ LogRequest = (
     | RecordHeartbeat
     | BeginAudit
     | RecordAudit
+    | RecordEnd
 )
 LogAnswer = (
     GenerationBegun
@@ -282,5 +297,6 @@ LogAnswer = (
     | AuditRecorded
     | Fenced
     | ShardMissing
+    | RunEnded
 )
 """The answers that settle a request. After LogFailed and CopiesUnconfirmed it may be made again."""
