@@ -9,7 +9,7 @@
 **Fix.** `submit` writes the first entry of a new run's log itself, which fixes the id before any machine starts. No command that a launcher starts may begin a run: each coordinator is
 told the id (`deploy/mandate.py`), and waits until its storage holds that run. Under Slurm it fails instead, since it would hold nodes. etcd gets `--new` only until it has first answered, and a
 waiting member notices a disk that is mounted under it. The survey reads each host's labels and etcd's data, and a run is new only if no host, no note and no local directory knows one. A note
-with no id takes that of the run which its hosts hold.
+with no id takes that of the run which its hosts hold. If the Python that it names has an older release, the hosts are asked through the present one.
 
 Two other designs lost. Learning the id from the first `train` leaves a window in which a commit exists and the launcher does not know its run. Choosing the id in advance and letting `train` create
 the log would start over under the same id, which no label could then detect.

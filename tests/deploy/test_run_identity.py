@@ -2,6 +2,7 @@
 
 import json
 import signal
+import sys
 
 import pytest
 from safetensors.numpy import load_file
@@ -30,7 +31,7 @@ def trained(hosts, names, *flags, steps):
 
 
 def as_an_earlier_release_wrote(note):
-    fields = json.loads(note.read_text())
+    fields = json.loads(note.read_text().replace(sys.executable, "/an/earlier/python"))
     note.write_text(json.dumps({key: fields[key] for key in fields.keys() - {"run_id", "has_labs_etcd"}}))
 
 

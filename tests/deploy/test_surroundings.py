@@ -7,6 +7,7 @@ import re
 import signal
 import socket
 import sys
+import time
 from pathlib import Path
 from unittest.mock import MagicMock
 
@@ -20,7 +21,9 @@ from meshcut.deploy.etcd.members import Members
 from meshcut.deploy.roles import MESHCUT, secret_in_memory
 from meshcut.deploy.slurm import commands
 from meshcut.deploy.ssh import survey
+from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.hosts import parse_hosts
+from meshcut.deploy.ssh.remote import Orders
 from meshcut.rpc import Address
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
@@ -48,6 +51,14 @@ def test_a_host_whose_login_is_stuck_counts_as_silent(stand_in, monkeypatch):
     monkeypatch.setattr(survey, "ANSWER_PATIENCE_S", 1.0)
     facts, silent = survey.ask(parse_hosts("a", "stuck", sys.executable))
     assert not facts and "may be stuck" in str(silent)
+
+
+def test_the_end_of_a_run_does_not_wait_for_a_host_whose_login_is_stuck(stand_in):
+    stand_in("stuck", "exec sleep 600")
+    (host,), began_at = parse_hosts("a", "stuck", sys.executable), time.monotonic()
+    with kept([Connection(host, Orders("a", ["agent"], b"", {}, grace_s=90.0), lambda *_: None)]):
+        eventually(lambda: any(each.name() == "sleep" for each in psutil.Process().children()))
+    assert time.monotonic() - began_at < 90
 
 
 @pytest.mark.needs("etcd")

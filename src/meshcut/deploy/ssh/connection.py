@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 
 from meshcut.deploy.roles import Report
-from meshcut.deploy.ssh.hosts import Call, Host
+from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.remote import SILENCE_S, Orders
 from meshcut.threads import start_helper
 
@@ -29,6 +29,7 @@ class Connection:
         self.last_words = ""
         self._on_end, self._is_quiet = on_end, is_quiet
         self._call: Call | None = None
+        self._has_logged_in = False
         self._is_over = threading.Event()
         self._thread = start_helper("ssh", self._keep)
 
@@ -40,17 +41,19 @@ class Connection:
 
     def wait(self, hung_up_at: float) -> None:
         """Waits for the command to end. A host that has not reported by the end of its grace is left to itself."""
-        self._thread.join(max(hung_up_at + self.orders.grace_s + SILENCE_S - time.monotonic(), 0))
+        patience_s = self.orders.grace_s + SILENCE_S if self._has_logged_in else FIRST_PAUSE_S
+        self._thread.join(max(hung_up_at + patience_s - time.monotonic(), 0))
         if call := self._call:
             call.kill()
 
     def _keep(self) -> None:
         pause_s = 0.0
         while not self._is_over.wait(pause_s):
-            began_at, self.report = time.monotonic(), None
+            began_at, self.report, self._has_logged_in = time.monotonic(), None, False
             with contextlib.suppress(OSError), Call(self.host, self.orders, self._hear) as self._call:
                 if self._is_over.is_set():
                     self._call.hang_up()
+                self._has_logged_in = bool(self._call.answer(bool, ANSWER_PATIENCE_S))
                 self.report = self._call.answer(Report)
             self.report = report = self.report or Report()
             self._on_end(self, report)

@@ -32,7 +32,7 @@ from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.placement import LogSites
 from meshcut.deploy.ssh.remote import Begin, Orders
 from meshcut.deploy.ssh.services import HostedRun
-from meshcut.deploy.ssh.survey import Survey, ask, only_run, refuse, runs_held
+from meshcut.deploy.ssh.survey import Survey, ask, ask_noted, only_run, refuse, runs_held
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.os.processes import allow_many_files
@@ -139,6 +139,8 @@ class Launch:
                 with self._begun(note.etcd if note.members else self._wishes.labs_etcd) as mandate:
                     self._note = replace(note, run_id=mandate.run_id)
                     _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
+                    if note.has_labs_etcd:
+                        checkpoint.storage_of(note.run_dir, self._wishes.labs_etcd).remember()
                     yield run, mandate
 
     def _running_etcd(self, note: HostedRun) -> contextlib.AbstractContextManager[None]:
@@ -245,7 +247,7 @@ def _identify(found: Survey, earlier: HostedRun | None) -> str:
         holders[run_id].append("this machine")
     if earlier and not earlier.run_id:
         listed = {host.name for host in (*found.hosts, *found.silent)}
-        facts, _ = ask([host for host in earlier.hosts if host.name not in listed], run_dirs=[run_dir])
+        facts, _ = ask_noted([host for host in earlier.hosts if host.name not in listed], [run_dir])
         for run_id, names in runs_held(facts, run_dir).items():
             holders[run_id] += names
     return only_run(run_dir, holders)

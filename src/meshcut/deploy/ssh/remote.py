@@ -278,6 +278,7 @@ def main() -> None:
         case Begin(run_dir):
             _begin(run_dir)
         case Orders() as orders:
+            _answer(True)  # The login is through.
             _answer(_run(orders))
 
 

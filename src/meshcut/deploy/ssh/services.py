@@ -85,7 +85,7 @@ class HostedRun(msgspec.Struct, frozen=True):
             return None
         is_reused = os.path.exists(note.run_dir) and not os.path.samefile(note.run_dir, path)
         places = list(dict.fromkeys([path] if is_reused and not note.run_id else [path, note.run_dir]))
-        facts, silent = survey.ask(note.hosts, run_dirs=places)
+        facts, silent = survey.ask_noted(note.hosts, places)
         held = {place: survey.runs_held(facts, place) for place in places}
         place = next((at for at, runs in held.items() if (note.run_id in runs if note.run_id else runs)), path)
         run_id = note.run_id or survey.only_run(place, held[place])

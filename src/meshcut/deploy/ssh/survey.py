@@ -9,6 +9,7 @@ import importlib.metadata
 import os
 import re
 import socket
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -54,6 +55,17 @@ def ask(
         answers |= {host: ask_one(host, elsewhere) for host, address in addresses.items() if is_loopback(address)}
     facts = {host: answer for host, answer in answers.items() if isinstance(answer, Facts)}
     return facts, {host: answer for host, answer in answers.items() if isinstance(answer, str)}
+
+
+def ask_noted(hosts: Sequence[Host], run_dirs: Sequence[str]) -> tuple[dict[Host, Facts], dict[Host, str]]:
+    """Asks the hosts of a note. Where the Python that it names is gone or has an older Meshcut, this one's is tried."""
+    facts, silent = ask(hosts, run_dirs=run_dirs)
+    stale = [host for host, why in silent.items() if host.python != sys.executable and host.python in why]
+    found = {host.name: (host, each) for host, each in facts.items()}
+    upgraded, _ = ask([replace(host, python=sys.executable) for host in stale], run_dirs=run_dirs)
+    found |= {host.name: (host, each) for host, each in upgraded.items()}
+    silent = {host: why for host, why in silent.items() if host.name not in found}
+    return dict(found[host.name] for host in hosts if host.name in found), silent
 
 
 def _call_each(hosts: Sequence[Host], call: Callable[[Host], T | str]) -> dict[Host, T | str]:
