@@ -93,5 +93,8 @@ def _differences(subject: str, descriptions: Mapping[int, str]) -> str:
     if len(groups) == 1:
         return ""
     lines = [f"  process {', '.join(map(str, group))}: {description}" for description, group in groups.items()]
-    advice = "Give every process the same code, shapes, shardings, static arguments, constants and versions."
+    advice = (
+        "Give every process the same code, shapes, shardings, static arguments, constants, NumPy arguments and "
+        "versions.\nIf each has its own rows, pass jax.make_array_from_process_local_data(sharding, rows)."
+    )
     return "\n".join([f"The processes do not agree on {subject}:", *lines, advice])

@@ -10,6 +10,7 @@ from typing import Any
 
 import jax
 import numpy as np
+import xxhash
 from jax.extend.core import Primitive
 from jax.interpreters import ad, batching, mlir
 from jax.sharding import Sharding
@@ -38,6 +39,22 @@ def guarded(name: str, tree: Any, shardings: Any, mesh: jax.sharding.Mesh | None
         for leaf, sharding in zip(leaves, spelled(tree, shardings, mesh), strict=True)
     ]
     return jax.tree.unflatten(structure, checked)
+
+
+def process_local(leaves: Sequence[Any]) -> list[Any]:
+    """Returns the arrays of which each process has a copy of its own, and of which a plan may read only a part.
+
+    Scalars and single keys are read whole, so they may differ between processes, as under `jax.jit`.
+    """
+    arrays = (each for each in leaves if np.size(each) > 1 and getattr(each, "is_fully_addressable", True))
+    return [each for each in arrays if (each.shape, each.dtype) != ((2,), np.uint32)]
+
+
+def contents(array: Any) -> str:
+    """Returns a short text that is equal for equal arrays."""
+    is_key = jax.dtypes.issubdtype(array.dtype, jax.dtypes.prng_key)
+    data = np.ascontiguousarray(jax.random.key_data(array) if is_key else array)
+    return f"{array.dtype}{list(array.shape)} {xxhash.xxh3_64_hexdigest(data.tobytes())}"
 
 
 def _refuse_host_array(leaf: Any, *, function: str) -> Any:

@@ -12,6 +12,7 @@ import threading
 import types
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from concurrent.futures import Future
 from typing import Any
 
 import jax
@@ -111,9 +112,9 @@ class JitFunction:
         with self._lock:
             mesh = self._mesh_for(call)
             specialization = self._find(call, mesh)
-            if specialization is None or specialization.needs_agreement:
+            if specialization is None or specialization.needs_agreement(call.leaves):
                 specialization = _agree(mesh, lambda: self._specialized(call), call.leaves)
-            elif mesh.is_multi_process:
+            if mesh.is_multi_process:
                 specialization.refuse_split_host_arrays(call.leaves)
         with jax_compat.locating_nans(self._uncompiled, *args, **kwargs):
             return specialization.run(call.leaves)
@@ -236,8 +237,8 @@ class Compiled(_Stage):
         leaves, structure = jax.tree.flatten((args, kwargs))
         if self.in_tree != structure:
             raise TypeError(f"{self.plan.title} was compiled for {self.in_tree}, and was called with {structure}.")
-        if self._specialization.needs_agreement:
-            _agree(self._specialization.mesh, lambda: self._specialization)
+        if self._specialization.needs_agreement(leaves):
+            _agree(self._specialization.mesh, lambda: self._specialization, leaves, may_split=True)
         with jax_compat.locating_nans(None):
             return self._specialization.run(leaves)
 
@@ -253,20 +254,32 @@ def _define_jet_rules() -> None:
 
 
 def _agree(
-    mesh: jax.sharding.Mesh, trace: Callable[[], Specialization], leaves: Sequence[Any] | None = None
+    mesh: jax.sharding.Mesh, trace: Callable[[], Specialization], leaves: Sequence[Any], may_split: bool = False
 ) -> Specialization:
     """Compares the program between processes before it is planned, and the plan before it runs.
 
     The first comparison gives the better message, and comes before XLA's GPU autotuner, which waits for every process.
     A plan with collectives is compared at every call, since a process that ran it alone would wait in them for ever.
+    So are the arrays that each process holds for itself, since the plan may read a different part of each.
     """
-    specialization = agreed(mesh, "the function that meshcut.jit is to run", trace, lambda each: each.description)
+    traced = Future[Specialization]()
+    try:
+        traced.set_result(trace())
+    except Exception as error:
+        traced.set_exception(error)
+    else:
+        if not traced.result().needs_agreement(leaves):
+            return traced.result()
+    specialization = agreed(
+        mesh, "the function that meshcut.jit is to run", traced.result, lambda each: each.description
+    )
 
-    def checked_plan() -> Plan:
-        if leaves is not None and mesh.is_multi_process:
+    def checked_plan() -> str:
+        if not may_split:
             specialization.refuse_split_host_arrays(leaves)
-        return specialization.plan
+        plan, own = specialization.plan, map(host_arrays.contents, host_arrays.process_local(leaves))
+        return ", argument ".join([f"{plan.title} with plan {plan.plan_hash}", *own])
 
-    plan = agreed(mesh, "the plan", checked_plan, lambda plan: f"{plan.title} with plan {plan.plan_hash}")
-    specialization.needs_agreement = mesh.is_multi_process and plan.collectives > 0
+    agreed(mesh, "the plan, or the arguments that each holds for itself", checked_plan, str)
+    specialization.note_agreement()
     return specialization
