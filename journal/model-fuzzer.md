@@ -228,4 +228,4 @@ They gave 686 clean cases, of which 376 were on a mesh and 58 on workers. No ans
 - **Two models are falsely refused, so that aim is missed too.** Seed 2200024 needs 488 kB with `as_written`, yet the default refuses 732 kB and suggests 4.1 MB.
   That gap is near the 3.8 MB of the kernels' workspace, so we suspect that a default pass brings in a kernel that is never taken back. Seed 2200063 is refused under two caps that `microbatches=2` fits.
 - Seeds 2200000, 2200013 and 2200054 run away, each in a disturbed case under a cap.
-- Seed 2200106 raises an error in its first case.
+- Seed 2200106 raises an error in its first case, [which was JAX's own](bugs/k32_model_seed_raises_an_error.md).

@@ -37,7 +37,8 @@ def _total(hlo: str, own: Callable[[str, list[Instruction]], float], is_causal: 
                 count = hlo_traffic.trip_count(each, computations) or 1
                 total += count * visit(each.callees("body")[0], count)
             elif each.opcode == "conditional":
-                total += conditional(each.callees("branch_computations"), trips)
+                kinds = "branch_computations", "true_computation", "false_computation"
+                total += conditional([branch for kind in kinds for branch in each.callees(kind)], trips)
             elif each.opcode in ("call", "fusion", "async-start"):
                 total += visit((each.callees("to_apply") + each.callees("calls"))[0])
         return total

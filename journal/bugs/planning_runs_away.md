@@ -58,3 +58,8 @@ The shares are of the main thread's 955 and 1,164 samples, over all those cases.
 | 2100356 | 17% | 63% | Proposing tiled loops takes 53%, with 29% in `members_around`, which finds the operations of a loop. The slow case ends with a right plan that has microbatches and no such loop. |
 
 We tried no fix. For the second, we would first try to keep what `members_around` finds from one proposal to the next.
+
+**The quadratic parts.** `members_around` followed an array once for each operation that touches it, and searched a smaller temporary once for each of its arrays. It now visits each once, with the same results.
+A Python loop that is called twice took one round of `decide_once` for each trip, if its trips held a constraint, a barrier, a scan or a branch. Merging those after four rounds, as for primitives, failed for scans and checkpoints,
+because the repairs so far had made the twins differ. So after seven rounds it starts again from the unrepaired graph, and merges first. `test_an_unrolled_loop_that_is_called_twice_…` now needs at most 10 rounds where it needed 18.
+Neither change bounds the builds of a refusal, which are most of the other seeds' time.

@@ -49,7 +49,8 @@ SOFTMAXES = {  # Each takes the masked scores, the last mask, the scores before 
 }
 INPUTS = {  # Each changes the embeddings of the queries, the keys and the values.
     "ordinary": lambda q, k, v: (q, k, v),
-    "saturated": lambda q, k, v: (8 * q, 8 * q, v),
+    "sharp": lambda q, k, v: (8 * q, 8 * q, v),
+    "saturated": lambda q, k, v: (*[60 * q / np.linalg.norm(q, axis=-1, keepdims=True)] * 2, v),
     "offset": lambda q, k, v: (q, k + 200 * (np.arange(FEATURES) < 2), v + 3),
 }
 

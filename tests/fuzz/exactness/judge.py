@@ -43,7 +43,7 @@ def judge(program):
         exact = _leaves(jax.jit(dataclasses.replace(program, is_exact=True))(*wide))
     results = list(zip(_leaves(got), _leaves(written), exact, strict=True))
     largest = max(np.linalg.norm(np.nan_to_num(each, posinf=0, neginf=0)) for each in exact)
-    if getattr(program, "inputs", "") != "saturated":  # Then rows that are no copies may be equal by chance.
+    if getattr(program, "inputs", "") not in ("sharp", "saturated"):  # Those make other rows equal by chance.
         _assert_copies_stay_equal(*results[0])
     outcomes = [_outcome(number, *each, CLOSE[program.dtype], largest) for number, each in enumerate(results)]
     return Verdict(rewrites, max(outcomes, key=[AGREES, ROUNDING, NOISE].index))

@@ -1,11 +1,24 @@
 """No rewrite is less exact than the code that it replaces, or treats a row that sees no key otherwise."""
 
+import jax.numpy as jnp
 import numpy as np
 import pytest
 
 from tests.fuzz.exactness.attentions import Attention
-from tests.fuzz.exactness.judge import draw, judge
+from tests.fuzz.exactness.judge import NOISE, draw, judge
 from tests.fuzz.exactness.mixtures import Mixture
+
+
+class WordsSeeSeparators(Attention):
+    def arguments(self):
+        *arrays, is_word = super().arguments()
+        return *arrays, np.int32(np.where(is_word, 1, 7))
+
+    def _masked(self, scores, tokens):
+        is_word = tokens != 7
+        rows = is_word[:, None, :, None]
+        return jnp.where(is_word[:, None, None], -np.inf, jnp.where(rows, scores, -np.inf)), rows
+
 
 REWRITTEN = {
     "cast to float32": (Attention, {"dtype": "bfloat16", "wide": "everything", "inputs": "offset", "length": 150}),
@@ -30,7 +43,7 @@ REWRITTEN = {
 }
 NEAR_MISSES = {
     "floors above the fill": Attention(softmax="floored", has_gradients=False),
-    "one array in two masks": Attention(masks="others queries", fill=-np.inf, softmax="zeroed"),
+    "one array in two masks": WordsSeeSeparators(softmax="zeroed", has_gradients=False),
     "zeros for one of two masks": Attention(fill=-np.inf, softmax="with where"),
     "a fill that overflows": Attention(softmax="sharpened"),
     "a mask that rounds in part": Attention(
@@ -45,7 +58,8 @@ NEAR_MISSES = {
 @pytest.mark.parametrize("name", REWRITTEN)
 def test_it_is_rewritten_and_as_exact_as_the_code(name, devices):
     family, details = REWRITTEN[name]
-    assert judge(family(**details, devices=devices)).rewrites != "as written"
+    rewrites, outcome = judge(family(**details, devices=devices))
+    assert rewrites != "as written" and outcome != NOISE
 
 
 @pytest.mark.parametrize("name", NEAR_MISSES)

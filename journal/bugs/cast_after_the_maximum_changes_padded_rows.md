@@ -1,0 +1,19 @@
+# Nothing proved what a row with no key gets
+
+**Found by** an independent test of the rewrites.
+
+**How it showed.** A softmax that narrows after it subtracts the maximum was 10% to 20% off under left padding.
+
+**Cause.** The pass rounded fills and biases for a cast that follows the shift. Behind that, the algebra divides zero by zero in such a row, and the random check seldom drew one: it has small integers, so `tokens != PAD` hid nothing.
+
+**Fix.** A cast or a scale after the shift no longer rounds a fill. For the whole kind, the check has a second part (`passes/attention/hiding.py`). It forces each mask, and each pair, to hide a whole row, in the old code and in the new.
+A bias is forced to minus infinity, to its type's lowest number and to about -1e9. Large scores are rounded as their types would round them. All results and gradients must agree, NaNs included, or the code runs as written.
+The first part now also tries saturated scores on the gradients, and keys with a shared offset.
+
+- A mask is forced where it is used. Forcing the array itself cannot tell the queries from the keys if one array masks both.
+- Trials that cannot happen are left out, such as a causal mask that hides the diagonal. So is a bias with two different low numbers in one row, which unfused ordinary float16 padding.
+- XLA leaves out a 16-bit rounding that a cast to float32 follows, and eager JAX does not. Imitating the rounding was 8% off `jax.jit`. It is no longer imitated there, and a known mask for which it matters runs as written.
+
+**Test.** `tests/fuzz/exactness/test_exactness.py`: "narrowed after the maximum", and the near misses.
+
+**Cost.** Fusing one attention took 41 to 88 ms, against 46 to 57 ms, on a busy core. A few spellings that [the manual](../../docs/attention.md#what-is-left-alone) lists are no longer fused.
