@@ -14,7 +14,9 @@ def parse_bytes(text: str) -> int:
     found = re.fullmatch(r"\s*(\d+\.?\d*(?:e\d{1,2})?)\s*([a-z]*)\s*", text.lower())
     if not found or (found[2] or "b") not in _UNITS:
         raise BadInput(f'"{text}" is not an amount of memory. Write it like 32GB, 256MiB or 1.5GB.')
-    return int(float(found[1]) * _UNITS[found[2] or "b"])
+    if (count := float(found[1]) * _UNITS[found[2] or "b"]) >= 2**63:
+        raise BadInput(f'"{text}" is more memory than any machine has. Write it like 32GB, 256MiB or 1.5GB.')
+    return int(count)
 
 
 def describe_bytes(count: float) -> str:

@@ -1,5 +1,6 @@
 """The batches of evaluations: their protocol in a chosen order, and real runs whose data is stuck, broken or stale."""
 
+import os
 import random
 import signal
 from types import SimpleNamespace
@@ -13,7 +14,7 @@ from meshcut.runtime.input.sets import batch_at
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.set_batches import MachineSets, MeshSets, SetOffer
 from meshcut.sharding import Mesh, Sharding
-from tests.runtime.commands import JOB, train
+from tests.runtime.commands import JOB, eventually, train
 
 LENGTHS, RANKS = {"a": 7, "b": 2}, (1, 0)
 LEAF = Leaf("x", (2,), "int32", Sharding((Mesh.of({"data": 2}).sub_axes,)))
@@ -60,6 +61,19 @@ def test_no_batch_is_granted_on_which_machines_differ():
     assert leader.grant.last == 1 and 'the leaf "x" of batch 1 has other values on a than on b' in leader.dispute
 
 
+def test_a_batch_is_given_up_at_the_third_death_of_a_loader_in_a_row():
+    (machine := MachineSets((0,))).lengths = LENGTHS
+    machine.want(0, 0, 0, 9, 4)
+    for _ in range(2):
+        machine.loader_died("it died")
+    machine.deliver(0, 1, BatchHashes({}))
+    machine.want(0, 0, 1, 9, 4)
+    for _ in range(3):
+        assert machine.due_error is None
+        machine.loader_died("it died")
+    assert machine.due_error == 'cannot make batch 1 of the evaluation "a": it died'
+
+
 def train_with(tmp_path, trouble: str, *flags, steps: int = 8):
     settings = "--set", f"trouble={trouble}", "--set", f"marks={tmp_path}", "--eval-every", 4, "--commit-every", 100
     return train(
@@ -73,6 +87,21 @@ def test_a_batch_that_cannot_be_made_ends_the_run_after_the_steps_before(tmp_pat
     with train_with(tmp_path, trouble) as run:
         assert 'batch 2 of the evaluation "valid"' in (message := run.refusal(exit_code=1)) and text in message
         assert [event["step"] for event in run.events("commit")] == [3]
+
+
+@pytest.mark.processes
+def test_the_same_loader_and_worker_start_an_evaluation_again_in_a_new_generation(tmp_path):
+    with train_with(tmp_path, "blocks_once", "--stall-limit", 3000) as run:
+        eventually((tmp_path / "blocked").exists)
+        os.kill(run.pid("worker_started", rank=1), signal.SIGKILL)
+        run.await_event("failure")
+        (tmp_path / "released").touch()
+        run.result()
+        assert [event["metrics"]["valid/total"] for event in run.events("eval")] == [20, 20]
+        made = (tmp_path / "made").read_text().splitlines()[-13:]
+        assert [int(line.split()[1]) for line in made[-10:]] == [*range(5)] * 2
+        assert len({line.split()[0] for line in made}) == 1
+        assert len({event["pid"] for event in run.events("worker_started") if event["rank"] == 0}) == 1
 
 
 @pytest.mark.processes

@@ -17,7 +17,10 @@ def build(mesh, trouble, marks):
             os._exit(3)
         if number == 2 and not (mark := Path(marks, "blocked")).exists():
             mark.touch()
-            time.sleep(3600)
+            while not Path(marks, "released").exists():
+                time.sleep(0.05)
+        with open(Path(marks, "made"), "a") as log:
+            print(os.getpid(), number, file=log)
         return np.full(2, number, np.int32)
 
     valid = meshcut.Evaluation(lambda state, x: {"total": meshcut.Sum(x.sum())}, held_out, count=5)

@@ -10,6 +10,7 @@ from meshcut.places import not_a_jobs_thread
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
+_MOST_CHARACTERS = 8000
 _MOST_FRAMES = 3
 
 
@@ -28,7 +29,9 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
         places = describe_frames(traceback.extract_tb(error.__traceback__))
         if isinstance(error, SyntaxError):
             places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
-        reason = str(error).strip().splitlines()[:_MOST_LINES]
+        # The text must fit in a message, and may quote a file's name that is not UTF-8.
+        text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
+        reason = text.splitlines()[:_MOST_LINES]
         lines = [f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]
         raise BadInput("\n".join(filter(None, [*lines, remedy]))) from error
 

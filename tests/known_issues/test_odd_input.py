@@ -1,0 +1,110 @@
+"""Odd but valid input, and limits that deserve a quick and clear refusal."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import meshcut
+from meshcut.deploy.ssh.hosts import parse_hosts
+from meshcut.errors import BadInput
+from meshcut.job.user_code import user_code
+from meshcut.permissions import write_own_file
+from meshcut.rpc import frames, tcp
+from meshcut.rpc.links import Link
+from meshcut.tokens.documents import read_chunks
+from meshcut.units import parse_bytes
+from tests.rpc.test_links import make_deaf, silences_s
+from tests.rpc.test_tcp import connected_pair
+from tests.runtime.commands import JOB, train
+
+pytestmark = pytest.mark.processes
+
+
+@pytest.mark.parametrize("text", ["caf\udce9.npy", "x" * 10**7], ids=["not UTF-8", "huge"])
+def test_any_error_of_the_jobs_fits_in_a_message(text):
+    with pytest.raises(BadInput) as caught, user_code("running batch(3)"):
+        raise ValueError(text)
+    assert len(frames.encode(str(caught.value))) < 10_000
+
+
+def test_an_absurd_amount_of_memory_is_refused():
+    with pytest.raises(BadInput, match="more memory"):
+        parse_bytes("1e99GB")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An absurd number ends with a traceback")
+@pytest.mark.parametrize("flag", ["--keep=" + "9" * 20, "--commit-every=" + "9" * 20, "--audit=1e-320"])
+def test_an_absurd_number_gives_no_traceback(tmp_path, flag):
+    words = "train", JOB, "--mesh=data=1,model=1", "--steps=2", flag, "--run-dir", tmp_path
+    done = subprocess.run([Path(sys.executable).with_name("meshcut"), *words], capture_output=True, text=True)
+    assert "Traceback" not in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="`plan --save` on a full disk ends with a traceback")
+def test_a_full_disk_under_a_named_file_is_a_clear_error():
+    with pytest.raises(meshcut.MeshcutError, match="No space"):
+        write_own_file("/dev/full", b"plan")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is taken for the name of one host")
+@pytest.mark.parametrize("line", ["alpha:8", "node[01-02]"])
+def test_the_hosts_of_mpich_and_slurm_are_read_or_refused(line):
+    with contextlib.suppress(BadInput):
+        assert [host.name for host in parse_hosts(line, "ssh", "python")] != [line]
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="`tokenize` calls a pipe damaged")
+def test_text_can_be_read_from_a_pipe():
+    reading, writing = os.pipe()
+    with open(reading), open(writing, "w") as pipe:
+        pipe.write("Some text.")
+        pipe.close()
+        assert list(read_chunks(f"/proc/self/fd/{reading}", "text", "text", "utf-8", int))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGHUP ends `train` with no commit")
+def test_a_closed_terminal_commits(tmp_path):
+    with train(
+        tmp_path, "--commit-every", 10**9, steps=10**9, mesh="data=1,model=1", prefix=("env", "--default-signal=HUP")
+    ) as run:
+        run.await_event("step")
+        run.process.send_signal(signal.SIGHUP)
+        run.wait()
+        assert run.events("commit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job object's stuck batch is never tried again")
+def test_a_job_objects_stuck_batch_is_tried_again(tmp_path):
+    is_retried, tries = threading.Event(), []
+
+    def batch(n):
+        tries.append(n)
+        if n == 1:
+            is_retried.set() if tries.count(1) > 1 else tries.append(is_retried.wait(8) and "retried")
+        return np.int32(n)
+
+    job = meshcut.Job({"data": 1}, lambda key: 0, batch, lambda total, x: (total + x, {}))
+    meshcut.train(job, steps=2, run_dir=tmp_path, stall_limit_s=1)
+    assert "retried" in tries
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Before Linux 6.15, a full window hides a cut")
+def test_a_cut_behind_a_full_window_is_found_without_the_kernels_help(monkeypatch):
+    monkeypatch.setattr(tcp, "limits_backoff", lambda _: False)
+    with connected_pair() as (near, _):
+        while (info := tcp.tcp_info(near)).unsent_bytes == 0 or info.unacked_segments:
+            with contextlib.suppress(BlockingIOError):
+                near.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+        link = Link(1, near)
+        make_deaf(near)
+        # Such a kernel's next probe of the window may be two minutes away, so nothing changes until then.
+        monkeypatch.setattr(tcp, "tcp_info", lambda _: info._replace(unanswered_probes=0))
+        assert silences_s(link, 3)[-1] > 2.5
