@@ -8,7 +8,7 @@ that deletes or overwrites was read against it.
 | `Shards.collect` | Retired commits, and saves that were left uncommitted | The log has a later commit, whose shards the leader has found. Nothing goes if the log is behind this disk's notes, or the save is pinned |
 | `Shards.discard` | A failed save | No attempt at its commit can have landed. [A first fix forgot that](bugs/base_lost_during_a_save_ends_the_run.md) |
 | `Shards.put` | An earlier try at the same shard, or a bad copy | The new file is synced first, and the name has the generation |
-| An abort | The state in the workers' memory | **Wrong** for [a lost base](bugs/base_lost_during_a_save_ends_the_run.md). A last save that fails on a full disk still aborts, and replays from the latest commit |
+| An abort | The state in the workers' memory | **Wrong** for [a lost base](bugs/base_lost_during_a_save_ends_the_run.md). A last save that fails still aborts, unless the latest commit is known to be damaged |
 | `CommitLog.roll_back` | The commits after `--from-step` | That step has been restored or verified. **Wrong** with [too few steps](bugs/going_back_with_too_few_steps_gives_up_commits.md), and in [an older release](bugs/previous_release_deletes_an_upgraded_runs_commits.md) |
 | `CommitLog.retire_older` | An older commit, on a full disk | The recent ones and those of `--keep-every` stay |
 | `Sweeper` | Entries in etcd | No kept commit or record is among them |

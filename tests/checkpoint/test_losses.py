@@ -66,6 +66,33 @@ def test_a_base_that_is_lost_during_a_save_costs_only_that_save(job, tmp_path, s
     assert count_in(tmp_path / "run") == 12
 
 
+MORE_FAULTS = """
+from meshcut.checkpoint import SaveFailed, Shards
+
+faults = [1, 2, 3]
+
+def put(self, save, rank, content, put=Shards.put):
+    put(self, save, rank, content)
+    if save.step == 4:
+        for path in self.run_dir.glob("shards/step-000000002.*/*"):
+            path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+    if save.step == 6 and faults and faults.pop():
+        {fault}
+
+Shards.put = put
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("fault", ["self.path(save, rank).unlink()", "raise SaveFailed('the disk is full')"])
+def test_workers_keep_the_only_whole_state_however_many_saves_fail(job, tmp_path, fault):
+    (tmp_path / "sitecustomize.py").write_text(MORE_FAULTS.format(fault=fault))
+    options = {"job": job, "mesh": "data=1", "steps": 6, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(tmp_path / "run", "--commit-every", 2, **options) as run:
+        assert run.result()["committed_step"] == 6 and len(run.events("save_failed")) == 3
+    assert count_in(tmp_path / "run") == 6
+
+
 LOST_ANSWER = """
 from meshcut.checkpoint import LogUnavailable, Shards
 from meshcut.checkpoint.log.files import FileLog

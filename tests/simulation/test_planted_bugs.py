@@ -21,12 +21,14 @@ from tests.simulation import coordinator, faults
 from tests.simulation.copies import Copies, SimulatedPeers
 from tests.simulation.oracle import Violation
 from tests.simulation.schedules import (
+    RECOVER_WITHIN_S,
     play_at_every_write,
     play_drain_seed,
     play_flags_seed,
     play_frozen_seed,
     play_seed,
 )
+from tests.simulation.test_scripted_faults import running
 from tests.simulation.world import Setup, World
 
 MOST_SEEDS = 2000
@@ -73,10 +75,6 @@ BUGS = {
         (Membership, "hear", "heard_at = status, now", "heard_at = status, now - 3"),
         "no false alarm",
     ),
-    "spares are not asked for shards": (
-        (Membership, "spares", "if not one.ranks and", "if False and"),
-        "progress",
-    ),
     "a machine that has rebooted is its own twin": (
         (Gathering, "review", "lead.config.copies and self._membership.may", "False and self._membership.may"),
         "progress",
@@ -106,6 +104,23 @@ def test_the_simulator_catches(name, monkeypatch):
                 print(f"{name}: seed {seed}: {violation}")
                 return
     pytest.fail(f"{MOST_SEEDS} schedules did not break the promise: {promise}")
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_the_simulator_catches_spares_that_are_not_asked_for_shards(is_planted, monkeypatch):
+    """Both machines that have the copies come back as spares. Hardly one drawn schedule in 2,000 does that."""
+    if is_planted:
+        plant(monkeypatch, Membership, "spares", "if not one.ranks and", "if False and")
+    world = running(ranks=2, hosts=4, slots=1, copies=2)
+    holders = [world.worker(rank).machine for rank in range(2)]
+    for machine in holders:
+        machine.power_off()
+    world.run(20)
+    committed = world.commits[-1]
+    for machine in holders:
+        machine.power_on()
+    world.run(RECOVER_WITHIN_S)
+    assert (world.commits[-1] > committed) != is_planted
 
 
 def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatch):

@@ -77,7 +77,9 @@ class ShardWriter:
         self._shards = shards
         self._schema = schema
         self._may_be_base = may_be_base
-        self._on_damage = on_damage
+        self._report_damage = on_damage
+        self.has_lost_base = False
+        """Whether the latest `write` has found the only copy of a base damaged."""
         self._seed = secrets.randbits(64)
         self._last_save = resumed.commit.save if resumed else None
         self._own: _File | None = None
@@ -92,7 +94,7 @@ class ShardWriter:
 
     def write(self, save: Save, blocks: Sequence[np.ndarray]) -> Written:
         """Durably saves those of the rank's pieces that no base holds, or raises SaveFailed."""
-        pieces = list(self._schema.cut(self.rank, blocks))
+        pieces, self.has_lost_base = list(self._schema.cut(self.rank, blocks)), False
         if sum(array.nbytes for _, array in pieces) < MIN_BYTES:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
@@ -110,6 +112,10 @@ class ShardWriter:
                 save, checksum, written, self._shards.patiently(self._shards.local_copy(save, self.rank).version)
             )
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
+
+    def _on_damage(self, save: Save, reason: str) -> None:
+        self.has_lost_base = self._shards.is_shared
+        self._report_damage(save, reason)
 
     def _has_lost_a_base(self) -> bool:
         """Returns whether the last try can never be committed. On local disks, the agent would fetch the base again."""

@@ -113,6 +113,14 @@ class LogKeeper:
         self._unreadable_bases = 0
         return None
 
+    def _is_latest_lost(self, log: CommitLog) -> bool:
+        """Returns whether the latest commit cannot be shown to have all its files."""
+        parts = latest.parts if (latest := log.latest) else ()
+        try:
+            return any(self._shards.find_missing(part.save, part.by_rank) for part in parts)
+        except LogUnavailable:
+            return True
+
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
         setup = self._setup
         try:
@@ -128,6 +136,8 @@ class LogKeeper:
             log = self._log = self._log or self.open()
             self._storage.confirm_log(self._shards)
             if isinstance(request, s.WriteCommit) and (refusal := self._check_shards(log, request)):
+                if isinstance(refusal, s.ShardMissing) and self._storage.is_shared:
+                    return msgspec.structs.replace(refusal, is_latest_lost=self._is_latest_lost(log))
                 return refusal
             if isinstance(request, s.WriteCommit) and self._storage.is_shared:
                 room = least_room(request.room, self._shards.room([Save(log.generation, request.step)]))

@@ -165,6 +165,7 @@ class Snapshot:
         except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
             error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))
+        report = replace(report, has_lost_base=writer.has_lost_base)
         cost_s = report.cost_s + self._shards.cpu_s() - cpu_began_s
         report = replace(report, cost_s=cost_s, process_bytes=processes.memory_bytes("VmHWM"))
         self.in_use = False

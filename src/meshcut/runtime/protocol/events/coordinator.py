@@ -137,6 +137,8 @@ class ShardMissing(Event, frozen=True):
     reason: str
     may_have_landed: bool = False
     """Whether an earlier attempt at this commit has had no answer. Its other files must then not be deleted."""
+    is_latest_lost: bool = False
+    """Whether the latest commit lacks a file too."""
 
 
 class CopiesUnconfirmed(Event, frozen=True):

@@ -70,6 +70,8 @@ class SaveReport(msgspec.Struct, frozen=True):
     """The files of earlier saves that hold what these shards leave out."""
     decayed: tuple[int, ...] = ()
     """The ranks that have written other bits than a repeated step made."""
+    has_lost_base: bool = False
+    """Whether this save has found the only copy of a committed file damaged."""
 
 
 def merge_reports(reports: list[SaveReport]) -> SaveReport:
@@ -79,6 +81,7 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
         checksums={rank: checksum for report in reports for rank, checksum in report.checksums.items()},
         error=next((report.error for report in reports if report.error), None),
         is_disk_full=any(report.is_disk_full for report in reports),
+        has_lost_base=any(report.has_lost_base for report in reports),
         room=least_room(*(report.room for report in reports)),
         cost_s=max(report.cost_s for report in reports),
         sent_bytes=max(report.sent_bytes for report in reports),
