@@ -1,8 +1,11 @@
 """Storage that is slow, away, or has gone back is not taken for damage, and is not passed over in silence."""
 
+import asyncio
 import itertools
 import os
 import shutil
+import threading
+from unittest import mock
 
 import pytest
 
@@ -11,12 +14,15 @@ from meshcut import checkpoint
 from meshcut.checkpoint import disk, etcd_settings
 from meshcut.checkpoint.etcd import client
 from meshcut.runtime.os.disk_watch import DiskTimer
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.retry_policy import OUTAGE_S, RetryPolicy
 from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.services.log_keeper import LogKeeper
 from meshcut.runtime.telemetry.events import encode_event
 from meshcut.runtime.telemetry.history import history_of
 from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import save_step, small_schema, start_run
+from tests.checkpoint.support import save_step, small_schema, start_run, write_step
 from tests.runtime.commands import train
 from tests.support.needs import needs_etcd
 
@@ -215,3 +221,32 @@ def test_a_copy_with_the_originals_inode_number_is_known_even_after_an_agent_has
     (copy / "etcd.json").write_text(text.replace(f":{original.stat().st_ino}", f":{copy.stat().st_ino}"))
     checkpoint.storage_of(copy, etcd).remember()
     assert etcd_settings.copied_from(copy) == str(original)
+
+
+def test_an_export_that_cannot_pin_the_latest_commit_takes_the_next(tmp_path, monkeypatch):
+    log, shards = start_run(tmp_path / "run", small_schema()), checkpoint.Shards(tmp_path / "run")
+    save_step(log, shards, 1)
+
+    def read_while_training(reader, *box):
+        monkeypatch.undo()
+        save_step(log, shards, 2, keep=1)
+        reader.read(*box)
+
+    monkeypatch.setattr(checkpoint.Reader, "read", read_while_training)
+    assert meshcut.export(tmp_path / "run", tmp_path / "out.safetensors") == 2
+
+
+def test_a_commit_that_gets_further_on_a_slow_store_does_not_count_as_unanswered(tmp_path, monkeypatch):
+    log, storage = start_run(tmp_path, small_schema()), checkpoint.storage_of(tmp_path)
+    setup = mock.Mock(storage=storage, welcome=log, machine="a", run_key=None, proposal_at=None, others=())
+    queue, has_advanced, commit = LogWriteQueue([]), threading.Event(), checkpoint.CommitLog.commit
+    monkeypatch.setattr(checkpoint.CommitLog, "commit", lambda *given: has_advanced.wait(60) and commit(*given))
+
+    async def lead():
+        generation = (await (keeper := LogKeeper(setup, bool)).ask(s.BeginGeneration("", True))).generation
+        checksums = write_step(storage.shards(), small_schema(), checkpoint.Save(generation, 1))
+        queue.ask(request := s.WriteCommit(1, tuple(checksums), ""))
+        queue.send(0)
+        return await keeper.ask(request, lambda: (queue.advanced(50), has_advanced.set()))
+
+    assert isinstance(asyncio.run(lead()), s.Committed) and queue.unanswered_s(70) == 20

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from meshcut import checkpoint
 from meshcut.checkpoint.descriptions import describe_commit
+from meshcut.checkpoint.failures import Retired
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
 from meshcut.checkpoint.formats.huggingface import export_huggingface
 from meshcut.checkpoint.formats.orbax import export_orbax
@@ -19,6 +20,9 @@ from meshcut.weights import Patterns, Renamings
 
 if TYPE_CHECKING:
     from meshcut.checkpoint.formats.uploads import Upload
+
+TRIES = 3
+"""How often an export of the latest commit begins, if the run retires the one that it is reading."""
 
 
 def export(
@@ -54,18 +58,28 @@ def export(
     if dtype and dtype not in FLOAT_DTYPES:
         raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
     destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
-    with contextlib.ExitStack() as stack:
-        if hosted := None if access.get("servers") else HostedRun.find(run_dir):
-            access = stack.enter_context(hosted.reached())
-        reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **access))
-        for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
-            warnings.warn(doubt, stacklevel=2)
-        if huggingface:
-            storage = checkpoint.find_storage(run_dir, access.get("etcd"))
-            destination.huggingface(reader, describe_commit(storage, reader.log, reader.run, reader.commit.step), dtype)
-        else:
-            (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
-    return reader.commit.step
+
+    def attempt() -> int:
+        with contextlib.ExitStack() as stack:
+            reach = access
+            if hosted := None if access.get("servers") else HostedRun.find(run_dir):
+                reach = stack.enter_context(hosted.reached())
+            reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **reach))
+            for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
+                warnings.warn(doubt, stacklevel=2)
+            if huggingface:
+                storage = checkpoint.find_storage(run_dir, reach.get("etcd"))
+                destination.huggingface(
+                    reader, describe_commit(storage, reader.log, reader.run, reader.commit.step), dtype
+                )
+            else:
+                (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
+        return reader.commit.step
+
+    for _ in range(TRIES - 1 if step is None else 0):
+        with contextlib.suppress(Retired):
+            return attempt()
+    return attempt()
 
 
 class _Files(NamedTuple):

@@ -21,6 +21,10 @@ class Unreadable(Unreachable):
     """The copy that may be intact is on a disk that returns errors, which often pass within seconds."""
 
 
+class Retired(Unreachable):
+    """The run has gone on, and has deleted a commit that its reader could not pin."""
+
+
 class SaveFailed(MeshcutError):
     """A shard could not be written or copied, so its step must not be committed. Earlier commits are unharmed."""
 

@@ -35,6 +35,7 @@ from meshcut.runtime.services.log_requests import answer, check_copies
 from meshcut.threads import in_background
 
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
+PROGRESS_EVERY_S = 0.5
 TRIES_OF_A_BASE = 10
 """A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
 
@@ -53,6 +54,8 @@ class LogKeeper:
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._noting: asyncio.Future[None] | None = None
         self._remembering: asyncio.Future[None] | None = None
+        self._stages = 0
+        """It grows as a commit gets further, which takes a dozen round trips to a bucket."""
         self._receipts = ReceiptWriter(self._shards)
         self._last_commit: tuple[Checkpoint, Run] | None = None
         self._unreadable_bases = 0
@@ -62,9 +65,15 @@ class LogKeeper:
         """The log as of the newest entry that is known."""
         return self._shards.owner
 
-    async def ask(self, request: s.LogRequest) -> s.Event:
+    async def ask(self, request: s.LogRequest, on_progress: Callable[[], object] = bool) -> s.Event:
         """Returns the event that answers a request, and starts deleting the saves that it has made garbage."""
-        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        stages = self._stages
+        answering = asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        while not (await asyncio.wait([answering], timeout=PROGRESS_EVERY_S))[0]:
+            if stages != self._stages:
+                stages = self._stages
+                on_progress()
+        result = answering.result()
         if isinstance(result, s.Committed):
             await self._note(result.log.retained.extent)
             await self._remember(result.log)
@@ -98,10 +107,12 @@ class LogKeeper:
             ask = functools.partial(self._census.ask_all, is_wanted=self._is_running)
             return check_copies(log, request, ask, self._is_running)
         save = Save(log.generation, request.step)
+        self._stages += 1
         if missing := self._shards.find_missing(save, request.checksums):
             rank, reason = missing
             return s.ShardMissing(rank, f"worker {rank} saves to another directory: {reason}", log.is_in_doubt)
         for base in request.bases:
+            self._stages += 1
             try:
                 if missing := self._shards.find_missing(base.save, base.by_rank):
                     return s.ShardMissing(*missing, log.is_in_doubt)
@@ -110,7 +121,7 @@ class LogKeeper:
                 if self._unreadable_bases % TRIES_OF_A_BASE:
                     raise
                 return s.ShardMissing(min(base.shards), str(error), log.is_in_doubt)
-        self._unreadable_bases = 0
+        self._stages, self._unreadable_bases = self._stages + 1, 0
         return None
 
     def _is_latest_lost(self, log: CommitLog) -> bool:

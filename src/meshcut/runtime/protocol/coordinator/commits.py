@@ -30,8 +30,8 @@ class Commits:
         self.batches = BatchHistory(places)
         self.abandoned: Save | None = None
         """The last save that has failed for good."""
-        self.is_latest_lost = False
-        """Whether the latest commit is damaged. The workers then hold the only whole state, and must keep it."""
+        self._damage_found_at = 0
+        """The latest step whose save has found a committed file lost. Any commit before it may need that file."""
         self.awaits_healing = False
         """Whether this leader's last commit landed after its generation had failed. The run may not end with it yet."""
         self._log_queue, self._effects = log_queue, effects
@@ -46,6 +46,11 @@ class Commits:
         return self.log.step if self.log else None
 
     @property
+    def is_latest_lost(self) -> bool:
+        """Whether the latest commit is damaged. The workers then hold the only whole state, and must keep it."""
+        return (self.step or 0) < self._damage_found_at
+
+    @property
     def is_going_back(self) -> bool:
         """Whether a rollback is proposed."""
         return self.log is not None and self.log.has_proposal
@@ -57,7 +62,7 @@ class Commits:
 
     def begin_generation(self, log: s.LogState, has_copies: bool, has_led: bool) -> None:
         """Takes the log as a generation begins. `has_led` says that this coordinator led the one before."""
-        self.is_latest_lost = False
+        self._damage_found_at = 0
         self.awaits_healing |= has_copies and has_led and log.step != self.step
         self.log, self._unreported = log, None if log.has_proposal else log
         if not has_copies:
@@ -76,15 +81,16 @@ class Commits:
             s.WriteCommit(report.step, checksums, text, nans, data, room, bases_of(report.reused, ranks))
         )
 
-    def hear(self, state: GenerationState, status: m.Status) -> None:
+    def hear(self, status: m.Status) -> None:
         """Notes the damage that a machine's open saves have found."""
-        self.is_latest_lost |= any(each.has_lost_base and each.step > state.window.settled for each in status.saves)
+        self._damage_found_at = max([self._damage_found_at, *(one.step for one in status.saves if one.has_lost_base)])
 
     def may_save_again(self, state: GenerationState | None, missing: s.ShardMissing) -> bool:
         """Takes the log's refusal of a commit, and returns whether only that save fails, and not its generation."""
         if state is None or missing.may_have_landed:
             return False
-        self.is_latest_lost |= missing.is_latest_lost
+        if missing.is_latest_lost:
+            self._damage_found_at = max(self._damage_found_at, state.window.saves[0])
         if self.is_latest_lost:
             state.lost_shard = missing.reason
         return self.is_latest_lost or state.may_save_again(missing.reason)
@@ -92,7 +98,6 @@ class Commits:
     def landed(self, log: s.LogState) -> None:
         """Takes the log after a commit whose copies have just been counted."""
         self.log = self._unreported = log
-        self.is_latest_lost = False
         self.batches.forget_until(log.step or 0)
         self._report()
 

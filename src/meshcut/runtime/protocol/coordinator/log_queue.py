@@ -42,6 +42,10 @@ class LogWriteQueue:
         """Queues a request. `send` issues it when its turn comes."""
         self._queue.append(request)
 
+    def advanced(self, now: float) -> None:
+        """Notes that the request in flight is slow at worst, and not stuck."""
+        self._sent_at = now
+
     def answered(self) -> None:
         """Notes that the request in flight has been accepted, or refused because a later generation has begun."""
         if self._queue:

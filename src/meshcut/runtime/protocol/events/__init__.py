@@ -48,6 +48,7 @@ from meshcut.runtime.protocol.events.coordinator import (
     Fenced,
     GenerationBegun,
     HeirsRecorded,
+    LogAdvanced,
     LogAnswer,
     LogChecked,
     LogFailed,

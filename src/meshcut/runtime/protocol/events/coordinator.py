@@ -181,6 +181,10 @@ class BeginGeneration(Effect, frozen=True):
     """If the run has ended since the log had this length, the answer is RunEnded."""
 
 
+class LogAdvanced(Event, frozen=True):
+    """The storage has answered some of the calls that the request in flight takes."""
+
+
 class RecordEnd(Effect, frozen=True):
     """Append that the run was stopped, or has failed."""
 
