@@ -55,7 +55,7 @@ def exposure(path: str | Path, may_be_missing: bool = False) -> str | None:
             end = _follow(path, math.inf if may_be_missing else 0)
         except _Exposed as problem:
             return str(problem)
-        if end.stat().st_mode & stat.S_IWOTH and _is_public(end) and (end.is_dir() or end.is_file()):
+        if end.stat().st_mode & stat.S_IWOTH and is_public(end) and (end.is_dir() or end.is_file()):
             return f"every user may write to {end}. {_how_to_close(end)}"
     return None
 
@@ -168,16 +168,16 @@ def _follow(path: str | Path, most_missing: float) -> Path:
         if (name := rest.pop(0)) == "..":
             here = here.parent
             continue
-        is_public = _is_public(here)
-        if is_public and not here.stat().st_mode & stat.S_ISVTX:
+        is_open = is_public(here)
+        if is_open and not here.stat().st_mode & stat.S_ISVTX:
             raise _Exposed(f"every user may replace what is in {here}. {_how_to_close(here)}")
         try:
             found = (here / name).lstat()
         except FileNotFoundError:
-            if is_public and len(rest) >= most_missing:
+            if is_open and len(rest) >= most_missing:
                 raise _Exposed(f"any user could make {here / name}. Choose another place.") from None
             return here.joinpath(name, *rest)
-        if is_public and not is_trusted(found.st_uid):
+        if is_open and not is_trusted(found.st_uid):
             owner = _name_of(found.st_uid)
             raise _Exposed(
                 f"{here / name} belongs to {owner}, and any user could have made it. Choose another place or, if you "
@@ -193,7 +193,7 @@ def _follow(path: str | Path, most_missing: float) -> Path:
     return here
 
 
-def _is_public(path: Path) -> bool:
+def is_public(path: Path) -> bool:
     """Returns whether users who do not trust each other can write to it. A group's sticky bit says that they do not."""
     mode = path.stat().st_mode
     if mode & stat.S_IWOTH and _is_pods_volume(path) and (not mode & stat.S_ISVTX or _is_read_only(path)):

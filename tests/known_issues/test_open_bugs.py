@@ -1,10 +1,8 @@
 """Shows open bugs that have no other home. docs/limits.md describes each."""
 
 import contextlib
-import os
 import subprocess
 import sys
-import tempfile
 
 import numpy as np
 import pytest
@@ -38,20 +36,6 @@ def train(folder, steps, *flags):
         f"--steps={steps}",
     ]
     return subprocess.run([*command, *flags], cwd=folder, capture_output=True, text=True)
-
-
-@pytest.mark.needs("other users")
-@known_issue("The files that a job's own code opens are not checked for their owner.")
-def test_a_job_does_not_read_a_strangers_file(tmp_path, request):
-    descriptor, planted = tempfile.mkstemp(dir="/tmp")
-    request.addfinalizer(lambda: os.unlink(planted))
-    with open(descriptor, "w") as file:
-        file.write("666")
-    os.chown(planted, 4242, 4242)
-    (tmp_path / "job.py").write_text(JOB.format(f"RATE = float(open({planted!r}).read())"))
-    if (done := train(tmp_path, 1)).returncode != 2:
-        done.check_returncode()
-    assert planted in done.stderr
 
 
 @known_issue("A job file does not see what its caller has told a library other than JAX or Gin.")

@@ -3,7 +3,7 @@
 definition.py         defines a job, and the names of its leaves
 load.py               runs a job file, and calls its `build`
 frozen.py             keeps the source that was run, so that editing the files cannot change a run in progress
-guarded_imports.py    keeps a stranger's modules from the job
+guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
 child.py              gives a job file a fresh process, when it is named from Python
 jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders
 assignments.py        refuses such a call if the caller has assigned to one of the job's modules

@@ -18,7 +18,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers
+from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers, is_public
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +28,7 @@ _LOADERS = (
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
 _chosen: set[str] = set()
-"""The folders that the user, and no job, has put on `sys.path`."""
+"""The folders that the user, and no job, has put on `sys.path`, other than public ones."""
 
 
 def guard_imports(job_file: str) -> None:
@@ -42,9 +42,25 @@ def guard_imports(job_file: str) -> None:
     sys.path_importer_cache.pop(str(Path(job_file).resolve().parent), None)  # An earlier look may have left Python's.
 
 
+def is_in_chosen_folder(path: str) -> bool:
+    """Returns whether a file is in a folder from which the user runs code, with no public directory in between."""
+    chosen = _chosen or set(map(os.path.abspath, sys.path))
+    for folder in Path(os.path.abspath(path)).parents:
+        if not folder.is_dir() or is_public(folder):
+            return False
+        if str(folder) in chosen:
+            return True
+    return False
+
+
 @functools.cache
 def _install_hook() -> None:
-    _chosen.update(map(os.path.abspath, sys.path))
+    for entry in sys.path:
+        if os.path.isdir(folder := os.path.abspath(entry)) and is_public(Path(folder)):
+            for name in (entry, folder):
+                sys.path_importer_cache.pop(name, None)
+        else:
+            _chosen.add(folder)
 
     def finder_for(folder: str) -> Any:
         entries = {os.path.abspath(entry) for entry in sys.path}

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.job.guarded_reads import guarding_reads
 from meshcut.own_code import installed_path, is_model_file
 from meshcut.places import not_a_jobs_thread
 
@@ -21,7 +22,7 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
     """
     try:
-        with not_a_jobs_thread():
+        with not_a_jobs_thread(), guarding_reads():
             yield
     except MeshcutError:
         raise

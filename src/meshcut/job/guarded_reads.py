@@ -1,0 +1,70 @@
+"""Keeps a job's code from reading a file that a stranger has put in its way, and so from training on their data.
+
+Python's audit events show each file that is opened through Python. One is refused if it is another user's, or is
+reached through their link, and permissions.py finds that anyone could have put it there. What compiled code opens by
+itself is not seen.
+"""
+
+import contextlib
+import functools
+import os
+import stat
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+from meshcut.errors import BadInput
+from meshcut.job.guarded_imports import is_in_chosen_folder
+from meshcut.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
+
+_refusals: dict[object, list[BadInput]] = {}
+"""What has been refused during each open block."""
+
+
+@contextlib.contextmanager
+def guarding_reads() -> Iterator[None]:
+    """Makes `open` raise BadInput, in any thread, for a stranger's file.
+
+    The block raises it again if the job has caught it, since the job would otherwise go on without that data.
+    """
+    _listen()
+    refused = _refusals.setdefault(block := object(), [])
+    try:
+        yield
+    finally:
+        del _refusals[block]
+    if refused:
+        raise refused[0]
+
+
+@functools.cache
+def _listen() -> None:
+    sys.addaudithook(_on_event)
+
+
+@functools.cache
+def _is_trusted(uid: int, *_settings: object) -> bool:
+    """Asks once for all of a data set's files, since a user's groups may come from a server."""
+    return is_trusted(uid)
+
+
+def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event != "open" or not _refusals or isinstance(arguments[0], int):
+        return
+    name, _, flags = arguments
+    if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL):
+        return
+    try:
+        found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
+        has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
+        owners, trusted = {found.st_uid, os.lstat(name).st_uid}, os.environ.get(TRUSTED_VARIABLE)
+        if has_data and not all(_is_trusted(owner, os.geteuid(), trusted) for owner in owners):
+            refuse_if_exposed(path)
+    except (OSError, TypeError, ValueError):  # The call itself reports it.
+        return
+    except BadInput as refusal:
+        if is_in_chosen_folder(path):
+            return
+        for refused in list(_refusals.values()):
+            refused[:] = [refusal]
+        raise

@@ -1,0 +1,74 @@
+"""A job reads and imports nothing that a stranger has planted, and everything that is shared in the ordinary way."""
+
+import contextlib
+import os
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from meshcut.errors import BadInput
+from meshcut.job.user_code import user_code
+from meshcut.permissions import TRUSTED_VARIABLE
+from tests.checkpoint.support import meshcut
+from tests.runtime.commands import JOB
+
+pytestmark = pytest.mark.needs("other users")
+OTHER = 4242
+
+
+@pytest.fixture
+def top():
+    """A folder that every user can reach, with a public one and a colleague's in it."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        for folder, mode in {"": 0o755, "public": 0o1777, "colleague": 0o755}.items():
+            Path(name, folder).mkdir(exist_ok=True)
+            Path(name, folder).chmod(mode)
+        os.chown(Path(name, "colleague"), OTHER, OTHER)
+        yield Path(name)
+
+
+def theirs(path, text="666"):
+    path.write_text(text)
+    os.chown(path, OTHER, OTHER)
+    return path
+
+
+@pytest.mark.parametrize("read", [Path.read_text, np.loadtxt, lambda path: os.close(os.open(path, os.O_RDONLY))])
+def test_a_strangers_file_is_refused_even_if_the_job_catches_that_until_they_are_trusted(read, top, monkeypatch):
+    planted = theirs(top / "public" / "scale.txt")
+    with pytest.raises(BadInput, match=TRUSTED_VARIABLE), user_code("reading"), contextlib.suppress(BadInput):
+        read(planted)
+    read(planted)  # This is not the job's code.
+    monkeypatch.setenv(TRUSTED_VARIABLE, str(OTHER))
+    with user_code("reading"):
+        read(planted)
+
+
+def test_a_strangers_link_to_the_users_own_file_is_refused(top):
+    (top / "other.txt").write_text("1")
+    (link := top / "public" / "scale.txt").symlink_to(top / "other.txt")
+    os.lchown(link, OTHER, OTHER)
+    with pytest.raises(BadInput, match=r"scale\.txt"), user_code("reading"):
+        link.read_text()
+
+
+def test_ordinary_files_are_read(top):
+    shared = theirs(top / "colleague" / "data"), theirs(top / "public" / "gpu.lock", "")
+    with user_code("reading"):
+        for folder in ("/tmp", "/dev/shm"):
+            with tempfile.NamedTemporaryFile(dir=folder, buffering=0) as own:
+                own.write(b"1")
+                assert Path(own.name).read_text() == "1"
+        assert [Path(path).read_text() for path in (*shared, os.devnull)] == ["666", "", ""]
+        assert Path("/proc/meminfo").read_text()
+
+
+@pytest.mark.processes
+def test_a_strangers_module_in_a_public_folder_on_the_path_is_passed_over(top, tmp_path, monkeypatch):
+    theirs(top / "public" / "scale.py", "")
+    (top / "public" / "own.py").touch()
+    (tmp_path / "job.py").write_text(f"{JOB.read_text()}\nimport own, scale")
+    monkeypatch.setenv("PYTHONPATH", str(top / "public"), prepend=os.pathsep)
+    assert "No module named 'scale'" in meshcut("plan", tmp_path / "job.py", "--mesh", "data=1,model=1", exit_code=2)
