@@ -204,3 +204,16 @@ def test_a_stop_that_cannot_save_fails_and_no_host_holds_a_name_that_a_stranger_
         run.process.send_signal(signal.SIGTERM)
         assert "could not be saved" in run.refusal(1) and not run.events("commit")
         assert not [name for name in names if re.match("@meshcut-[0-9a-f]{64}", name)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A new run on a --volume is known only by its path."
+)
+def test_the_pods_of_a_new_run_on_a_volume_are_told_its_id(stand_in, tmp_path):
+    stand_in("kubectl", f"""cat >> {tmp_path}/sent; echo >> {tmp_path}/sent; echo '{{"metadata": {{"uid": "1"}}}}'""")
+    flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--volume", tmp_path
+    meshcut("submit", JOB, *flags, "--kubernetes", "--image", "x")
+    job = json.loads((tmp_path / "sent").read_text().strip().splitlines()[0])
+    arguments = job["spec"]["template"]["spec"]["containers"][0]["args"]
+    if not arguments[arguments.index("--run-id") + 1]:
+        pytest.fail("a pod on a node that lacks the mount would start the run over")

@@ -69,9 +69,10 @@ def _install_hook() -> None:
             raise ImportError("Python's own finders serve this folder")
         if os.path.isfile(folder) and not _GuardedFinder.objection(folder):
             raise ImportError("This is a trusted archive, or a script that `runpy` asks about")
-        with contextlib.suppress(ImportError):
-            if not _GuardedFinder.objection((archive := zipimport.zipimporter(folder)).archive):
-                return archive
+        archive = next(filter(os.path.isfile, place.parents), None)
+        if archive and not _GuardedFinder.objection(str(archive)):
+            with contextlib.suppress(ImportError):
+                return zipimport.zipimporter(folder)
         return _GuardedFinder(folder, *_LOADERS)
 
     def is_safe(entry: str) -> bool:
