@@ -18,7 +18,7 @@ from meshcut.compiler.proposals.keep_activations import propose_keeping_activati
 from meshcut.compiler.variant import Variant
 from meshcut.compiler.variant_tree import VariantTree
 from meshcut.frontend.trace import trace_job
-from meshcut.hardware import TARGETS
+from meshcut.hardware import ACCELERATOR_WORK, TARGETS
 from meshcut.job import JobSpec, load_job
 from meshcut.passes import AddReshardPoints, DecideOnce, RematerializeScans, Simplify, run_passes
 from meshcut.passes.base import sharing_work
@@ -39,8 +39,8 @@ def step_of_72b():
     return trace_job(load_job(JobSpec(str(JOBS), {"name": "dense-72b"}), MESH))["step"]
 
 
-def root_of_72b(**flags):
-    return starting_point(Variant.as_written(step_of_72b(), Mesh.of(MESH), TARGETS["h100"]), Options(**flags))
+def root_of_72b(target=TARGETS["h100"], **flags):
+    return starting_point(Variant.as_written(step_of_72b(), Mesh.of(MESH), target), Options(**flags))
 
 
 @sharing_work()
@@ -76,7 +76,9 @@ def test_a_plan_far_from_its_arithmetic_says_why():
 
 
 def test_something_is_kept_although_the_best_results_bring_others_that_do_not_fit():
-    variant = root_of_72b().then(RematerializeScans((0,)))
+    # With slower attention, one activation would save too small a share of the step to be worth keeping.
+    target = replace(TARGETS["h100"], work_costs=replace(ACCELERATOR_WORK, attention=1.5))
+    variant = root_of_72b(target).then(RematerializeScans((0,)))
     budget_bytes = variant.solutions.fastest.peak_bytes + 50e9  # One activation of all the layers takes 21 GB.
     kept = list(propose_keeping_activations(variant, budget_bytes))
     assert any(each.least_bytes <= budget_bytes for each in kept)
