@@ -197,6 +197,7 @@ class Case:
         errors = {f"loaded {name}": not np.array_equal(first[f"params/{name}"], x.data) for name, x in loaded.items()}
         for name, each in eager_loop.tensors_of(model).items():
             each.data.copy_(torch.from_numpy(np.array(trained.get(name, each.data.numpy()))))
+        model._keys_to_ignore_on_save = None  # Marian would leave out weights that it has trained.
         getattr(model, "policy", model).save_pretrained(self.folder / "saved")
         self.export(job.model_folder(), trained)
         ours, theirs = (self.reloaded(self.folder / name, is_adapter).state_dict() for name in ("exported", "saved"))

@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ import pytest
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
-from tests.torch import stateful_jobs  # noqa: E402
+from tests.torch import hidden_state_jobs, stateful_jobs  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
 
@@ -32,15 +33,17 @@ def assert_as_eager(case, **only_for_meshcut):
 
 
 @pytest.mark.parametrize("name", MATCHING)
-def test_a_job_that_keeps_the_rules_matches_eager(name):
-    assert_as_eager(MATCHING[name])
+def test_a_job_that_keeps_the_rules_matches_eager(name, monkeypatch):
+    monkeypatch.setattr(torch.nn.functional, "softsign", hidden_state_jobs.SOFTSIGN)  # The eager loops undo nothing.
+    with mock.patch.dict(torch.nn.modules.module._global_forward_hooks):
+        assert_as_eager(MATCHING[name])
 
 
 @pytest.mark.parametrize("name", REFUSED)
 def test_a_job_that_breaks_one_is_refused(name, monkeypatch):
     monkeypatch.setenv("MESHCUT_TEST_WEIGHT", "1")
     case, words = REFUSED[name]
-    with pytest.raises(BadInput, match=r"stateful_jobs.py:\d+") as refusal:
+    with pytest.raises(BadInput, match=r"_jobs.py:\d+") as refusal:
         translated(job := built(**case()), initial_state(job), STEPS)
     assert words in str(refusal.value).splitlines()[0]
 

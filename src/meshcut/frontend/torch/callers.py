@@ -15,7 +15,20 @@ from meshcut.frontend.torch import private
 from meshcut.own_code import installed_path, is_model_file
 
 _PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
-_SHOWING = ("print", "pprint", "write", "log", "debug", "info", "warn", "error", "set_description", "set_postfix")
+_SHOWING = (
+    "print",
+    "pprint",
+    "write",
+    "log",
+    "debug",
+    "info",
+    "warn",
+    "error",
+    "exception",
+    "critical",
+    "set_description",
+    "set_postfix",
+)
 
 
 def _caller() -> FrameType | None:
@@ -35,10 +48,18 @@ def is_called_by_autograd() -> bool:
 def is_only_shown() -> bool:
     """Tells whether the statement that is formatting a value only prints, logs or raises, or is a library's."""
     frame = _caller()
+    while frame and _is_pythons(frame):
+        frame = frame.f_back
     if frame is None or installed_path(path := frame.f_code.co_filename) or not is_model_file(path):
         return True
     nodes = ast.walk(ast.parse("".join(linecache.getlines(path, frame.f_globals))))
     return any(_shows(node) and node.lineno <= frame.f_lineno <= node.end_lineno for node in nodes)  # type: ignore[attr-defined]
+
+
+def _is_pythons(frame: FrameType) -> bool:
+    """Tells whether a frame only makes text for its caller, as `string.Template` does."""
+    package = str(frame.f_globals.get("__name__")).partition(".")[0]
+    return package in ("string", "pprint", "reprlib", "json", "textwrap", "collections", "dataclasses", "argparse")
 
 
 def is_model_code() -> bool:

@@ -18,6 +18,7 @@ import torch
 from meshcut.frontend.torch import devices, kernels, private, wide
 from meshcut.frontend.torch.batches import ARRAYS, Batches, Evaluations, dtype_in_step, leaves_of, map_leaves
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
+from meshcut.frontend.torch.guarded_functions import Unpatched
 from meshcut.frontend.torch.overlay import Overlay
 from meshcut.frontend.torch.program import evaluation_key, step_key
 from meshcut.frontend.torch.random_draws import Draws
@@ -119,7 +120,7 @@ class _Loop:
             self._schedule_for(request.number)
         batch = map_leaves(_as_in_step, batches.raw(request.number))
         session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
-        with devices.as_on_gpu(), Draws(True, request.number + 1).seeded(), _SameDraws(self._ask):
+        with devices.as_on_gpu(Unpatched()), Draws(True, request.number + 1).seeded(), _SameDraws(self._ask):
             returned = session.evaluate(evaluate, batch) if evaluate else session.step(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
         results |= {} if evaluate else self._tensors(request)

@@ -107,7 +107,12 @@ def describe_folder(
     model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], preprocessing: Preprocessing
 ) -> ModelFolder:
     """Returns the folder for a model whose tensors have these leaf names, by `id`. It must have the `needed` ones."""
-    folder = _laid_out(model, names, needed.keys(), preprocessing)
+    with contextlib.ExitStack() as stack:
+        for _, part in _savable_parts(model):  # Marian leaves out its table of positions, even when that is trained.
+            if ignored := getattr(part, "_keys_to_ignore_on_save", None):
+                wanted = {key for key, tensor in part.state_dict(keep_vars=True).items() if id(tensor) in needed}
+                stack.enter_context(mock.patch.object(part, "_keys_to_ignore_on_save", set(ignored) - wanted))
+        folder = _laid_out(model, names, needed.keys(), preprocessing)
     saved = {array.leaf for file in folder.weights.values() for array in file.arrays.values()}
     if lacking := sorted(set(needed.values()) - saved):
         more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)

@@ -18,12 +18,12 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.holders import UNKNOWN, Holder, holders_of
+from meshcut.frontend.torch.holders import UNKNOWN, Holder, holders_of, is_opaque
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import Visit, Walk
 
-_ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, frozenset, types.CodeType})
+_ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, types.CodeType})
 _ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire}
 _MODULE_PARTS = ("_modules", "_parameters", "_buffers")
 """The dicts whose items a module shows as its attributes."""
@@ -35,6 +35,18 @@ class Link(NamedTuple):
     path: str
 
 
+@dataclass(eq=False)
+class _Opaque:
+    """An object that cannot be looked into. Another takes its place unnoticed only if it says that they are equal."""
+
+    thing: Any
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, _Opaque) or type(self.thing) is not type(other.thing):
+            return False
+        return self.thing is other.thing or (self.thing == other.thing) is True
+
+
 @dataclass
 class Place:
     """One variable, attribute or item."""
@@ -42,6 +54,8 @@ class Place:
     path: str
     group: "_Group"
     key: Any
+    described_key: Any = None
+    """The key, or its `Link` if it stands for an object. That is the same after another `make`."""
 
     @property
     def was(self) -> Any:
@@ -114,7 +128,7 @@ class _Group:
             path = f"{owner.rpartition('.')[0]}.{shown}"
         else:
             path = self.holder.label.format(path=owner, key=shown)
-        return Place(path, self, self.keys.get(described_key, described_key))
+        return Place(path, self, self.keys.get(described_key, described_key), described_key)
 
 
 class Change(NamedTuple):
@@ -147,6 +161,7 @@ class Snapshot:
         self._unseen: dict[int, set[Any]] = {}
         for place in unseen:
             self._unseen.setdefault(id(place.group.owner.thing), set()).add(place.key)
+        self._paths = dict(names)
         self._members: list[_Group] = []
         self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
@@ -161,7 +176,7 @@ class Snapshot:
         while waiting := list(self._by_path.values())[done:]:
             done += len(waiting)
             for found in waiting:
-                if type(found.thing) is set and len(found.thing) <= self._most_items:
+                if isinstance(found.thing, set | frozenset) and len(found.thing) <= self._most_items:
                     members = {id(each): each for each in found.thing.copy() if not _is_atom(each)}
                     group = _Group(found, Holder("{path}", members.copy, is_copy=True, is_fixed=True), members, {}, {})
                     group.described.update((key, self._describe(each, group, key)) for key, each in members.items())
@@ -173,11 +188,14 @@ class Snapshot:
         visit, is_new = self._walk.reach(thing)
         if is_new:
             path = self._unique(self._names.get(id(thing), path))
+            self._paths[id(thing)] = path
             identity: Any = type(thing)
             if isinstance(thing, torch.Tensor):
                 self.tensors[path], identity = thing, self._identify(thing, path)
             elif isinstance(thing, type | types.ModuleType):
                 identity = thing.__name__
+            elif is_opaque(identity):
+                identity = _Opaque(thing)
             self._by_path[path] = visit.found = _Object(thing, path, place, identity)
         return Link(visit.found.path)
 
@@ -196,7 +214,8 @@ class Snapshot:
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
             if len(contents) > self._most_items:
                 continue
-            if holder.followed is None and _ATOMS.issuperset(map(type, (*contents, *contents.values()))):
+            is_plain = _ATOMS.issuperset(map(type, (*contents, *contents.values())))
+            if holder.followed is None and is_plain and self._paths.keys().isdisjoint(contents):
                 continue
             group.described = {}
             for key, value in contents.items():
@@ -204,6 +223,8 @@ class Snapshot:
                 if not _is_atom(key):
                     described_key = self._link(key, f"{found.path}.key", None)
                     group.keys[described_key] = key
+                elif type(key) is int and key in self._paths:  # As in `counts[id(parameter)]`.
+                    group.keys[described_key := Link(f"id({self._paths[key]})")] = key
                 if holder.followed is None or key in holder.followed:
                     group.described[described_key] = self._describe(value, group, described_key)
         return found
@@ -282,9 +303,10 @@ class Snapshot:
         """Returns the place that has the same path as one in another snapshot, if there is one."""
         theirs = place.group.owner
         ours, index = self._by_path.get(theirs.path), [id(each) for each in theirs.groups].index(id(place.group))
-        if ours is None or len(ours.groups) != len(theirs.groups) or place.key not in ours.groups[index].contents:
+        if ours is None or len(ours.groups) != len(theirs.groups):
             return None
-        return ours.groups[index].place(place.key)
+        found = ours.groups[index].place(place.described_key)
+        return found if found.key in found.group.contents else None
 
     def replace(self, substitutes: Mapping[int, Any]) -> None:
         """Puts a substitute, by the `id` of the original, in every place that holds one, and for every such key."""
@@ -310,7 +332,9 @@ def is_unchanged(old: dict[Any, Any], new: dict[Any, Any]) -> bool:
 
 def is_same(one: Any, other: Any) -> bool:
     """Tells whether two values are one object, or are equal and immutable."""
-    return one is other or bool(type(one) is type(other) is not Tripwire and _is_atom(one) and one == other)
+    return one is other or bool(
+        type(one) is type(other) is not Tripwire and (type(one) is frozenset or _is_atom(one)) and one == other
+    )
 
 
 def _first_out_of_order(old: dict[Any, Any], new: dict[Any, Any]) -> tuple[Any, Any] | None:
@@ -323,7 +347,7 @@ def _is_atom(value: Any) -> bool:
         return True
     if isinstance(value, enum.Enum):  # A member may have been given attributes, or a value that can change.
         return _is_atom(value.value) and all(name.endswith("_") for name in vars(value))
-    return type(value) is tuple and len(value) > 2 and all(map(_is_atom, value))
+    return (type(value) is frozenset or (type(value) is tuple and len(value) > 2)) and all(map(_is_atom, value))
 
 
 def _same(one: Any, other: Any) -> bool:

@@ -6,6 +6,7 @@ installed library the instances and closures are, and those globals that hold pl
 
 import collections
 import contextvars
+import dis
 import functools
 import gc
 import io
@@ -32,7 +33,7 @@ import xxhash
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.tripwires import Tripwire
-from meshcut.objects import cells_of, closure_of, delegates_of, names_in, slots_of
+from meshcut.objects import cells_of, closure_of, delegates_of, names_in, nested_code, slots_of
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_function
 
 UNKNOWN = "a state that cannot be read"
@@ -51,6 +52,12 @@ _MOST_SETTINGS = 100
 _STORES = ("sqlite3", "_dbm", "_gdbm")
 """The modules whose objects keep their state in files."""
 _CACHED = type(functools.cache(len))
+_SHOWN_WHOLE: tuple[type, ...] = (
+    *(dict, list, tuple, set, collections.deque, types.SimpleNamespace, types.MappingProxyType, Iterator, weakref.ref),
+    *(types.FunctionType, types.MethodType, functools.partial, staticmethod, classmethod, property, _CACHED),
+    *(random.Random, np.random.Generator, np.random.BitGenerator, np.random.RandomState, np.random.SeedSequence),
+    *(np.ndarray, torch.Generator, threading.local),
+)
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 
 
@@ -126,25 +133,35 @@ def holders_of(thing: Any) -> Iterator[Holder]:
         yield from _of_instance(thing)
 
 
+@functools.cache
+def is_opaque(kind: type) -> bool:
+    """Tells whether instances have a value in C that no holder shows, as a date or a `Decimal` has."""
+    in_c = (each for each in kind.__mro__ if isinstance(vars(each).get("__new__"), types.BuiltinFunctionType))
+    return next(in_c, object) is not object and not issubclass(kind, _SHOWN_WHOLE)
+
+
 def _is_meshcuts(thing: Any) -> bool:
     """Tells whether an object is a job, a run or a source of data. Those look after their own state."""
     return str(type(thing).__module__).startswith("meshcut.") and not isinstance(thing, torch.Tensor)
 
 
 def _of_library(owner: Any) -> Holder:
-    """Returns the settings and the counters of an installed module or class, and not its registries or caches."""
+    """Returns the settings, counters and user's patches in an installed module or class, and not its registries."""
 
     def read() -> dict[str, Any]:
         return {name: x for name, x in list(variables.items()) if _is_setting(x) and not name.startswith("__")}
 
     def write(contents: dict[str, Any]) -> None:
-        for name in read().keys() - present - contents.keys():
-            delattr(owner, name)
+        for name in read().keys() - contents.keys():
+            if name not in original:
+                delattr(owner, name)
+            elif _is_patch(variables[name]):
+                setattr(owner, name, original[name])
         for name, value in contents.items():
-            if (held := variables.get(name)) is not value and _is_setting(held):
+            if (held := variables.get(name)) is not value and (_is_setting(held) or _is_patch(value)):
                 setattr(owner, name, value)
 
-    present = set(variables := vars(owner))
+    original = dict(variables := vars(owner))
     return Holder(f"{getattr(owner, '__name__', '')}.{{key}}", read, write, live=variables)
 
 
@@ -152,7 +169,11 @@ def _is_setting(value: Any) -> bool:
     if (kind := type(value)) in (dict, list, types.SimpleNamespace):
         items = value if kind is list else (value if kind is dict else vars(value)).values()
         return 0 < len(items) <= _MOST_SETTINGS and all(type(each) in _NUMBERS for each in items)
-    return kind in _NUMBERS or kind is str or value is None
+    return kind in _NUMBERS or kind is str or value is None or _is_patch(value)
+
+
+def _is_patch(value: Any) -> bool:
+    return type(value) is types.FunctionType and is_users_file(value.__code__.co_filename)
 
 
 def _of_function(function: types.FunctionType) -> Iterator[Holder]:
@@ -176,8 +197,20 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
         if not names.isdisjoint(_BY_NAME) or names >= {"sys", "modules"}:
             names = names | {name for name in function.__globals__ if not name.startswith("__")}
         yield _globals(function.__globals__, sorted(names))
+        if "setattr" in names or any(dis.opmap["STORE_ATTR"] in each.co_code[::2] for each in nested_code(code)):
+            yield _fixed(_inner_modules([*modules.values(), *map(function.__globals__.get, sorted(names))], names))
     elif is_model_file(code.co_filename):
         yield _fixed({"module": sys.modules.get(function.__globals__.get("__name__", ""))})
+
+
+def _inner_modules(outer: list[Any], names: Set[str]) -> dict[str, Any]:
+    """Returns the modules inside others that code with these names can assign to, as in `torch.nn.functional.x = y`."""
+    found: dict[str, Any] = {}
+    for module in outer:
+        for name in sorted(names & vars(module).keys()) if type(module) is types.ModuleType else ():
+            if type(inner := vars(module)[name]) is types.ModuleType and inner.__name__ not in found:
+                outer.append(found.setdefault(inner.__name__, inner))
+    return found
 
 
 def _of_instance(thing: Any) -> Iterator[Holder]:
@@ -198,7 +231,7 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
     if slots := slots_of(kind):
         yield _attributes(thing, slots)
     if _has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):
-        yield Holder(kind.__name__, lambda: {"class": kind}, is_fixed=True)
+        yield Holder(kind.__name__, lambda: {"class": type(thing)}, is_fixed=not _has_users_code(kind))
 
 
 def _of_native(thing: Any) -> Iterator[Holder]:
@@ -244,7 +277,13 @@ def _of_native(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}", lambda: {0: thing.digest(*[16] * (not thing.digest_size))}, is_copy=True)
     elif _is_writable_buffer(thing):
         yield _of_array(lambda: np.frombuffer(thing, np.uint8))
-    elif not hasattr(thing, "__dict__") and not isinstance(thing, types.FrameType | types.TracebackType):
+    elif isinstance(thing, BaseException):
+        yield _attributes(thing, ["args"])
+    elif (
+        not hasattr(thing, "__dict__")
+        and not isinstance(thing, frozenset)
+        and not isinstance(thing, types.FrameType | types.TracebackType)
+    ):
         yield Holder("{path}", functools.partial(_referents, thing), is_fixed=hasattr(thing, "__objclass__"))
 
 

@@ -42,11 +42,11 @@ class Overlay:
         """What each holder held when this overlay was made by `apply`."""
 
     @staticmethod
-    def back_to(snapshot: Snapshot) -> "Overlay":
-        """Returns what a snapshot has for the places that have changed since."""
+    def back_to(*snapshots: Snapshot) -> "Overlay":
+        """Returns what some snapshots have for the places that have changed since. The last one counts most."""
         overlay = Overlay()
         with private.without_function_modes():
-            for group in snapshot.groups():
+            for group in (group for snapshot in snapshots for group in snapshot.groups()):
                 holder, old = group.holder, group.contents
                 if holder.write and not holder.is_cache and not is_unchanged(old, now := holder.read()):
                     keys = [key for key in old | now if not is_same(old.get(key, _ABSENT), now.get(key, _ABSENT))]

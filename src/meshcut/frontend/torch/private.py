@@ -25,6 +25,9 @@ VALUE_DEPENDS_ON_DATA = DataDependentOutputException
 SHAPE_DEPENDS_ON_DATA = DynamicOutputShapeException
 NO_SHAPE_RULE = (UnsupportedOperatorException, NotImplementedError)
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
+HOOKS_OF_ALL_MODULES = tuple(
+    x for name, x in vars(torch.nn.modules.module).items() if name.startswith("_global_") and isinstance(x, dict)
+)
 HOOKS_OF_ALL_OPTIMIZERS = (_global_optimizer_pre_hooks, _global_optimizer_post_hooks)
 BatchNorm = torch.nn.modules.batchnorm._BatchNorm
 count_to_python: Any = _get_value

@@ -13,6 +13,7 @@ from typing import Any
 
 import jax
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
@@ -53,17 +54,19 @@ class RecordedRun:
             batches.prepare()
         before.restore()  # The first step must not see what a later batch has set.
         shapes[0].prepare()
-        key = jax.eval_shape(jax.random.key, 0)
+        key, first_hook = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id
         while not is_done:
+            RemovableHandle.next_id = first_hook  # A hook's number is part of the path to its variables.
             before, drawn = code.snapshot(), Snapshot(generators())
-            unused = _copies_of_iterators(before)
+            unused, of_callbacks = _copies_of_iterators(before), []
             try:
                 with jax.core.eval_context(), torch.enable_grad(), Replay(key) as self._replay:
                     self.recorder = Recorder(code, self._replay, self._changing)
+                    of_callbacks = self.recorder.before_callbacks
                     is_done = self._record(shapes)
             finally:
                 drawn.restore()
-                self.variables = Overlay.back_to(before).apply()
+                self.variables = Overlay.back_to(*reversed(of_callbacks), before).apply()
                 """What `make` and the steps have made of the user's variables."""
                 before.restore()
             if not is_done:

@@ -25,6 +25,7 @@ from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
+from meshcut.frontend.torch.callbacks import noticing_callbacks
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
@@ -44,6 +45,8 @@ from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 from meshcut.own_code import is_users_file
 
+_MOST_RENAMINGS = 4
+"""A counter whose path is another after each `make` would have the recording start again for ever."""
 SCHEDULED = "_schedule/"
 """The prefix of the batch's leaves that hold the schedule's values."""
 
@@ -82,6 +85,8 @@ class Changing:
 
     numbers: dict[str, tuple[Place, type]] = field(default_factory=dict)
     tensors: set[str] = field(default_factory=set)
+    lost: set[int] = field(default_factory=set)
+    """How many of the numbers each recording could not find again."""
 
     def add_numbers(self, found: Iterable[Change]) -> bool:
         """Adds the numbers among some changes, and tells whether any is new."""
@@ -116,6 +121,8 @@ class Recorder:
         self._prepare_optimizers()
         self.schedule = self._start_schedule()
         self._snapshot = self.session.snapshot()
+        self.before_callbacks: list[Snapshot] = []
+        """For each of the session's callbacks, what it reached before it first ran."""
         self.noted: list[Place] = []
         """The variables in which an evaluation would leave one of its results."""
         self._constants: dict[str, Value] = {}
@@ -236,11 +243,15 @@ class Recorder:
         ):
             try:
                 with wired(self._unknown_in(reached), alarm), self.seal.closed(namespaces):
-                    returned = call(batch)
+                    returned = noticing_callbacks(reached, self._add_callback)(call)(batch)
             finally:
                 if alarm.path:
                     raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
             return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+
+    def _add_callback(self, function: Callable[..., Any], untouched: Snapshot) -> None:
+        self.session.callbacks.append(function)
+        self.before_callbacks.append(untouched)
 
     def _unknown_in(self, reached: Snapshot) -> list[Place]:
         """Returns the variables whose objects may not be as they seem, so that a recording must not use them."""
@@ -266,12 +277,13 @@ class Recorder:
         """Returns a context that goes on from a moment. All that it changes is undone, also in `more` roots."""
         own, before = vars(self).copy(), self.session.snapshot(more)
         self._snapshot, _, self._slots, self._constants, self._latest = moment[:5]
-        self._counters = moment.counters.copy()
+        self._counters, self.before_callbacks = moment.counters.copy(), []
         try:
             with moment.tensors.shown(), torch.set_grad_enabled(moment.has_gradients):
                 yield
         finally:
-            before.restore()
+            for snapshot in (*reversed(self.before_callbacks), before):
+                snapshot.restore()
             vars(self).update(own)
 
     def step(self, batches: Batches) -> Recorded:
@@ -291,9 +303,13 @@ class Recorder:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
         before, constants, slots = self._snapshot, self._constants, self._slots
         recorded = self.step(batches)
-        found = list(before.changes_until(self._snapshot))
+        found = [x for x in before.changes_until(self._snapshot) if x.after.group.owner.path != "callbacks"]
         known = len(self._changing.numbers), len(self._changing.tensors)
-        self._changing.add_numbers(found)
+        lost = sum(not self._snapshot.counterpart(place) for place, _ in self._changing.numbers.values())
+        if self._changing.add_numbers(found):
+            self._changing.lost.add(lost)
+            if len(self._changing.lost) > _MOST_RENAMINGS:
+                raise changes.refusal_of(next(filter(_is_numeric, found)), lambda: self._run_step(batches))
         now = {name: self._numbering(value) for name, value in self._constants.items()}
         self._changing.tensors |= {name for name, old in constants.items() if now.get(name) != self._numbering(old)}
         self._changing.tensors |= slots.keys() & self._constants.keys()

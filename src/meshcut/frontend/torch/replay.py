@@ -31,7 +31,7 @@ from meshcut.frontend.torch import conditionals, devices, kernels, private, refu
 from meshcut.frontend.torch.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
 from meshcut.frontend.torch.callers import is_called_by_autograd, is_only_shown
 from meshcut.frontend.torch.dtypes import Array, array_of, to_torch
-from meshcut.frontend.torch.functions import Functions
+from meshcut.frontend.torch.guarded_functions import GuardedFunctions
 from meshcut.frontend.torch.interpreter import Interpreter
 from meshcut.frontend.torch.loss_scaling import step_unless_overflowed
 from meshcut.frontend.torch.numbers import Number
@@ -77,7 +77,7 @@ class Replay(Interpreter):
             stack.enter_context(private.scaling_with(step_unless_overflowed))
             stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
-            stack.enter_context(devices.as_on_gpu(Functions(self)))
+            stack.enter_context(devices.as_on_gpu(GuardedFunctions(self)))
             stack.enter_context(self.resumed())
             self._exit = stack.pop_all()
         return self

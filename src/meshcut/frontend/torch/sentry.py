@@ -9,6 +9,7 @@ import collections
 import enum
 import operator
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from itertools import chain
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -115,6 +116,7 @@ class Watch:
         groups = [group for group in groups if not group.holder.is_fixed]
         self._snapshot, self._groups = snapshot, sorted(groups, key=lambda group: group.holder.live is None)
         self._live = [group.holder.live for group in groups if group.holder.live is not None]
+        self._ordered = [x.owner.thing for x in groups if type(x.owner.thing) is dict and len(x.contents) > 1]
         self._readers = [group.holder.read for group in groups if group.holder.live is None]
         tensors = [tensor for tensor in snapshot.tensors.values() if id(tensor) not in skipped]
         self._traced = [tensor for tensor in tensors if isinstance(tensor, TracedTensor) and tensor.is_leaf]
@@ -127,7 +129,12 @@ class Watch:
 
     def _read(self) -> list[list[Any]]:
         others = list(map(operator.call, self._readers))
-        return [others, list(map(state_of_tensor, self._real)), *(list(map(x, self._traced)) for x in _OF_LEAVES)]
+        return [
+            others,
+            list(map(state_of_tensor, self._real)),
+            list(chain(*self._ordered)),
+            *(list(map(x, self._traced)) for x in _OF_LEAVES),
+        ]
 
     def is_unchanged(self) -> bool:
         """Tells whether every place holds what it did."""
@@ -181,7 +188,7 @@ def _assigned(change: Change, now: Snapshot) -> list[Place]:
     old, new = change
     while old.group.owner.thing is not new.group.owner.thing and old.group.owner.place and new.group.owner.place:
         old, new = old.group.owner.place, new.group.owner.place
-    if old.was is new.was and isinstance(new.was, torch.Tensor):
-        return now.places_of(new.was)
+    if old.was is new.was and (holding := now.places_of(new.was)):
+        return holding
     is_resized = new.group.holder.is_sequence and len(old.group.contents) != len(new.group.contents)
     return [new] if new.is_variable and not is_resized else now.places_of(new.group.owner.thing)

@@ -26,6 +26,7 @@ _IN_A_STEP = (
 )
 LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
+_HOOKS = private.HOOKS_OF_ALL_MODULES + private.HOOKS_OF_ALL_OPTIMIZERS
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
 
@@ -45,7 +46,7 @@ class Code:
 
     def snapshot(self) -> Snapshot:
         """Returns all that the functions can reach before they have run."""
-        return Snapshot(vars(self), most_items=LEAST_DATASET)
+        return Snapshot(vars(self) | {"hooks": _HOOKS}, most_items=LEAST_DATASET)
 
 
 class Session:
@@ -62,6 +63,8 @@ class Session:
         self.code, self.model, self.optimizer = code, made[0], made[1]
         self.passed: list[Any] = []
         """The objects in the batches that are no arrays. A step can reach them like any variable."""
+        self.callbacks: list[Any] = []
+        """The user's functions that a library has called, though nothing else here leads to them (callbacks.py)."""
         self._streams: dict[torch.Generator, int] = {}
         self._states: dict[int, dict[bytes, int]] = {}
         found = leaves_of(self.optimizer).values()
@@ -114,6 +117,8 @@ class Session:
             "step": self.code.step,
             "evaluate": self.code.evaluate,
             "batch": self.passed,
+            "hooks": _HOOKS,
+            "callbacks": self.callbacks,
         }
 
     def snapshot(self, more: Mapping[str, Any] = {}) -> Snapshot:

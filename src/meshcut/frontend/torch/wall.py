@@ -132,7 +132,7 @@ class Wall:
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
         with self.as_recorded():
             with self.recorded_run.after(steps).variables.shown():
-                result = self._of_step.run(who, function, source)
+                result = self._of_step.run(who, function, source) if steps else function()
             self._require_unchanged(f"The job's `{who}`, or other code outside the step,", source)
         return result
 

@@ -1,0 +1,61 @@
+"""Finds the user's functions that run in a recording although no snapshot has reached them.
+
+A library may keep one in a registry: a hook for all modules, a custom operator, or a function that replaces one of its
+own. Once it is a root of the snapshots, its variables are under the same rules as the step's.
+"""
+
+import contextlib
+import gc
+import sys
+from collections.abc import Callable, Iterator
+from types import CodeType, FrameType, FunctionType, MethodType
+from typing import Any
+
+from meshcut.frontend.torch.heap import Snapshot
+from meshcut.objects import closure_of, nested_code
+from meshcut.own_code import is_users_file
+
+
+@contextlib.contextmanager
+def noticing_callbacks(reached: Snapshot, note: Callable[[Any, Snapshot], object]) -> Iterator[None]:
+    """Returns a context that calls `note` with each such function, and with a snapshot from before it has run."""
+    known, passed = {function.__code__ for function in reached.instances(FunctionType)}, dict[int, CodeType]()
+
+    def on_call(frame: FrameType, *_: Any) -> None:
+        if not is_users_file((code := frame.f_code).co_filename) or id(code) in passed:
+            return
+        passed.update((id(inner), inner) for inner in nested_code(code))  # Its inner functions end with its call.
+        if code not in known and not _is_importing(frame):
+            for function in gc.get_referrers(code):
+                if type(function) is FunctionType and _runs_in(function, frame):
+                    is_method = code.co_varnames[:1] == ("self",) and code.co_name != "__init__"
+                    callback = MethodType(function, frame.f_locals["self"]) if is_method else function
+                    snapshot = Snapshot({"function": callback})
+                    known.update(each.__code__ for each in snapshot.instances(FunctionType))
+                    note(callback, snapshot)
+
+    def with_debugger(frame: FrameType, *rest: Any) -> Any:
+        on_call(frame)
+        return previous and previous(frame, *rest)
+
+    previous = sys.gettrace()
+    sys.settrace(with_debugger if previous else on_call)
+    try:
+        yield
+    finally:
+        sys.settrace(previous)
+
+
+def _runs_in(function: FunctionType, frame: FrameType) -> bool:
+    """Tells a function from others that have the same code."""
+    variables = frame.f_locals
+    has_closure = all(variables.get(name) is value for name, value in closure_of(function).items())
+    return function.__globals__ is frame.f_globals and has_closure
+
+
+def _is_importing(frame: FrameType | None) -> bool:
+    while frame and frame.f_globals.get("__name__") != "meshcut.frontend.torch.session":
+        if frame.f_code.co_name == "<module>":
+            return True
+        frame = frame.f_back
+    return False

@@ -1,0 +1,59 @@
+"""Keeps a function mode from changing what the user's patches and real tensors do."""
+
+import gc
+import sys
+from collections.abc import Callable
+from functools import cache
+from types import CodeType, FunctionType
+from typing import Any
+
+import torch
+from jax.extend import source_info_util
+from torch.overrides import handle_torch_function
+
+from meshcut.frontend.torch import private, refusals
+from meshcut.frontend.torch.devices import OnCpu
+from meshcut.frontend.torch.dtypes import tensor_of
+from meshcut.frontend.torch.functions import Functions
+from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.own_code import is_users_file
+
+
+class Unpatched(OnCpu):
+    """Calls the very function that has asked for the mode.
+
+    `F.dropout` hands a mode whatever its module calls `dropout`. If that is the user's wrapper, it would run twice.
+    """
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if type(function) is FunctionType and is_users_file(function.__code__.co_filename):
+            frame = sys._getframe(1)
+            if frame.f_code is handle_torch_function.__code__ and not is_users_file(
+                (code := sys._getframe(2).f_code).co_filename
+            ):
+                function = _function_of(code)
+        return super().__torch_function__(function, types, args, kwargs)
+
+
+@cache
+def _function_of(code: CodeType) -> FunctionType:
+    return next(each for each in gc.get_referrers(code) if type(each) is FunctionType)
+
+
+class GuardedFunctions(Unpatched, Functions):
+    """Never gives a real tensor the `data` of a traced one, which has no memory."""
+
+    def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+        sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
+        if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
+            args = args[0], self._as_real(*args)
+        return super().call(function, name, args, kwargs)
+
+    def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:
+        """Allows what `Module.to` does to a model that was made outside `make`: a move, or a cast."""
+        if self._knowledge.is_known(new):
+            array = self._knowledge.concrete(new)
+            with private.without_modes():
+                if torch.equal(cast := old.detach().to(new.dtype), tensor_of(array)):
+                    return cast
+        raise refusals.writes_to_real_tensor().at(source_info_util.current().traceback)
