@@ -7,7 +7,7 @@ whose port is taken moves. `meshcut etcd` then needs two members to be as they w
 
 import random
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 import msgspec
@@ -64,6 +64,11 @@ class LogSites:
             chosen[host] = (host in self.disks and self.disks[host].address) or noted.get(host.name, "")
         port = next((Address.parse(each).port for each in chosen.values() if each), random.choice(ETCD_PORTS))
         members = tuple(Member(host, self._free_address(host, address, port)) for host, address in chosen.items())
+        written = {host: disk.address for host, disk in self.disks.items() if host in chosen and disk.address}
+        if len(written) == ETCD_MEMBERS and sum(one.address != written[one.host] for one in members) > 1:
+            # A member that stayed would start alone, and then not show its disk to the others. So all three move.
+            old = {Address.parse(address).port for address in written.values()}
+            members = tuple(Member(host, self._free_address(host, "", port, old)) for host in chosen)
         if self.disks or not may_found:
             self._check_has_log(members, may_found)
         if len(members) < ETCD_MEMBERS:
@@ -113,13 +118,14 @@ class LogSites:
     def _noted_name(self, address: str) -> str | None:
         return next((one.host.name for one in self.noted if one.address == address), None)
 
-    def _free_address(self, host: Host, earlier: str, usual_port: int) -> str:
+    def _free_address(self, host: Host, earlier: str, usual_port: int, old: Set[int] = frozenset()) -> str:
         facts = self.facts[host]
         if earlier and host in self.disks and self.disks[host].is_running:
             return earlier
         wanted = Address.parse(earlier).port if earlier else usual_port
         ports = (wanted, *(port for port in ETCD_PORTS if port > wanted), *ETCD_PORTS)
-        return str(Address(facts.address, next((port for port in ports if port not in facts.taken_ports), wanted)))
+        taken = facts.taken_ports | old
+        return str(Address(facts.address, next((port for port in ports if port not in taken), wanted)))
 
     def _check_has_log(self, members: Sequence[Member], may_found: bool) -> None:
         disks, voters = self.disks, self._addresses()
