@@ -222,3 +222,18 @@ def test_only_the_runs_end_or_the_last_coordinators_error_ends_a_submission():
     assert not any(verdict(each, None) for each in ([lost, lost], [drained, lost], [failed, None], [Report(-9), None]))
     assert [verdict(each, None) for each in ([failed, lost], [failed, done], [None, done])] == [failed, done, done]
     assert verdict([None, None], signal.SIGINT) == verdict([Report(130), None], None) == Report(130)
+
+
+@needs_hosts
+def test_a_stop_commits_while_the_standby_that_has_lent_its_workers_is_still_starting(hosts, slowly, tmp_path):
+    (job := tmp_path / "job.py").write_text(
+        f"{JOB.read_text()}\nimport sys\nif 'train' in sys.argv and 'b' in sys.argv:\n"
+        f"    slow_disk = lambda *_: (open('{tmp_path}/recording', 'w').close(), time.sleep(1000))\n"
+        "    sys.modules['meshcut.runtime.launch.train'].record_run = slow_disk\n"
+    )
+    flags = *slowly, "--hosts", "a,b", "--ssh", hosts.ssh, "--commit-every", 1000
+    with submit(tmp_path / "run", *flags, job=job) as run:
+        run.await_event("step")
+        eventually((tmp_path / "recording").exists)
+        run.process.send_signal(signal.SIGTERM)
+        assert run.result(143)["committed_step"] == run.events("step")[-1]["step"]

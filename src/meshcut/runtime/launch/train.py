@@ -177,18 +177,18 @@ def launch(
     agent = start_own_agent()
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
 
-    try:
-        with signals.held():
-            importlib.import_module("meshcut.compiler")  # This imports JAX, which takes seconds.
-        # A standby that the run's end overtakes is like any other: the copies were counted while this command ran.
-        may_be_repeat = (
-            storage.is_shared or not cluster.has_standbys or _is_done(training, open_run_log(training, cluster))
-        )
-        prepared = _check(training, cluster, source, secret, reporter)
-    except Interrupted:
-        if agent and os.path.getsize(admitted.path):  # Its workers may be training already, under another coordinator.
+    @stack.push
+    def drain(kind: type[BaseException] | None, *_: object) -> None:
+        """Until supervision has begun, a signal interrupts. But the workers may train under another coordinator."""
+        is_starting_standby = kind is Interrupted and cluster.has_standbys and not signals.deferred
+        if is_starting_standby and agent and os.path.getsize(admitted.path):
             wait_for_agent(agent, signals)
-        raise
+
+    with signals.held():
+        importlib.import_module("meshcut.compiler")  # This imports JAX, which takes seconds.
+    # A standby that the run's end overtakes is like any other: the copies were counted while this command ran.
+    may_be_repeat = storage.is_shared or not cluster.has_standbys or _is_done(training, open_run_log(training, cluster))
+    prepared = _check(training, cluster, source, secret, reporter)
     if prepared.run.engine != training.engine:  # The run or a stored plan is for an accelerator.
         training = dataclasses.replace(training, engine=prepared.run.engine)
         own_agent.close()
