@@ -2,6 +2,7 @@
 
 import collections
 import ctypes
+import dataclasses
 import datetime
 import enum
 import functools
@@ -19,7 +20,20 @@ import torch
 from torch import nn
 from torch.nn.modules.module import register_module_forward_hook
 
-from tests.torch.stateful_jobs import MATCHING, REFUSED, after, batch, counting, job, make, matches, net, refused, step
+from tests.torch.stateful_jobs import (
+    MATCHING,
+    REFUSED,
+    after,
+    batch,
+    by_lambda,
+    counting,
+    job,
+    make,
+    matches,
+    net,
+    refused,
+    step,
+)
 
 SOFTSIGN = nn.functional.softsign
 OUTSIDE = {
@@ -243,3 +257,48 @@ def numbering_layers(numbers):
 
 MATCHING["make_takes_from_a_count"] = lambda: numbering_layers(itertools.count())
 REFUSED["make_takes_from_a_generator"] = lambda: numbering_layers(n for n in range(9)), "numbers"
+
+
+@refused("Tensor.data")
+def batch_assigns_to_a_weights_data():
+    made = []
+    sets = after(lambda n: n == 3 and setattr(made[0].bias, "data", torch.zeros(2)))
+    return job(make=lambda: made.extend(make()) or tuple(made), batch=sets)
+
+
+@refused("stage")
+def batch_switches_to_a_third_object():
+    stages = [SimpleNamespace(level=level) for level in range(3)]
+    now = {"stage": stages[0]}
+    moves = after(lambda n: now.update(stage=stages[min(n // 3, 2)]))
+    return job(lambda: 1 + (now["stage"] is stages[2]), batch=moves)
+
+
+@matches
+def length_of_an_order_that_batch_reshuffles():
+    data = SimpleNamespace(order=np.arange(4))
+    shuffles = after(lambda n: setattr(data, "order", np.random.default_rng(n).permutation(4)))
+    return job(lambda: len(data.order), batch=shuffles, schedule=by_lambda(lambda n: 0.5 ** (n // len(data.order))))
+
+
+@refused("cache")
+def length_of_a_list_that_grows_late():
+    cache = [0, 0]
+    return job(lambda: len(cache), batch=after(lambda n: cache.append(n) if n == 6 else cache.__setitem__(0, n)))
+
+
+@matches
+def table_that_the_step_moves_and_batch_reads():
+    shared = SimpleNamespace(table=torch.arange(3.0))
+
+    def factor():
+        shared.table = shared.table.to("cuda" if torch.compiler.is_compiling() else "cpu")
+        return shared.table[1]
+
+    return job(factor, batch=lambda n: batch(n) * shared.table[2])
+
+
+@matches
+def counter_in_a_frozen_dataclass_with_slots():
+    now = [dataclasses.make_dataclass("Progress", ["steps"], frozen=True, slots=True)(0)]
+    return job(lambda: now.append(dataclasses.replace(now[0], steps=now.pop().steps + 1)) or 0.9 ** now[0].steps)

@@ -427,3 +427,11 @@ def counter_in_a_hook_of_a_skipped_step():
         optimizer.register_step_pre_hook(warm_up)
 
     return overflowing(prepare)
+
+
+@matches
+def note_in_a_hook_of_a_skipped_first_step():
+    def prepare(model, optimizer):
+        optimizer.register_step_pre_hook(lambda *_: setattr(model, "norm", model.net.bias.grad.norm()))
+
+    return overflowing(prepare)

@@ -73,6 +73,12 @@ def test_a_scheduler_is_not_started_again_for_an_audit_beside_the_training(capsy
     assert capsys.readouterr().out == "\n\n"
 
 
+def test_a_skipped_step_whose_optimizer_returns_something_ends_the_run():
+    job = built(**stateful_jobs.overflowing(lambda _, optimizer: setattr(optimizer, "step", lambda: True)))
+    state = translated(job, initial_state(job), 1).tensors
+    assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
+
+
 def gaps_between_times():
     times = lambda n: (batch(n).abs().cumsum(1).double() + 1.7e9).repeat(1, 2)[:, :5]
     return stateful_jobs.job(step=lambda m, o, t: stateful_jobs.step(m, o, t.diff().float()), batch=times)
@@ -238,3 +244,12 @@ def test_a_steps_own_numpy_array_sees_a_write_to_its_tensor():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="is_compiling() is true, as under torch.compile.")
 def test_a_step_that_asks_whether_it_is_compiled_goes_the_eager_way():
     assert_as_eager(lambda: stateful_jobs.job(lambda: 1 + torch.compiler.is_compiling()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After a skipped step the note is NaN, and not absent.")
+def test_a_note_that_only_a_skipped_step_has_made_is_absent():
+    def prepare(model, optimizer):
+        optimizer.register_step_pre_hook(lambda *_: setattr(model, "norm", model.net.bias.grad.norm()))
+        model.net.register_forward_hook(lambda _, __, output: output + 9 * hasattr(model, "norm"))
+
+    assert_as_eager(lambda: stateful_jobs.overflowing(prepare))

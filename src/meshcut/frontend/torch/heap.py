@@ -25,6 +25,7 @@ from meshcut.objects import Visit, Walk
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, types.CodeType})
 _ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire}
+_SIZED = (list, dict, np.ndarray, torch.Tensor)
 _MODULE_PARTS = ("_modules", "_parameters", "_buffers")
 """The dicts whose items a module shows as its attributes."""
 
@@ -266,6 +267,15 @@ class Snapshot:
                 if type(value) is Link:
                     holding.setdefault(id(self._by_path[value.path].thing), []).append((group, key))
         return holding
+
+    def lengths(self) -> dict[str, int]:
+        """Returns the length of each container and array, by its path."""
+        sized = ((path, found.thing) for path, found in self._by_path.items() if type(found.thing) in _SIZED)
+        return {path: len(thing) for path, thing in sized if getattr(thing, "ndim", 1)}
+
+    def has(self, thing: Any) -> bool:
+        """Tells whether an object was reached."""
+        return id(thing) in self._paths
 
     def unknown(self) -> list[Place]:
         """Returns the variables that hold an object whose state cannot be read."""

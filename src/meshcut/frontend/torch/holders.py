@@ -23,7 +23,7 @@ import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping, Set
 from concurrent import futures
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, is_dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -404,7 +404,7 @@ def _attributes(thing: Any, names: Collection[str]) -> Holder:
         held = read()
         for name, value in contents.items():
             if name not in held or held[name] is not value:
-                setattr(thing, name, value)
+                (object.__setattr__ if is_dataclass(thing) else setattr)(thing, name, value)  # It may be frozen.
 
     return Holder("{path}.{key}", read, write)
 

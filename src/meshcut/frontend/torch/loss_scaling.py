@@ -37,7 +37,7 @@ def step_unless_overflowed(optimizer: torch.optim.Optimizer, overflows: Sequence
         for each in written:
             each.copy_(torch.where(is_skipped, copies[id(each)], each))
         are_undone = [_select(is_skipped, *change, optimizer) for change in before.assignments_until(after)]
-    if not all(are_undone):
+    if not all(are_undone) or result is not None:  # A skipped step returns None.
         private.assert_in_step(~is_skipped, "GradScaler cannot skip this step of this optimizer, so lower its scale")
     return result
 
@@ -53,6 +53,13 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) ->
     elif all(isinstance(each, Number | Real) and not isinstance(each, bool) for each in (was, now)):
         was, now = (each if isinstance(each, Number) else as_number(each) for each in (was, now))
         new.put(Number(torch.where(is_skipped, was.tensor, now.tensor)))
+    elif was is None and not new.path.startswith("optimizer.state[") and _is_float_scalar(now):
+        # It is likely a note for a log. If anything computes with it, the NaN ends the run.
+        new.put(
+            torch.where(is_skipped, torch.nan, now)
+            if torch.is_tensor(now)
+            else Number(now.tensor.where(~is_skipped, torch.nan))
+        )
     elif torch.is_tensor(was) and torch.is_tensor(now) and (was.shape, was.dtype) == (now.shape, now.dtype):
         new.put(torch.where(is_skipped, was, now))
     else:
@@ -62,6 +69,11 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) ->
             or isinstance(new.group.owner.thing, torch.Generator)
         )
     return True
+
+
+def _is_float_scalar(value: Any) -> bool:
+    tensor = value.tensor if isinstance(value, Number) else value
+    return torch.is_tensor(tensor) and tensor.is_floating_point() and not tensor.ndim
 
 
 def _starts_at_zero(optimizer: Any) -> bool:

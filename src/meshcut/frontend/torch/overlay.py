@@ -4,9 +4,11 @@ import contextlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
-from meshcut.frontend.torch import private, tensors
+from meshcut.frontend.torch import private, tensors, values
+from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.heap import Place, Snapshot, is_same, is_unchanged
 from meshcut.frontend.torch.holders import Holder
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -62,6 +64,21 @@ class Overlay:
             undoing._left = [entry.holder.read() for entry in undoing._entries]
         return undoing
 
+    def moved_tensors(self) -> list[tuple[Holder, Any, Any]]:
+        """Returns the places where this has only a traced copy of the real tensor beneath it, with that tensor."""
+        pairs = zip(self._entries, self._left, strict=True)
+        found = (
+            (entry.holder, key, left.get(key), new) for entry, left in pairs for key, new in entry.contents.items()
+        )
+        return [(holder, key, old) for holder, key, old, new in found if _is_copy(new, old)]
+
+    @staticmethod
+    def of(given: Iterable[tuple[Holder, Any, Any]]) -> "Overlay":
+        """Returns an overlay with a value for each holder and key."""
+        overlay = Overlay()
+        overlay._entries = [_Entry(holder, {key: value}, False) for holder, key, value in given]
+        return overlay
+
     def take_in_assignments(self) -> None:
         """Lets a plain value that was assigned to one of the places since this was last shown count here too."""
         for entry, left in zip(self._entries, self._left, strict=True):
@@ -78,6 +95,15 @@ class Overlay:
             yield
         finally:
             vars(self).update(vars(undoing.apply()))
+
+
+def _is_copy(traced: Any, real: Any) -> bool:
+    if not isinstance(traced, TracedTensor) or type(real) is not torch.Tensor or traced.dtype != real.dtype:
+        return False
+    contents = tensors.contents_of(traced)
+    if not contents or not contents.value.is_known or contents.base != Geometry.of(traced):
+        return False
+    return np.array_equal(values.contents(contents.value), array_of(real))
 
 
 @contextlib.contextmanager

@@ -37,6 +37,7 @@ leaves: Callable[[Any], list[Any]] = _pytree.tree_leaves
 without_modes: Callable[[], AbstractContextManager[Any]] = _disable_current_modes
 without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._DisableTorchDispatch
 without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
+count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_torch_function: Any = torch._C._disabled_torch_function_impl
 assert_in_step: Callable[[torch.Tensor, str], None] = torch._assert_async
 RUNS_BACKWARD = torch.autograd.graph._engine_run_backward.__code__

@@ -8,7 +8,7 @@ place. If both give the same graph, the code does not read that place, and it is
 import collections
 import enum
 import operator
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence, Sized
 from itertools import chain
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -47,6 +47,7 @@ class Sentry:
         self._read: dict[str, Stale] = {}
         self._tried: set[Hashable] = set()
         self._accept()
+        self._alarm.lengths = self._seen.lengths()
         large = [place for thing in large_objects(self._seen) for place in self._seen.places_of(thing)]
         while large and not self._passes(large):
             large = [place for place in large if self._alarm.path not in (place.path, None)]
@@ -56,7 +57,7 @@ class Sentry:
 
     def find_stale(self) -> Stale | None:
         """Returns a variable that has changed and that the code reads, if there is one."""
-        untried = [place for place in self._unread if _identity_in(place) not in self._tried]
+        untried = [place for place in self._unread if self._identity_in(place) not in self._tried]
         if self._watch.is_unchanged() and not untried:
             return None
         now = self._look()
@@ -87,9 +88,20 @@ class Sentry:
 
     def _accept(self) -> None:
         """Takes things as they are now for what the recording stands for."""
-        self._tried.update(map(_identity_in, self._unread))
         self._seen = self._look()
+        self._tried.update(map(self._identity_in, self._unread))
         self._watch = Watch(self._seen)
+
+    def _identity_in(self, place: Place) -> Hashable:
+        """Returns what code could find out about a place's value unheard, with `is` or `len`. Each needs a trial."""
+        value = place.get()
+        if place.path in self._alarm.measured and isinstance(value, Sized):
+            return place.path, id(type(value)), len(value)
+        if isinstance(value, bool | enum.Enum | type | torch.dtype):
+            return place.path, value
+        if self._seen.has(value) and not isinstance(value, (*_CONTAINERS, tuple, torch.Tensor)):
+            return place.path, id(value)
+        return place.path, id(value.__code__ if isinstance(value, FunctionType) else type(value))
 
     def _passes(self, places: list[Place], is_true_to_life: bool = False) -> bool:
         """Holds a trial with tripwires in these places and the unread ones, or if true to life, only for containers.
@@ -173,14 +185,6 @@ def large_objects(snapshot: Snapshot) -> Iterator[Any]:
     for tensor in snapshot.tensors.values():
         if not isinstance(tensor, TracedTensor) and tensor.numel() * tensor.itemsize > _MANY_BYTES:
             yield tensor
-
-
-def _identity_in(place: Place) -> Hashable:
-    """Returns what `is` could find out about a place's value. No tripwire sees that, so each needs its own trial."""
-    value = place.get()
-    if isinstance(value, bool | enum.Enum | type | torch.dtype):
-        return place.path, value
-    return place.path, id(value.__code__ if isinstance(value, FunctionType) else type(value))
 
 
 def _assigned(change: Change, now: Snapshot) -> list[Place]:

@@ -33,6 +33,17 @@ class TracedTensor(torch.Tensor):
             "lazy module, such as LazyLinear, needs its sizes spelled out."
         )
 
+    @property
+    def data(self) -> torch.Tensor:
+        return super().data
+
+    @data.setter
+    def data(self, value: torch.Tensor) -> None:
+        """This is no operator, so outside a recording nothing else would notice it."""
+        if not private.count_dispatch_modes():
+            self.__torch_dispatch__("Tensor.data", ())
+        torch.Tensor.data.__set__(self, value)  # type: ignore[attr-defined]
+
     def __repr__(self, **_: Any) -> str:  # type: ignore[override]
         return as_text(self, None)
 

@@ -9,7 +9,7 @@ from meshcut.frontend.torch import callers, refusals
 from meshcut.frontend.torch.refusals import Crossing
 
 _ARITHMETIC = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
-_OTHER_USES = """int float complex index neg pos abs invert round trunc floor ceil eq ne lt le gt ge hash len iter
+_OTHER_USES = """int float complex index neg pos abs invert round trunc floor ceil eq ne lt le gt ge hash iter
     next reversed contains getitem setitem delitem call enter exit bytes fspath"""
 
 
@@ -18,6 +18,9 @@ class Alarm:
 
     def __init__(self, hears_all_threads: bool = False) -> None:
         self._hears_all_threads, self._thread = hears_all_threads, 0
+        self.lengths: dict[str, int] = {}
+        """The length that code may find for a variable without ringing, since it has always had that one."""
+        self.measured: set[str] = set()
         self.path: str | None = None
         """The variable that was read."""
         self.lines: list[str] = []
@@ -62,6 +65,12 @@ class Tripwire:
             object.__setattr__(self, name, value)
         else:
             setattr(self._use(), name, value)
+
+    def __len__(self) -> int:
+        if self._path in self._alarm.lengths and len(self._real) == self._alarm.lengths[self._path]:
+            self._alarm.measured.add(self._path)
+            return len(self._real)
+        return len(self._use())
 
     def __bool__(self) -> bool:
         return bool(self._use())

@@ -14,16 +14,18 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, TypeVar
 
+import torch
+
 from meshcut.data import Rows
 from meshcut.frontend.torch import changes
 from meshcut.frontend.torch.batches import Batches, DerivedRows
 from meshcut.frontend.torch.heap import Place, Snapshot
-from meshcut.frontend.torch.overlay import wired
+from meshcut.frontend.torch.overlay import Overlay, wired
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.schedule import PROBED_STEPS
-from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects
+from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects, state_of_tensor
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
 
@@ -40,7 +42,7 @@ class _Fence:
     """Tripwires for the variables that one side changes, which stand there while another side runs."""
 
     def __init__(self, owner: str, alarm: Alarm) -> None:
-        self._owner, self._alarm = owner, alarm
+        self._owner, self.alarm = owner, alarm
         self._places: dict[tuple[int, Any], Place] = {}
 
     def add(self, places: Iterable[Place]) -> None:
@@ -50,12 +52,12 @@ class _Fence:
         """Calls a function, and refuses it if it reads or sets one of the variables."""
         assigned: list[str] = []
         try:
-            with wired(self._places.values(), self._alarm) as assigned:
+            with wired(self._places.values(), self.alarm) as assigned:
                 return function()
         finally:
-            if path := self._alarm.path or next(iter(assigned), None):
+            if path := self.alarm.path or next(iter(assigned), None):
                 reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
-                lines = self._alarm.lines or changes.definition_of(source)
+                lines = self.alarm.lines or changes.definition_of(source)
                 remedy = "Work the value out from the number of the step, or move this code into the step."
                 raise Crossing("\n".join([reason, *lines, remedy])) from None
 
@@ -68,6 +70,9 @@ class Wall:
         self._lock = threading.RLock()
         self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True))
         self._of_batch = _Fence("`batch`", Alarm())
+        self._moved = recorded_run.variables.moved_tensors()
+        """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
+        self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
         with self.as_recorded():
             roots = recorded_run.roots()
             reached = Snapshot(roots)
@@ -76,6 +81,7 @@ class Wall:
             self._of_step.add(recorded_run.recorder.noted)
             self._sentry = Sentry(roots, recorded_run.repeats)
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
+            self._of_batch.alarm.lengths = reached.lengths()
             self._of_scheduler = Watch(reached, [*large_objects(reached), *reached.instances(TracedTensor)])
 
     @contextlib.contextmanager
@@ -131,8 +137,12 @@ class Wall:
 
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
         with self.as_recorded():
-            with self.recorded_run.after(steps).variables.shown():
+            with self.recorded_run.after(steps).variables.shown(), Overlay.of(self._moved).shown():
                 result = self._of_step.run(who, function, source) if steps else function()
+                for (holder, key, _), state in zip(self._moved, self._states_of_moved, strict=True):
+                    if not torch.is_tensor(now := holder.read().get(key)) or state_of_tensor(now) != state:
+                        reason = f"The job's `{who}` changes `{key}`, which the step reads."
+                        raise Crossing("\n".join([reason, *changes.definition_of(source), _TELL_THE_STEP]))
             self._require_unchanged(f"The job's `{who}`, or other code outside the step,", source)
         return result
 
