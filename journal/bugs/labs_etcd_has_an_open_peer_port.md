@@ -6,7 +6,8 @@
 
 **Cause.** Only the client port was checked.
 
-**Fix.** Each command asks for the members' peer URLs, and calls each with no certificate. It refuses if that very cluster answers.
+**Fix.** Each command asks for the members' peer URLs, and calls each with no certificate. It refuses if that very cluster answers. The first attempt also refused a lone member whose peer port is on loopback. That is etcd's default, and an earlier
+reproduction relies on it, so it now gets a warning and stays an open bug.
 
 **Test.** `test_a_labs_etcd_with_an_open_peer_port_is_refused` in `tests/deploy/test_surroundings.py`.
 

@@ -32,6 +32,10 @@ from tests.deploy.support import STEPS, needs_hosts, submit
 from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
 
+ONLY_WARNED_OF = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A lone member on loopback is used."
+)
+
 
 @pytest.fixture
 def stand_in(tmp_path, monkeypatch):
@@ -94,20 +98,23 @@ def test_a_submitted_coordinator_waits_for_its_log_with_no_limit(monkeypatch):
 
 
 @pytest.mark.needs("etcd")
-@pytest.mark.parametrize("scheme", ["http", "https"])
-def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, tmp_path, monkeypatch):
+@pytest.mark.parametrize(("scheme", "size"), [("http", 3), ("https", 3), pytest.param("http", 1, marks=ONLY_WARNED_OF)])
+def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, size, tmp_path, monkeypatch):
     def command(*arguments, closed=Members.command):
-        dropped = "--peer-" if scheme == "http" else ("--peer-client-cert-auth", "--peer-trusted-ca-file")
-        kept = [word for word in closed(*arguments) if not word.startswith(dropped)]
+        kept = [word for word in closed(*arguments) if not word.startswith("--peer-")]
+        kept += ["--peer-auto-tls"] * (scheme == "https")
         return [word if "client-urls" in word else word.replace("https:", f"{scheme}:") for word in kept]
 
     monkeypatch.delenv(TRUST_VARIABLE, raising=False)
     monkeypatch.setattr(Members, "command", command)
-    with TrialCluster(tmp_path / "etcd", size=1) as etcd:
+    with TrialCluster(tmp_path / "etcd", size=size) as etcd:
         for name, file in zip(TLS_FILE_NAMES, etcd.members.tls[:3], strict=True):
             (tmp_path / name).write_bytes(Path(file).read_bytes())
         flags = "--etcd", etcd.members.endpoints[0], "--etcd-tls", tmp_path
-        assert "--peer-client-cert-auth" in meshcut("status", tmp_path / "run", *flags, exit_code=2)
+        said = meshcut("status", tmp_path / "run", *flags, exit_code=2)
+        assert "--peer-client-cert-auth" in said
+        if "There is no run" in said:
+            pytest.fail("the command has gone on to read the log")
 
 
 def test_the_remembered_path_of_a_secret_in_memory_never_leads_to_another_file(tmp_path):

@@ -8,8 +8,10 @@ from urllib.parse import urlsplit
 
 from meshcut.checkpoint import Etcd, LogUnavailable
 from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
+from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
+from meshcut.runtime.os.addresses import is_loopback
 
 
 def refuse_open_peer_ports(etcd: Etcd) -> None:
@@ -24,10 +26,13 @@ def refuse_open_peer_ports(etcd: Etcd) -> None:
     with ThreadPoolExecutor() as pool:
         answers = dict(zip(urls, pool.map(_cluster_at, urls), strict=True))
     for url in (url for url, answer in answers.items() if answer == f"{cluster:x}"):
-        raise BadInput(
+        problem = (
             f"The peer port of the etcd at {url} asks for no certificate, so anyone who reaches it can rewrite the "
             f"commit log. Give its members TLS and --peer-client-cert-auth or, to use it as it is, {HOW_TO_TRUST}."
         )
+        if len(listed.members) > 1 or not is_loopback(urlsplit(url).hostname or ""):
+            raise BadInput(problem)
+        say(f"warning: {problem}")  # This is etcd's default for a lone member, and no other machine reaches it.
 
 
 def _cluster_at(url: str) -> str | None:
