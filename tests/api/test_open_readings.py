@@ -9,6 +9,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
+import meshcut
 from meshcut.api.opening.readings import readings_of
 
 TEMPERATURE = 1.0
@@ -49,3 +50,42 @@ def test_only_a_change_that_the_function_can_read_counts(change, monkeypatch):
     assert readings_of(trainer.sample) == before
     CHANGES[change](trainer, monkeypatch)
     assert readings_of(trainer.sample) != before
+
+
+class Sampler:
+    def __init__(self):
+        self.temperature = TEMPERATURE
+
+
+class Sized:
+    def __len__(self):
+        return int(TEMPERATURE)
+
+
+class Layer(nn.Module):
+    def setup(self):
+        self.temperature = TEMPERATURE
+
+
+@pytest.mark.parametrize("thing", [Sampler, Sized(), Layer, Layer()], ids=["init", "len", "setup", "own setup"])
+def test_a_method_that_the_code_does_not_name_counts(thing, monkeypatch):
+    def function():
+        return thing
+
+    before = readings_of(function)
+    assert readings_of(function) == before
+    monkeypatch.setitem(globals(), "TEMPERATURE", 4.0)
+    assert readings_of(function) != before
+
+
+@pytest.mark.processes
+def test_a_function_sees_the_steps_that_are_done(tmp_path):
+    job = meshcut.Job({"data": 1}, lambda key: jnp.int32(0), lambda n: np.int32([n]), lambda state, x: (state, {}))
+
+    def count(state):
+        return state + run.steps_done
+
+    with meshcut.open(job, run_dir=tmp_path / "run") as run:
+        for done in range(3):
+            assert run.call(count) == done
+            run.step()

@@ -26,7 +26,7 @@ from meshcut.objects import Visit, Walk, closure_of, delegates_of, names_in, slo
 from meshcut.own_code import is_users_class, is_users_function, is_users_module
 
 _ATOMS = (type(None), numbers.Number, str, bytes, range, slice, enum.Enum, np.generic, np.dtype)
-_READ_BY_PYTHON = ("__call__", "__getitem__", "__getattr__", "__iter__")
+_CONSTRUCTORS = frozenset(("__new__", "__init__", "__post_init__", "__setstate__"))
 _READING_ANYTHING = frozenset(("vars", "getattr", "attrgetter", "__dict__"))
 _serials: dict[int, int] = {}
 _next_serial = itertools.count()
@@ -34,7 +34,7 @@ _next_serial = itertools.count()
 
 def readings_of(function: Callable[..., Any]) -> Hashable:
     """Returns a hash of what a function reaches through its closure, its globals and their attributes."""
-    names = dict.fromkeys(_READ_BY_PYTHON)
+    names: dict[str, None] = {}
     while True:
         known, walk = len(names), Walk(partial(_describe, names), nearest_first=True)
         walk.reach([function])
@@ -72,8 +72,25 @@ def _parts_of(thing: Any, names: dict[str, None]) -> Iterable[Any]:
     kind = thing if isinstance(thing, type) else type(thing)
     own = {} if kind is thing else dict(getattr(thing, "__dict__", {}))
     own |= {name: getattr(thing, name, None) for name in slots_of(kind) if kind is not thing}
-    shared = [vars(base).get(name) for base in kind.__mro__ if is_users_class(base) for name in names]
+    if kind is not thing and kind.__module__.startswith("meshcut.api."):  # Such as `run.steps_done`.
+        own |= {name: getattr(thing, name) for name in names if isinstance(getattr(kind, name, None), property)}
+    bases = [vars(base) for base in kind.__mro__ if is_users_class(base)]
+    shared = [base.get(name) for base in bases for name in names]
+    shared += [
+        member
+        for base in bases
+        for name, member in base.items()
+        if callable(member) and _is_called_unnamed(name, kind, is_instance=kind is not thing)
+    ]
     return [*shared, own if _may_read_all(kind, names) else {name: own[name] for name in names if name in own}]
+
+
+def _is_called_unnamed(method: str, kind: type, is_instance: bool) -> bool:
+    """Returns whether Python or a library may call a method of the user's, as with `__len__` or Flax's `setup`."""
+    if method in _CONSTRUCTORS:
+        return not is_instance
+    is_special = method.startswith("__") and method.endswith("__")
+    return is_special or any(method in vars(base) for base in kind.__mro__ if not is_users_class(base))
 
 
 def _may_read_all(kind: type, names: dict[str, None]) -> bool:
