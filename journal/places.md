@@ -25,5 +25,15 @@ It was handed only to sources that the command had seen, on the guess that they 
 The seeded histories failed in all four of their groups. A mixture by turns can have a source whose first call comes just after the commit, and a stage's function can call its source on a thread.
 With both mended, 120 histories of eight commands had no wrong example. 33 commands were refused, all for a source that a thread had called and whose numbering had changed.
 
-"A new corpus begins at its first example" has a trap. `Examples(inputs)` and `Examples(labels)` are two corpora, so new labels would begin at 0 beside inputs that go on. Such a pair is refused.
+"A new corpus begins at its first example" has a trap. `Examples(inputs)` and `Examples(labels)` are two corpora, so new labels would begin at 0 beside inputs that go on. A fork to such a pair is refused, and a schedule keeps the two level.
 A dataset whose first example changes, as with another augmentation, cannot be told from a new corpus unless it is Grain's. It begins a new pass, and the command says so.
+
+## When calls are moved
+
+The histories drew only jobs whose calls count up. An independent test showed that others were moved to rows that they never name. So:
+
+- A job that gives the commit's batches keeps the hand-over in force, as a resume does. The last batch alone would miss a mixture with new weights, so its recent calls must also lie within the recorded places.
+- A source whose calls fall, or never rise, keeps its numbering. They are sampled at 64 batches past the change, at half of that number, at a quarter, and so on, which shows any cycle that has ended by then.
+- A stage that was moved and later goes back ends the run with an error.
+
+One case is open: a change of the data within a first epoch that has more than 64 batches to go. Looking much further ahead was rejected, since a job's `batch(n)` may take time in proportion to n.

@@ -7,6 +7,8 @@ import abc
 import contextlib
 import dataclasses
 import os
+import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -41,8 +43,6 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 class Source(Placed):
     """The base class of Meshcut's own `batch` functions."""
 
-    is_sequential = False
-    """Whether it can reach a batch only by making those before it."""
     _working_state: tuple[str, ...] = ("_hand_over",)
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
 
@@ -78,6 +78,20 @@ def recording_sources() -> Iterator[list[Source]]:
         yield _recordings[block][1]
     finally:
         del _recordings[block]
+
+
+@contextlib.contextmanager
+def aside_from_random_numbers() -> Iterator[None]:
+    """Runs a block with the global generators seeded, and puts them back, since a dataset may draw from them."""
+    with contextlib.ExitStack() as stack:
+        stack.callback(random.setstate, random.getstate())
+        stack.callback(np.random.set_state, np.random.get_state(legacy=False))
+        random.seed(0)
+        np.random.seed(0)
+        if generator := getattr(sys.modules.get("torch"), "default_generator", None):
+            stack.callback(generator.set_state, generator.get_state())
+            generator.manual_seed(0)
+        yield
 
 
 def forget_source(source: object) -> None:

@@ -1,6 +1,7 @@
 """Defines `Schedule`, which users import from meshcut.data."""
 
 import bisect
+import dataclasses
 import math
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -10,7 +11,7 @@ import numpy as np
 from meshcut import turns
 from meshcut.corpus import Source
 from meshcut.errors import BadInput
-from meshcut.turns import MOST_PROBED, Calls, Name, Placed, Turn
+from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Name, Placed, Turn
 
 
 class Schedule:
@@ -21,7 +22,7 @@ class Schedule:
     sources that it calls.
     """
 
-    _working_state = ("_turns", "_ends")
+    _working_state = ("_turns", "_ends", "_is_spoilt")
 
     def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
         is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
@@ -36,10 +37,17 @@ class Schedule:
             self._sources[at] = source.among(list(own.values()))
         self._turns: dict[int, dict[Name, Turn]] = {0: {}}
         self._ends: dict[int, list[Calls]] = {}
+        self._is_spoilt = False
+        """Whether a stage has kept what a Stream gave to a probe, which is not the batch of that number."""
 
     def __call__(self, step: int) -> Any:
         at = bisect.bisect_right(self._firsts, step) - 1
         with turns.stage(self._turns_of(max(at, 0))):
+            if self._is_spoilt:
+                raise BadInput(
+                    "A stage of a Schedule keeps the batches of a Stream, as a cache does, so the Stream's place is "
+                    "not known. Call the Stream each time that its batch is asked for."
+                )
             return self._sources[at](step)
 
     def _turns_of(self, at: int) -> dict[Name, Turn]:
@@ -53,14 +61,31 @@ class Schedule:
         if isinstance(function, Source):
             called = [Calls(Turn(function), begins, begins + 1)]
         else:
-            own, first_batches = turns.with_own_positions(function), self._numbers(at)
-            called = [each for each in _calls(function, first_batches) if each.turn.source.order.hash not in own]
-        earlier = {calls: self._last_before(at, calls.turn.source) for calls in called if not calls.turn.begins}
-        turns.refuse_to_part(
-            (each for each in earlier if each.first and not earlier[each]), filter(earlier.get, earlier)
-        )
-        found = (Turn(calls.turn.source, begins, calls.first, last) for calls, last in earlier.items())
-        return {turn.source.own_name: turn for turn in found}
+            called = self._calls(function, self._numbers(at))
+            own = turns.with_own_positions(function)
+            own |= {order for _, order in turns.going_back(function, begins + LEAST_PROBED)} if called else set()
+            called = [each for each in called if each.turn.source.order.hash not in own]
+        found = {
+            calls: Turn(calls.turn.source, begins, calls.first, self._last_before(at, calls.turn.source))
+            for calls in called
+            if not calls.turn.begins
+        }
+        for calls, turn in found.items():
+            if calls.first and not turn.earlier:
+                found[calls] = dataclasses.replace(turn, beside=self._partner(at, calls, found))
+        return {turn.source.own_name: turn for turn in found.values()}
+
+    def _partner(self, at: int, new: Calls, stage: dict[Calls, Turn]) -> Turn | None:
+        """Returns the `Turn.beside` of a new source. One of unknown length has it only if it replaces such a one."""
+        present, before = {turn.source.order.hash for turn in stage.values()}, self._last_calls(at - 1)
+        gone = [each for each in before if each.turn.source.order.hash not in present]
+        replaced = [each for each in gone if each.turn.source.is_sequential and new.turn.source.is_sequential]
+        for calls, turn in stage.items():
+            if turn.earlier:
+                had_one = any(turns.may_belong_together(each, turn.earlier[0], True) for each in replaced)
+                if turns.may_belong_together(new, calls, had_one and turn.source.is_sequential):
+                    return turn
+        return None
 
     def _last_before(self, at: int, source: Placed) -> tuple[Calls, int] | None:
         """Returns the `Turn.earlier` of a source in a stage."""
@@ -76,12 +101,24 @@ class Schedule:
             if isinstance(function, Source):
                 called = [Calls(Turn(function), numbers.start, numbers.stop)]
             else:
-                called = _calls(function, numbers[::-1])
+                called = self._calls(function, numbers[::-1])
             self._ends[at] = [
                 each if each.turn.begins else each._replace(turn=own.get(each.turn.source.own_name, each.turn))
                 for each in called
             ]
         return self._ends[at][::-1]
+
+    def _calls(self, function: Callable[[int], Any], numbers: range) -> list[Calls]:
+        """Returns the calls that these batches make. A function that begins with none is taken to have no sources.
+
+        Only calls that repeat count. Others come from a function that keeps its batches, or from an unrelated thread.
+        """
+        if not (opening := turns.probe(function, numbers[: len(turns.FIRST_BATCHES)])):
+            return []
+        first, second = turns.survey(function, numbers), turns.survey(function, numbers)
+        kept = [calls for name, calls in (opening | first).items() if name not in second]
+        self._is_spoilt |= any(calls.turn.source.has_given_samples for calls in kept)
+        return [calls for name, calls in second.items() if name in first]
 
     def _numbers(self, at: int) -> range:
         return range(self._firsts[at], [*self._firsts, self._firsts[-1] + MOST_PROBED][at + 1])
@@ -93,14 +130,3 @@ def _stages(sources: Mapping[int, Callable[[int], Any]]) -> Iterator[tuple[int, 
     for first, stop in zip(firsts, [*firsts[1:], math.inf], strict=True):
         inner = source._given if isinstance(source := sources[first], Schedule) else {0: source}
         yield from ((max(at, first), each) for at, each in inner.items() if at < stop)
-
-
-def _calls(function: Callable[[int], Any], numbers: range) -> list[Calls]:
-    """Returns the calls that these batches make. A function that begins with none is taken to have no sources.
-
-    Only calls that repeat count. Others come from a function that keeps its batches, or from an unrelated thread.
-    """
-    if not turns.probe(function, numbers[: len(turns.FIRST_BATCHES)]):
-        return []
-    first, second = turns.survey(function, numbers), turns.survey(function, numbers)
-    return [calls for name, calls in second.items() if name in first]

@@ -6,7 +6,7 @@ import functools
 import mmap
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -36,6 +36,10 @@ class Placed(abc.ABC):
     batch_size: int
     example_size = 1
     """How much of its order an example takes up."""
+    is_sequential = False
+    """Whether it can reach a batch only by making those before it."""
+    has_given_samples = False
+    """Whether it has answered a probe with its first batch, in place of reading on."""
     _hand_over = HandOver()
     """The last that it was called under. It counts for a thread of the job's that goes on between two batches."""
 
@@ -63,6 +67,11 @@ class Placed(abc.ABC):
     def own_name(self) -> Name:
         return self.key(), self.order.hash
 
+    def calls_a_pass(self) -> float | None:
+        """Returns how many calls take each example once, if that is known."""
+        examples: int | None = getattr(self, "examples_a_pass", None)
+        return None if examples is None else examples / self.batch_size
+
     def key_in_format_2(self) -> Key:
         return self.key()
 
@@ -79,6 +88,7 @@ class Placed(abc.ABC):
         own, shared, own_stage = places.current(), places.open_to_this_thread(), _stage.get()
         stages = list(_open_stages.values()) if own_stage is None and shared is not None else [own_stage or {}]
         turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
+        is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
             hand_over = HandOver() if shared is None else self._hand_over
@@ -93,6 +103,12 @@ class Placed(abc.ABC):
         offset = Offset(*turn.key)
         with contextlib.nullcontext() if blocks[0].calls is None else contextlib.suppress(BadInput):
             offset = turn.offset(self._hand_over)
+            if is_back and offset.offset:
+                raise BadInput(
+                    f"The stage from batch {turn.begins} was moved to go on from its place in the data, and now goes "
+                    f"back to call {call}, so it would not take the rows that it names. Give the source only the rows "
+                    "to train on, and call it with the batch's number. It repeats them itself."
+                )
         for block in blocks:
             block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident()))
             if block.calls is not None:
@@ -110,6 +126,8 @@ class Turn:
     first_call: int = 0
     earlier: "tuple[Calls, int] | None" = None
     """The calls of the last turn that had the same order, and the batch before which that ended."""
+    beside: "Turn | None" = None
+    """The turn that it stays level with, because their rows may belong together."""
 
     @property
     def key(self) -> Key:
@@ -119,6 +137,9 @@ class Turn:
         """Returns where its calls begin."""
         if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
             return found
+        if self.beside:
+            level = self.beside.offset(hand_over).position(self.first_call) * self.source.batch_size
+            return Offset.of(self.key, self.first_call, level // self.beside.source.batch_size)
         if self.earlier and (self.earlier[1] > hand_over.step or self.earlier[0].turn.key in hand_over.by_key):
             earlier, stop = self.earlier[0].turn, self.earlier[0].stop
             place: Place | None = earlier.place(earlier.offset(hand_over), stop)
@@ -212,7 +233,10 @@ def probe(batch: Callable[[int], object], numbers: Iterable[int], hand_over: Han
 
 
 def survey(
-    batch: Callable[[int], object], numbers: range, hand_over: HandOver | None = None, expected: Iterable[int] = ()
+    batch: Callable[[int], object],
+    numbers: Sequence[int],
+    hand_over: HandOver | None = None,
+    expected: Iterable[int] = (),
 ) -> Probed:
     """Probes ever more of these batches for as long as that finds more sources.
 
@@ -247,6 +271,23 @@ def with_own_positions(batch: Callable[[int], object], hand_over: HandOver | Non
     return {order for order in is_shifted if is_shifted[order]}
 
 
+def going_back(batch: Callable[[int], object], last: int, hand_over: HandOver | None = None) -> set[Name]:
+    """Returns the turns whose calls do not count up as far as this batch, as in `source(n % 100)` or `source(0)`.
+
+    No batch that is made lies twice as far as the one before, so a cycle of any length shows as a fall.
+    """
+    numbers = {(last >> halved) + more for halved in range(last.bit_length()) for more in range(4)}
+    seen: dict[Name, list[int]] = {}
+    for number in sorted({*FIRST_BATCHES, *numbers}):
+        for name, calls in probe(batch, [number], hand_over).items():
+            seen.setdefault(name, []).append(calls.first)
+    return {
+        name
+        for name, firsts in seen.items()
+        if firsts != sorted(firsts) or (len(firsts) > len(FIRST_BATCHES) and firsts[0] == firsts[-1])
+    }
+
+
 def is_called_in_a_fork(batch: Callable[[int], object], number: int, hand_over: HandOver) -> bool:
     """Returns whether a batch leaves its last call of a source to a forked process, where it cannot be noted."""
     _last_caller[0] = os.getpid()
@@ -254,18 +295,7 @@ def is_called_in_a_fork(batch: Callable[[int], object], number: int, hand_over: 
     return _last_caller[0] != os.getpid()
 
 
-def refuse_to_part(new: Iterable[Calls], going_on: Iterable[Calls]) -> None:
-    """Refuses to begin a source at its first example if its rows may belong to those of one that goes on."""
-
-    def likeness(calls: Calls) -> object:
-        source = calls.turn.source
-        return getattr(source, "examples_a_pass", source), source.batch_size, calls[1:]
-
-    others = set(map(likeness, going_on))
-    for calls in new:
-        if likeness(calls) in others:
-            raise BadInput(
-                f"A new {type(calls.turn.source).__name__} would begin at its first example, beside a source of the "
-                "same length and batch size that goes on from its place. If their rows belong together, as inputs and "
-                "labels do, put them in one dataset. If not, number the new one's calls yourself: source(n - first)."
-            )
+def may_belong_together(one: Calls, other: Calls, if_unknown: bool) -> bool:
+    """Returns whether two sources are called alike and take as many calls for a pass, as inputs and labels do."""
+    lengths = one.turn.source.calls_a_pass(), other.turn.source.calls_a_pass()
+    return one[1:] == other[1:] and (if_unknown if None in lengths else lengths[0] == lengths[1])

@@ -2,9 +2,11 @@
 
 A source is called with a number of the job's choosing, such as `n // 2` in a mixture by turns. So the command makes the
 job's last batches before the commit, and the one after it, to learn which call comes next. That call gets the place.
+Nothing is moved for a job that gives the commit's batches, nor for a source whose calls do not count up.
 """
 
 import contextlib
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
@@ -30,6 +32,11 @@ OUT_OF_SIGHT = (
     "add the change to a meshcut.data.Schedule."
 )
 AHEAD = OUT_OF_SIGHT.format(does="keeps batches, or makes them ahead on another thread")
+PARTED = (
+    "A new {source} would begin at its first example, beside a source that is called alike and goes on from its place. "
+    "If their rows belong together, as inputs and labels do, put them in one dataset. If not, number the new one's "
+    "calls yourself: source(n - {step})."
+)
 
 
 class Commit(NamedTuple):
@@ -42,6 +49,8 @@ class Commit(NamedTuple):
     may_have_same_corpus: Callable[[], bool] = lambda: True
     lacks_places: bool = False
     """Whether its release recorded none."""
+    was_given: Callable[[int], bool] = lambda step: False
+    """Whether a caller gave the batch of a step, so that no place was recorded for it."""
 
 
 class HandedOver(NamedTuple):
@@ -62,6 +71,8 @@ def hand_over(job: Job, commit: Commit, is_built_again: bool = True) -> HandedOv
     except BadInput:
         if not survey.is_as_before():
             raise
+        record = survey.unchanged()
+    if record.hand_over != commit.record.hand_over and survey.is_as_before():
         record = survey.unchanged()
     notes = list(survey.describe(record.hand_over))
     if len(notes) > MOST_NOTES:
@@ -85,6 +96,7 @@ class _Survey:
         )
         self._next, self._again = probe(job.batch, [step], old), probe(job.batch, [step], old)
         self._own_positions = turns.with_own_positions(job.batch, old)
+        self._going_back = turns.going_back(job.batch, step + turns.LEAST_PROBED, old)
         later = [number for number in job.shape_changes if number > step]
         in_use = {order for _, order in self._past | self._next}
         self._coming = dict(self._next)
@@ -101,11 +113,15 @@ class _Survey:
             self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
 
     def is_as_before(self) -> bool:
-        """Returns whether the job gives the commit's batches, and has lately called no source that the run lacks."""
-        record = self._commit.record
-        known = {place.key for place in record.reached} | record.hand_over.by_key.keys()
-        has_others = record.reached and any(key not in known for key, _ in self._past)
-        return not has_others and self._commit.is_as_before()
+        """Returns whether the job gives the commit's batches, and has lately made no call that the run has not."""
+        commit, old = self._commit, self._commit.record.hand_over
+        if stops := {place.key: place.calls for place in sorted(commit.record.reached, key=lambda each: each.calls)}:
+            stops = {each.key: each.calls for each in old.offsets if each.calls} | stops
+            made = (number for number in range(old.step, commit.step)[::-1] if not commit.was_given(number + 1))
+            lately = turns.survey(self._job.batch, list(itertools.islice(made, turns.MOST_PROBED)), old)
+            if any(key not in stops or calls.stop > stops[key] for (key, _), calls in lately.items()):
+                return False
+        return commit.is_as_before()
 
     def unchanged(self) -> Record:
         """Returns the commit's record, with any place that it lacks taken from the job, which is as it was."""
@@ -129,6 +145,10 @@ class _Survey:
                 continue
             if place and place.is_threaded and place.calls != call:
                 raise BadInput(AHEAD)
+            if name in self._going_back:
+                is_in_use = any(each.key == turn.key for each in commit.record.reached)
+                offsets[turn.key] = replace(turn.offset(old), calls=0) if is_in_use else Offset(*turn.key)
+                continue
             self._require_recorded(turn, call, place, base)
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
@@ -138,9 +158,7 @@ class _Survey:
                     "different places. Give one of them another batch size."
                 )
             offsets[turn.key] = min(offset, offsets[turn.key], key=lambda each: each.offset_from)
-        if any(calls in new for name, calls in self._all.items() if name in self._past) and self.is_as_before():
-            return self.unchanged()
-        turns.refuse_to_part(new, (calls for name, calls in self._all.items() if self._place_for(name, base)))
+        offsets |= self._beginning_with(new, base)
         handed = replace(base, offsets=(*(each for each in base.offsets if each.key not in offsets), *offsets.values()))
         starts = self._starts(handed)
         with contextlib.suppress(BadInput):
@@ -157,6 +175,21 @@ class _Survey:
         for number, name in enumerate(in_use, 1):
             source = f"Source {number} of the data" if len(in_use) > 1 else "The data"
             yield f"{source} {f'goes on with example {starts[name]:,}' if starts[name] else 'begins at its start'}."
+
+    def _beginning_with(self, new: list[Calls], base: HandOver) -> dict[Key, Offset]:
+        """Keeps new sources level with those that their rows may belong to, or raises BadInput.
+
+        A source that only resembles one of the run's, as labels with the same first class do, begins with them.
+        """
+        offsets = {}
+        for name, calls in self._all.items():
+            source = calls.turn.source
+            for each in new if (place := self._place_for(name, base)) else ():
+                if place and place.order.hash != name[1] and turns.may_belong_together(each, calls, False):
+                    offsets[name[0]] = Offset.of(name[0], self._next_call.get(name, calls.first), 0)
+                elif turns.may_belong_together(each, calls, source.batch_size == each.turn.source.batch_size):
+                    raise BadInput(PARTED.format(source=type(each.turn.source).__name__, step=self._commit.step))
+        return offsets
 
     def _starts(self, hand_over: HandOver) -> dict[Name, int]:
         """Returns the example at which each turn's next call begins."""

@@ -24,7 +24,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hand_over, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.frozen import JobCode
-from meshcut.job.hashes import CORPUS, Totals, leaves_in, totals_of
+from meshcut.job.hashes import CORPUS, DataRecord, Totals, leaves_in, totals_of
 from meshcut.job.user_code import user_code
 from meshcut.places import Places, Record, record_of
 from meshcut.runtime.config import JobSource, Program
@@ -82,6 +82,7 @@ class DataCheck:
         A batch may depend on the mesh, so it is enough if `compared`, the job for the run's own mesh, has the run's
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
+        self._source, self._code = source, code
         if self.audit.is_waived or self._is_new_fork:
             self._begin_new_chain()
             return None
@@ -90,18 +91,18 @@ class DataCheck:
             is_same = self._recorded_hash in ("", self.data_hash) or self._recorded_hash == _hash_first_batch(compared)
             return None if is_same else "batch(0) has other values than it had before"
 
-        def change_in(job: Job, mesh: dict[str, int]) -> str | None:
-            change = hashing.compare_ends(job, self._sources, record)
-            if change and code:
-                with contextlib.suppress(_Failed):
-                    return _compare_as_a_loader(rehash.Request(replace(source, mesh=mesh), code, record))
-            return change
-
-        change, own_mesh = change_in(self._job, source.mesh), self._start.batch_mesh
+        change, own_mesh = self._change_in(self._job, source.mesh, record), self._start.batch_mesh
         if change and own_mesh != Mesh.of(source.mesh):
             self._begin_new_chain()
-            return change_in(compared, own_mesh.sizes)
+            return self._change_in(compared, own_mesh.sizes, record)
         self.data_hash = self._recorded_hash or self.data_hash
+        return change
+
+    def _change_in(self, job: Job, mesh: dict[str, int], record: DataRecord) -> str | None:
+        change = hashing.compare_ends(job, self._sources, record)
+        if change and self._code:
+            with contextlib.suppress(_Failed):
+                return _compare_as_a_loader(rehash.Request(replace(self._source, mesh=mesh), self._code, record))
         return change
 
     def _begin_new_chain(self) -> None:
@@ -111,7 +112,7 @@ class DataCheck:
         if not self._start or not self._start.commit.step or (record == Record() and not self._sources):
             return
         lacks_places = self.places == () and (data is None or data.corpus is not None)
-        facts = self._is_as_before, self._may_have_same_corpus, lacks_places
+        facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given
         with user_code("reading the corpus", remedy=""):
             commit = hand_over.Commit(self._start.commit.step, record, *facts)
             self.places, self.notes = hand_over.hand_over(self._job, commit, self._has_file)
@@ -120,8 +121,12 @@ class DataCheck:
         if not (self._start and (record := self._start.commit.data)):
             return not (self.audit.is_waived or self._is_new_fork)
         with contextlib.suppress(BadInput):
-            return hashing.compare_ends(self._job, self._sources, record) is None
+            return self._change_in(self._job, self._source.mesh, record) is None
         return False
+
+    def _was_given(self, step: int) -> bool:
+        record = self._start.commit.data if self._start else None
+        return record is not None and record.chain.last_given(step) >= step
 
     def _may_have_same_corpus(self) -> bool:
         """A commit has only one hash of all its corpora, so a job with several may share any of them."""
@@ -129,7 +134,7 @@ class DataCheck:
             return True
         is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
         has_same_start = bool(record.first_row) and record.first_row == leaves_in(self._identity, "first_row")
-        return is_mixture or record.corpus == self._identity.get(CORPUS) or (has_same_start and not self.places)
+        return is_mixture or record.corpus == self._identity.get(CORPUS) or has_same_start
 
     @functools.cached_property
     def _identity(self) -> Totals:
