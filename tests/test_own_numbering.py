@@ -150,3 +150,9 @@ def test_a_dataset_that_has_grown_since_format_2_is_not_begun_again(tmp_path, mo
     monkeypatch.setattr("meshcut.runtime.launch.data_check.record_of", lambda places: stored)
     with pytest.raises(BadInput, match="does not record the place"):
         train(120, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All datasets over one Grain source count as one corpus.")
+def test_another_slice_of_a_grain_source_begins_at_its_start():
+    records = pytest.importorskip("grain").MapDataset.source(np.arange(200))
+    assert fork(Examples(records[:150], 2), 5, Examples(records[150:], 2), 1) == [150, 151]

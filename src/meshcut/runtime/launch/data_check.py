@@ -133,7 +133,8 @@ class DataCheck:
         if not (self._start and (record := self._start.commit.data)):
             return True
         is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
-        has_same_start = bool(record.first_row) and record.first_row == leaves_in(self._identity, "first_row")
+        starts = leaves_in(self._identity, "first_row") or leaves_in(self._identity, "first_batch")
+        has_same_start = bool(starts) and starts == (record.first_row or record.first_batch)
         return is_mixture or record.corpus == self._identity.get(CORPUS) or has_same_start
 
     @functools.cached_property

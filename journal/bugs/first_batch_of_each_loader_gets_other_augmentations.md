@@ -1,8 +1,8 @@
-# Augmentation seeded for each step is refused
+# The first batch of each loader gets other augmentations
 
 **Found by** an independent test of the places in the data.
 
-**How it showed.** A `batch` that seeds NumPy with its number was refused as not repeatable.
+**How it showed.** A `batch` that seeds NumPy with its number gave other values in the first step of each command.
 
 **Cause.** A source's first call read more examples to identify its dataset, and they drew random numbers.
 
