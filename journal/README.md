@@ -162,6 +162,13 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Prints and checks](prints-and-checks.md)
 - [Making `check` trustworthy in both directions](trusting-check.md)
 
+## Keeping to what was given
+
+- [The place in the data](places.md)
+- [One way in for every batch](one-feed.md)
+- [Keeping a PyTorch job's Python honest for the whole run](pytorch-wall.md)
+- [Every place that deletes or overwrites](what-is-deleted.md)
+
 ## Testing and reviews
 
 - [The promises, and their verdicts](promises.md)

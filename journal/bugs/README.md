@@ -307,3 +307,146 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The Slurm watcher changed another job, and took a booting one for broken](watcher_acts_on_the_wrong_job.md)
 - [A leader that wakes reports an old commit after later ones (partly open)](woken_leader_reports_an_old_commit.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)
+
+## Found at 1bebcaf0 or later
+
+- [`--memory 1e99GB` ended with a traceback](absurd_memory_cap_gives_a_traceback.md)
+- [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
+- [All of etcd is put in one declared rack](all_of_etcd_is_put_in_one_declared_rack.md)
+- [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
+- [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
+- [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
+- [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
+- [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
+- [A check in a differentiated scan was never made](check_in_a_scanned_layer_is_never_made.md)
+- [Collection emptied a linked backup](collection_deletes_a_linked_backup.md)
+- [A coordinator refused the change that its twin had just recorded](coordinator_refuses_its_twins_identical_change.md)
+- [A copy from a bucket lost its history](copy_from_a_bucket_loses_its_history.md)
+- [A copy on another disk passed for a moved directory](copy_on_another_disk_retires_the_originals_commits.md)
+- [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
+- [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
+- [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
+- [`doctor` fails a healthy machine with 64-bit types](doctor_fails_a_healthy_machine_with_x64.md)
+- [`doctor` hangs if a machine cannot save](doctor_hangs_if_a_machine_cannot_save.md)
+- [An edit during planning is trained](edit_during_planning_is_trained.md)
+- [An edited module is trained after a lost connection](edited_module_is_trained_after_a_lost_connection.md)
+- [An endless run on a terminal ended with a traceback](endless_run_on_a_terminal_ends_with_a_traceback.md)
+- [`log(1 - p + 1e-8)` lost its epsilon](epsilon_in_log_of_one_minus_p_is_optimized_away.md)
+- [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
+- [etcd's members call each other through the web proxy](etcd_members_call_each_other_through_the_web_proxy.md)
+- [A fork's step 0 was evaluated from its own `init`](eval_of_a_forks_step_0_is_a_state_that_no_run_had.md)
+- [An evaluation could stand still with no fault](evaluation_hangs_the_run_with_no_fault.md)
+- [An evaluation mixed two machines' different files](evaluation_mixes_machines_stale_files.md)
+- [Rows that were sorted by gate too ended planning](experts_sorted_by_gate_crash_the_compiler.md)
+- [An export gives the local trial in place of the submitted run](export_after_submit_gives_the_earlier_local_trial.md)
+- [The export of a renamed run gives another run's weights](export_of_a_renamed_run_gives_another_runs_weights.md)
+- [An export paired a commit with another command's config](export_pairs_a_commit_with_another_jobs_config.md)
+- [An export that waited five minutes called its commit damaged](export_that_waits_five_minutes_calls_its_commit_damaged.md)
+- [An export that was cut short looked whole](export_to_a_url_writes_its_config_too_early.md)
+- [A failed export to a URL deleted the earlier one](failed_export_to_a_url_destroys_the_earlier_export.md)
+- [Failed saves after a lost base dropped the only whole state](failed_saves_after_a_lost_base_drop_the_only_state.md)
+- [Attention that was cast to float32 ran in bfloat16](float32_attention_is_computed_in_bfloat16.md)
+- [A PyTorch job's float32 matmuls would have run in TF32 on GPUs](float32_matmuls_of_pytorch_ran_in_tf32.md)
+- [A softmax with floors lost its rows of zeros](floored_softmax_loses_its_zero_rows.md)
+- [A fork of a commit of format 1 skipped examples](fork_of_an_old_run_skips_examples.md)
+- [A fork after a schedule's change skipped or repeated examples](fork_or_resume_after_a_schedule_loses_the_place.md)
+- [FP8 weights were loaded without their scales](fp8_weights_load_without_their_scales.md)
+- [A full disk at a change of shapes ended the run](full_disk_at_a_change_of_shapes_ends_the_run.md)
+- [A fused AdamW lost its weight decay in bfloat16](fused_adamw_is_replaced_by_one_that_rounds_more.md)
+- [A gateway's 404 was called damage](gateway_outage_is_called_damage.md)
+- [A gateway's 404 was taken for a damaged commit](gateways_404_is_taken_for_a_damaged_commit.md)
+- [Going back with too few steps gave up commits](going_back_with_too_few_steps_gives_up_commits.md)
+- [XLA could drop a job's rounding on GPUs](gpu_drops_a_jobs_rounding.md)
+- [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
+- [A host with a new address cannot resume](host_with_a_new_address_cannot_resume.md)
+- [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
+- [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
+- [`meshcut.jit` mixed the processes' own NumPy batches](jit_splits_each_process_own_numpy_batch.md)
+- [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
+- [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
+- [On GPUs, fused attention made and lost NaNs](k07_cudnn_moves_nans.md)
+- [A job file trained without its caller's Gin bindings](k09_job_file_misses_gin_bindings.md)
+- [One given batch ended the audit of all earlier ones](k11_resume_skips_the_audit_after_a_given_batch.md)
+- [`run.call` kept a JAX function's first values](k11_run_call_keeps_a_closures_first_values.md)
+- [The commits of a failed audit were exported](k12_commits_of_a_failed_audit_are_exported.md)
+- [A renamed leaf lost its training](k13_renamed_leaves_lose_their_training.md)
+- [A raw file of 32-bit tokens was read as uint16](k14_raw_tokens_are_taken_for_uint16.md)
+- [A stop gave up on a slow upload](k18_stop_gives_up_on_a_slow_upload.md)
+- [A commit that a lab's etcd had lost could not be read](k19_labs_etcd_loses_commits_after_one_restore.md)
+- [Two guests on one drive count as two failure domains](k20_copies_of_two_guests_share_one_drive.md)
+- [A disk that holds the commit log is called no longer needed](k20_drained_disk_holds_the_commit_log.md)
+- [A lifecycle rule deleted commits unannounced](k21_lifecycle_rule_deletes_commits_unannounced.md)
+- [A restored directory went back silently](k21_restored_directory_goes_back_silently.md)
+- [A stranger's file or module is trained](k23_strangers_file_or_module_is_trained.md)
+- [A disk with no free block committed nothing more](k25_disk_with_no_free_block_commits_nothing_more.md)
+- [A standby that was still starting missed the stop](k26_standby_that_is_starting_misses_the_stop.md)
+- [Two fuzzed models raised an error](k32_model_seed_raises_an_error.md)
+- [A machine whose NumPy rounds differently ends the run (open)](k34_last_bit_of_one_machines_batch_ends_the_run.md)
+- [A slow store deposed the leader](k38_slow_store_deposes_the_leader.md)
+- [Steps that fit were refused](k40_steps_that_fit_are_refused.md)
+- [An export with no right to write lost its commit](k41_read_only_export_loses_its_commit.md)
+- [A lab's etcd with an open peer port is accepted](labs_etcd_has_an_open_peer_port.md)
+- [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
+- [A lone host's disk is taken for a shared directory](lone_first_host_keeps_one_copy_and_shuts_the_others_out.md)
+- [A fork with a longer length repeated its parent's tokens](long_context_fork_trains_on_the_parents_tokens_again.md)
+- [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
+- [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
+- [A NaN reaches other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
+- [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
+- [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
+- [An earlier commit could not be forked once a leaf had been loaded](old_commit_cannot_be_forked_after_leaves_were_loaded.md)
+- [Old shards were loaded in place of a newer `model.safetensors`](old_shards_win_over_a_newer_single_file.md)
+- [One NaN spoilt a whole interpolated image](one_nan_spoils_a_whole_interpolated_image.md)
+- [One stuck host hangs `submit`](one_stuck_host_hangs_submit.md)
+- [`run.step()` on a cluster ignored the place](open_on_a_cluster_forgets_the_place_in_the_data.md)
+- [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
+- [A pod trains the image's job](pod_trains_the_images_job_instead_of_the_volumes.md)
+- [A source that a thread called lost its place](prefetch_thread_skips_data_after_batch_change.md)
+- [The release of format 1 deleted an upgraded run's commits](previous_release_deletes_an_upgraded_runs_commits.md)
+- [A print in `batch` ended the run once its reader had left](print_in_batch_ends_the_run_when_its_reader_leaves.md)
+- [Prints piled up in `train` on a terminal](prints_pile_up_in_train_on_a_terminal.md)
+- [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
+- [A reboot before the mount starts a submitted run over](reboot_before_the_mount_starts_the_run_over.md)
+- [A refused submission breaks the export](refused_submission_breaks_export.md)
+- [A reopened run took wrong learning rates](reopened_torch_run_takes_a_wrong_learning_rate.md)
+- [A reopened run changed its loop's random numbers](reopened_torch_run_tampers_with_the_loops_random_numbers.md)
+- [A replay could not save an activation of a run with a schedule](replay_cannot_save_an_activation_of_a_scheduled_run.md)
+- [A replay saved values that the run never had](replay_saves_values_that_the_run_never_had.md)
+- [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
+- [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
+- [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
+- [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
+- [Copies of a row got different bits](routed_experts_break_ties_between_copies.md)
+- [A run in a bucket fills the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)
+- [`safetensors.torch.load_model` failed in `make`](safetensors_load_model_fails_in_make.md)
+- [A saturated float32 head got noise for its gradient](saturated_head_gets_noise_for_a_gradient.md)
+- [A schedule's second corpus began in its middle](second_corpus_of_a_schedule_starts_in_its_middle.md)
+- [A second `doctor` on local disks never ends](second_doctor_on_local_disks_never_ends.md)
+- [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
+- [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
+- [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
+- [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
+- [A slow observer kept a dead coordinator from being replaced](slow_observer_keeps_a_dead_coordinator_from_being_replaced.md)
+- [A slow observer made `train` ignore SIGTERM](slow_observer_makes_train_ignore_sigterm.md)
+- [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
+- [A Slurm job completes on an empty mount point](slurm_job_completes_on_an_empty_mount_point.md)
+- [`status` of a Slurm job on local disks says that nothing is committed](slurm_status_says_nothing_is_committed.md)
+- [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
+- [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
+- [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
+- [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
+- [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
+- [A Stream of `BatchEncoding`s lost its place](stream_of_batch_encodings_loses_its_place.md)
+- [A stuck loader was not replaced during an evaluation](stuck_loader_is_not_replaced_during_an_evaluation.md)
+- [A job that is submitted from an interactive one never trains](submit_from_an_interactive_slurm_job_never_trains.md)
+- [A submitted fork begins at another step](submitted_fork_begins_at_another_step.md)
+- [A taken port locks a run out](taken_etcd_port_locks_a_run_out.md)
+- [A tensor that was moved to the CPU was not a copy](tensor_moved_to_the_cpu_is_not_a_copy.md)
+- [TensorBoard lost steps when the lead came back](tensorboard_loses_steps_when_the_lead_comes_back.md)
+- [TensorBoard silently lacked the end of a run](tensorboard_silently_lacks_the_end_of_a_run.md)
+- [`tokenize` took a Chinese text whole](tokenize_takes_a_chinese_text_whole.md)
+- [Two submissions share one run](two_submissions_share_one_run.md)
+- [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
+- [Waiting for a shard's only copies ended the run](waiting_for_the_only_copies_ends_the_run.md)
+- [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
+- [Rows that the code sets to zero became NaN](zeroed_rows_of_attention_become_nan.md)
