@@ -11,3 +11,6 @@
 **Test.** `test_a_value_that_eager_pytorch_rejects_fails_the_step`.
 
 **Cost.** One reduction of booleans for each such call.
+
+**What an independent test of the fix found.** The exact check ended a valid run, because a pooled mask of ones came to 1.0000001. It now allows 16 roundings.
+The test is `test_a_mean_of_ones_is_a_probability_however_it_is_rounded`.

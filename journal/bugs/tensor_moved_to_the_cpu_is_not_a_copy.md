@@ -11,3 +11,6 @@
 **Test.** `test_a_move_copies_just_if_it_changes_the_device`.
 
 **Cost.** Recording looks at each call's storages, once a job has named an accelerator.
+
+**What an independent test of the fix found.** `x.to(y.device.type)` counted as a move to the CPU, so a write through it was lost. `torch.device` cannot be subclassed, so its text cannot carry the mark.
+Now only a "cpu" that the code spells out names the host. One that is read from a file moves nothing, as before the fix.

@@ -55,6 +55,14 @@ def test_one_bad_pixel_spoils_only_its_neighbours(function, value):
     assert_same(with_gradients(function), image)
 
 
+def test_a_mean_of_ones_is_a_probability_however_it_is_rounded():
+    def loss(x):
+        ones = F.adaptive_avg_pool2d(x, 7)
+        return F.binary_cross_entropy(ones / 2, ones), F.binary_cross_entropy(ones, ones.round(), reduction="sum")
+
+    assert_same(loss, torch.ones(1, 60, 60), rtol=1e-4, atol=1e-4)
+
+
 def test_a_cast_to_float8_saturates():
     assert_same(lambda x: x.to(torch.float8_e4m3fn).float(), torch.tensor([500, -1e9, torch.inf, torch.nan, 3]))
 
@@ -117,6 +125,9 @@ def test_float32_matmuls_have_the_precision_that_pytorch_gives_them(request, set
         (lambda host, gpu: (host, host.cuda()), True),
         (lambda host, gpu: (host, host.to(gpu.device)), True),
         (lambda host, gpu: (w := torch.nn.LayerNorm(3).to("cuda").weight.data, w.cpu()), True),
+        (lambda host, gpu: (gpu, gpu.to("cpu")), True),
+        (lambda host, gpu: (gpu, gpu.to(gpu.device.type)), False),
+        (lambda host, gpu: (gpu, gpu.to(str(gpu.device))), False),
         (lambda host, gpu: (host, host.cpu()), False),
         (lambda host, gpu: (gpu, gpu.to("cuda")), False),
         (lambda host, gpu: (gpu, gpu.to(torch.zeros(1, device=gpu.device).device)), False),

@@ -12,6 +12,8 @@ import torch
 _ACCELERATORS = ("cuda", "xpu", "mps", "xla", "hpu", "mtia")
 MESH = torch.device("cpu")
 """What `device` gives for a marked tensor. It is told from the host by its identity, as in `y.to(x.device)`."""
+_HOST = "cpu"
+"""Python interns this word wherever code spells it out. A copy may be `x.device.type`, and so stand for any device."""
 _MOVES = ("to", "cpu", "type_as")
 _is_any_marked = False
 """Until one is, no call needs to be looked into."""
@@ -57,6 +59,8 @@ def _destination(name: str, args: Any, kwargs: dict[str, Any]) -> bool | None:
     for device in (kwargs.get("device"), *others[:1]):
         if isinstance(device, torch.Tensor):
             return _is_marked(device)
+        if type(device) is str and device == _HOST and device is not _HOST:
+            return None
         if type(device) in (int, str, torch.device):
             return is_accelerator(device)
     return None

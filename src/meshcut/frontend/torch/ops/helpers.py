@@ -45,7 +45,9 @@ def positions(index: Array, size: int, may_be_negative: bool = False) -> Array:
 
 
 def require_probabilities(x: Array) -> None:
-    require((x >= 0) & (x <= 1), "a probability or a label is not between 0 and 1")
+    """Allows for rounding, since a mean of ones may be exactly 1 in eager PyTorch and a little more here."""
+    slack = 16 * float(np.finfo(np.float32).eps)
+    require((x >= -slack) & (x <= 1 + slack), "a probability or a label is not between 0 and 1")
 
 
 def transposed(linear: Callable[[Array], Array], shape: Sequence[int], cotangent: Array) -> Array:

@@ -48,11 +48,11 @@ def nll_loss_backward(
 
 
 @translation("binary_cross_entropy")
-def binary_cross_entropy(x: Array, target: Array, *_: Any, **__: Any) -> Any:
+def binary_cross_entropy(x: Array, target: Array, *rest: Any) -> Any:
     """Adds the checks that PyTorch's decomposition leaves out."""
     require_probabilities(x)
     require_probabilities(target)
-    return NotImplemented
+    return decomposed(torch.ops.aten.binary_cross_entropy.default, jnp.clip(x, 0, 1), target, *rest)
 
 
 @translation("_ctc_loss")
