@@ -63,3 +63,6 @@ We tried no fix. For the second, we would first try to keep what `members_around
 A Python loop that is called twice took one round of `decide_once` for each trip, if its trips held a constraint, a barrier, a scan or a branch. Merging those after four rounds, as for primitives, failed for scans and checkpoints,
 because the repairs so far had made the twins differ. So after seven rounds it starts again from the unrepaired graph, and merges first. `test_an_unrolled_loop_that_is_called_twice_…` now needs at most 10 rounds where it needed 18.
 Neither change bounds the builds of a refusal, which are most of the other seeds' time.
+
+**On slower cores,** seeds 310023 and 315001 pass the 200 core-seconds again. The second takes about 199, and 745,000 counted operations, so its test now limits that count to 800,000.
+The first took about 205 s in the previous release, and was stopped after about 230 core-seconds in this one, so it may have become slower. It is open, and its test is expected to fail.

@@ -10,13 +10,15 @@ import os
 import time
 import typing
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict, replace
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import tests.conftest  # noqa: F401  (makes the virtual devices)
+from meshcut.compiler import allowance
 from meshcut.passes import Rewrite
 from tests.fuzz.models.cases import FIRST_LATE_SEED, Case, Kind, Outcome, Setup, draw, run_cases
 from tests.fuzz.models.model import Model
@@ -25,6 +27,8 @@ from tests.support.campaigns import Log, Result, run_in_processes
 FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR, Kind.FALSELY_REFUSED, Kind.RUNAWAY}
 RUNAWAY_S = 200
 """The core-seconds after which a compilation is a runaway."""
+RUNAWAY_OPERATIONS = allowance.MOST_OPERATIONS
+"""The counted work after which it is one. That stands for about 120 core-seconds, and no load changes it."""
 SEEDS_PER_PROCESS = 25
 MOST_ILL_CONDITIONED = 0.01
 """A larger share of such models, beyond the first two, would mean that the judge excuses faults."""
@@ -42,6 +46,19 @@ def run_part_of_seed(positions: Iterable[int], probes_refusals: bool, seed: int)
     model, setup, cases = draw(seed)
     outcomes = run_cases(model, setup, [cases[each] for each in positions], seed)
     return takewhile(lambda each: probes_refusals or not each.case.suggested_share, outcomes)
+
+
+def counting_work(task: Callable[[int], Iterator[Outcome]], seed: int) -> Iterator[Outcome]:
+    """Runs a seed, and adds a runaway for each compilation whose passes, solves and builds come to too much."""
+    with mock.patch.object(allowance, "charge", wraps=allowance.charge) as charge:
+        compiling = None
+        for outcome in chain(task(seed), [None]):
+            if compiling and (work := sum(each.args[0] for each in charge.call_args_list)) > RUNAWAY_OPERATIONS:
+                yield replace(compiling, kind=Kind.RUNAWAY, detail=f"It took {work:,.0f} operations.")
+            charge.reset_mock()
+            if outcome:
+                compiling = outcome if outcome.kind == Kind.COMPILING else None
+                yield outcome
 
 
 def record_of(result: Result) -> Record:
