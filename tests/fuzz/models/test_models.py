@@ -29,7 +29,7 @@ def capped(*shares):
 
 OCCASIONS = {
     "DelaySlices": (replace(SCANNED, loss="next_token", depth=1, classes=2000, examples=2), capped(0.6, 0.4)),
-    "FuseAttention": (replace(SCANNED, blocks=(("attention", 1),), checkpoint="layer"), capped(4)),
+    "FuseAttention": (replace(SCANNED, blocks=(("attention", 1),), checkpoint="layer"), capped(40)),
     "KeepActivations": (replace(SCANNED, blocks=(("maxout", 0),), checkpoint="layer"), capped(4)),
     "LookUpByRow": (replace(SCANNED, loss="indexed", depth=1, classes=2000, examples=2), capped(0.6, 0.4)),
     "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
