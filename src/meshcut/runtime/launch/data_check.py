@@ -13,6 +13,7 @@ import subprocess
 from collections.abc import Callable, Sequence
 
 import msgspec
+import numpy as np
 import xxhash
 from msgspec.structs import replace
 
@@ -133,9 +134,15 @@ class DataCheck:
         if not (self._start and (record := self._start.commit.data)):
             return True
         is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
-        starts = leaves_in(self._identity, "first_row") or leaves_in(self._identity, "first_batch")
-        has_same_start = bool(starts) and starts == (record.first_row or record.first_batch)
-        return is_mixture or record.corpus == self._identity.get(CORPUS) or has_same_start
+        return is_mixture or record.corpus == self._identity.get(CORPUS) or self._has_same_start(record)
+
+    def _has_same_start(self, record: DataRecord) -> bool:
+        if record.first_row:
+            return record.first_row == leaves_in(self._identity, "first_row")
+        # A job object's rows reach the loader as whole arrays.
+        arrays = {name: np.asarray(each) for name, each in hashing.arrays_of(self._job.batch(0)).items()}
+        totals = totals_of(hashing.hash_plain_arrays("first_batch", arrays))
+        return record.first_batch == leaves_in(totals, "first_batch")
 
     @functools.cached_property
     def _identity(self) -> Totals:
