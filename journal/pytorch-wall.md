@@ -38,7 +38,15 @@ If both graphs are as before, the place is not watched any more. Called function
 
 The workers' step is unchanged. `python -m benchmarks.pytorch.guards` times a batch loader, for a Llama with AdamW and a schedule. The loader works ahead of the steps, so its time counts only where a step is shorter.
 
-`python -m benchmarks.pytorch.sweep` has the same outcomes as before.
+| 8 layers, three runs in turn on a busy machine | Before | After |
+|---|---|---|
+| A loader is ready after | 0.5, 0.6 and 0.8 s | 8.1, 8.5 and 10.5 s |
+| Each batch takes | 0.08, 0.10 and 0.13 ms | 2.0, 3.3 and 2.5 ms |
+
+The first comparison took 52 ms a batch at 32 layers, mostly in reading tensors' attributes one by one. Getting ready took 9 s at that size before recordings ran under `sys.settrace` to find callbacks.
+Switching that off inside each operator showed no gain, on a machine too busy to tell, so it was left out.
+
+`python -m benchmarks.pytorch.sweep` had the same outcomes as before, once [Marian's export](bugs/export_leaves_out_a_model_that_the_step_freezes_in_turn.md) was mended. Only four of its cases were run again after callbacks were added.
 
 ## `check`
 
