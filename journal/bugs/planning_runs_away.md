@@ -65,4 +65,4 @@ because the repairs so far had made the twins differ. So after seven rounds it s
 Neither change bounds the builds of a refusal, which are most of the other seeds' time.
 
 **On slower cores,** seeds 310023 and 315001 pass the 200 core-seconds again. The second takes about 199, and 745,000 counted operations, so its test now limits that count to 800,000.
-The first took about 205 s in the previous release, and was stopped after about 230 core-seconds in this one, so it may have become slower. It is open, and its test is expected to fail.
+So does that of the first, which takes 622,000. Side by side, it took the same count and the same 269 core-seconds with the previous release.

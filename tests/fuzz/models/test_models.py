@@ -110,7 +110,7 @@ STILL_RUNAWAY |= {2200000: range(8), 2200013: range(8), 2200054: range(8)}
 def failures_of(seed, falsely_refused, runaway):
     task = partial(run_part_of_seed, (falsely_refused | runaway)[seed], seed in falsely_refused)
     limit_s = RUNAWAY_S
-    if seed == 315001:  # It takes about that long on a slow core, so its work is counted. Time only stops a hang.
+    if seed in (310023, 315001):  # These take that long on a slow core, so their work is counted instead.
         task, limit_s = partial(counting_work, task), 3 * RUNAWAY_S
     (result,) = run_in_processes(task, [seed], 1, limit_s, 1)
     return [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES]
@@ -120,7 +120,7 @@ def failures_of(seed, falsely_refused, runaway):
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
-    if seed in (310023, 1200009) or (seed == 315001 and jax.__version_info__ >= (0, 11)):
+    if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
         request.applymarker(pytest.mark.xfail(reason="a known issue", strict=False))
     assert failures_of(seed, ONCE_FALSELY_REFUSED, ONCE_RUNAWAY) == []
 
