@@ -138,6 +138,14 @@ def test_gradients_in_bfloat16_survive_an_offset_in_the_keys_and_the_values():
     assert_all_close(got, wanted, 0.05, "")
 
 
+def test_a_sum_that_is_widened_for_the_scores_is_not_stored_narrow():
+    def attention(q, k, v):
+        return textbook()(*(each.astype(np.float32) for each in (q, k + 250, v)), None).astype(q.dtype)
+
+    graph = as_written(attention, *np.ones((3, 2, LENGTH, 2, 8), jnp.bfloat16)).then(FuseAttention()).graph
+    assert [op.operands[1].dtype for op in graph.walk() if op.name == "attention"] == [np.float32]
+
+
 def test_a_gradient_that_needs_no_result_is_fused_too():
     gradient = jax.grad(lambda arrays: textbook()(*arrays, None).sum())
     arrays = np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32)

@@ -46,6 +46,8 @@ _COARSE_PRECISIONS = (
 def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tuple[Op, Renaming]:
     """Returns the new forward operation, and the value that is to replace each of the match's results."""
     seed, dtype = found.extent.seed, _dtype_of(found)
+    if _widens_a_sum(index, found):
+        dtype = np.dtype(np.float32)
     first, gradients = found.results[0], [each for each in found.results if each.name != "out"]
     regions = {index.home[each.value] for each in gradients}
     if (first.name == "out" and index.home[first.value] is not index.home[seed.results[0]]) or len(regions) > 1:
@@ -86,6 +88,16 @@ def _dtype_of(found: Match) -> Any:
     dtypes = {*inputs, *(each.dtype for each in found.results)}
     is_scaled = any(each.is_scaled for each in found.results)  # Rounding before that could lose it altogether.
     return inputs[0] if len(dtypes) == 1 and not is_scaled and inputs[0].name in DTYPES else np.dtype(np.float32)
+
+
+def _widens_a_sum(index: Index, found: Match) -> bool:
+    """Returns whether float32 scores are made from a narrow sum, as of keys and their bias.
+
+    XLA may leave that sum unrounded, so storing it in its own type would be less exact than the code.
+    """
+    makers = filter(None, (index.producer(found.inputs[name].value) for name in "qk"))
+    is_wide = all(each.dtype == np.float32 for each in found.extent.seed.operands)
+    return is_wide and any(op.name in ("add", "sub") for op in makers)
 
 
 def _saved_out(index: Index, result: Result, dtype: Any) -> View | None:
