@@ -313,19 +313,33 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`--memory 1e99GB` ended with a traceback](absurd_memory_cap_gives_a_traceback.md)
 - [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
 - [All of etcd is put in one declared rack](all_of_etcd_is_put_in_one_declared_rack.md)
+- [An assertion on a comparison is refused on Python 3.13](assert_on_a_comparison_is_refused_on_python_313.md)
+- [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
 - [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
+- [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
+- [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
 - [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
+- [A call before the first step sees what that step creates](call_before_the_first_step_sees_its_state.md)
+- [A called function freezes Python's random numbers](called_function_freezes_pythons_random_numbers.md)
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
 - [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
 - [A check in a differentiated scan was never made](check_in_a_scanned_layer_is_never_made.md)
+- [`check` passes wrong PyTorch jobs](check_passes_wrong_pytorch_jobs.md)
+- [A coin from a fresh generator is tossed once](coin_from_a_fresh_numpy_generator_is_tossed_once.md)
 - [Collection emptied a linked backup](collection_deletes_a_linked_backup.md)
 - [A coordinator refused the change that its twin had just recorded](coordinator_refuses_its_twins_identical_change.md)
 - [A copy from a bucket lost its history](copy_from_a_bucket_loses_its_history.md)
 - [A copy on another disk passed for a moved directory](copy_on_another_disk_retires_the_originals_commits.md)
+- [A counter behind a library's registry is frozen](counter_behind_a_librarys_registry_is_frozen.md)
+- [A counter in a frozen dataclass with slots crashes](counter_in_a_frozen_slots_dataclass_crashes.md)
+- [A counter in a hook's object is recorded for ever](counter_in_a_hook_is_recorded_for_ever.md)
+- [A counter in a parameter's private attribute is frozen](counter_in_a_parameters_private_attribute_is_frozen.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
+- [`device_map` and generators need a GPU](device_map_and_generators_need_a_gpu.md)
+- [A noise scheduler that `batch` shares is refused](diffusers_noise_scheduler_shared_with_batch_is_refused.md)
 - [`doctor` fails a healthy machine with 64-bit types](doctor_fails_a_healthy_machine_with_x64.md)
 - [`doctor` hangs if a machine cannot save](doctor_hangs_if_a_machine_cannot_save.md)
 - [An edit during planning is trained](edit_during_planning_is_trained.md)
@@ -335,21 +349,32 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
 - [etcd's members call each other through the web proxy](etcd_members_call_each_other_through_the_web_proxy.md)
 - [A fork's step 0 was evaluated from its own `init`](eval_of_a_forks_step_0_is_a_state_that_no_run_had.md)
+- [An evaluation freezes NumPy's random numbers](evaluation_freezes_numpys_random_numbers.md)
 - [An evaluation could stand still with no fault](evaluation_hangs_the_run_with_no_fault.md)
 - [An evaluation mixed two machines' different files](evaluation_mixes_machines_stale_files.md)
+- [An evaluation sorts its sampler](evaluation_sorts_a_loaders_sampler.md)
+- [Every batch of an evaluation draws the same numbers](every_batch_of_an_evaluation_draws_the_same_numbers.md)
 - [Rows that were sorted by gate too ended planning](experts_sorted_by_gate_crash_the_compiler.md)
 - [An export gives the local trial in place of the submitted run](export_after_submit_gives_the_earlier_local_trial.md)
+- [An export cuts 64-bit tensors to 32](export_cuts_64_bit_tensors_to_32.md)
+- [An export has another model's tokenizer](export_has_another_models_tokenizer.md)
+- [An export leaves out a model that the step freezes in turn](export_leaves_out_a_model_that_the_step_freezes_in_turn.md)
 - [The export of a renamed run gives another run's weights](export_of_a_renamed_run_gives_another_runs_weights.md)
 - [An export paired a commit with another command's config](export_pairs_a_commit_with_another_jobs_config.md)
 - [An export that waited five minutes called its commit damaged](export_that_waits_five_minutes_calls_its_commit_damaged.md)
 - [An export that was cut short looked whole](export_to_a_url_writes_its_config_too_early.md)
+- [An exported adapter loses its seeded indices](exported_adapter_loses_its_seeded_indices.md)
 - [A failed export to a URL deleted the earlier one](failed_export_to_a_url_destroys_the_earlier_export.md)
 - [Failed saves after a lost base dropped the only whole state](failed_saves_after_a_lost_base_drop_the_only_state.md)
+- [The first batch of each loader gets other augmentations](first_batch_of_each_loader_gets_other_augmentations.md)
 - [Attention that was cast to float32 ran in bfloat16](float32_attention_is_computed_in_bfloat16.md)
 - [A PyTorch job's float32 matmuls would have run in TF32 on GPUs](float32_matmuls_of_pytorch_ran_in_tf32.md)
+- [Float64 weights are loaded through float32](float64_weights_are_loaded_through_float32.md)
 - [A softmax with floors lost its rows of zeros](floored_softmax_loses_its_zero_rows.md)
+- [Fork after given batches goes back in the data](fork_after_given_batches_goes_back_in_the_data.md)
 - [A fork of a commit of format 1 skipped examples](fork_of_an_old_run_skips_examples.md)
 - [A fork after a schedule's change skipped or repeated examples](fork_or_resume_after_a_schedule_loses_the_place.md)
+- [Fork to new data is refused if its first label is the same](fork_to_new_data_is_refused_if_its_first_label_is_the_same.md)
 - [FP8 weights were loaded without their scales](fp8_weights_load_without_their_scales.md)
 - [A full disk at a change of shapes ended the run](full_disk_at_a_change_of_shapes_ends_the_run.md)
 - [A fused AdamW lost its weight decay in bfloat16](fused_adamw_is_replaced_by_one_that_rounds_more.md)
@@ -357,6 +382,8 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A gateway's 404 was taken for a damaged commit](gateways_404_is_taken_for_a_damaged_commit.md)
 - [Going back with too few steps gave up commits](going_back_with_too_few_steps_gives_up_commits.md)
 - [XLA could drop a job's rounding on GPUs](gpu_drops_a_jobs_rounding.md)
+- [A skipped step is counted](grad_scaler_counts_a_skipped_step_in_param_groups.md)
+- [A skipped step runs its hooks](grad_scaler_runs_the_hooks_of_a_skipped_step.md)
 - [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
 - [A host with a new address cannot resume](host_with_a_new_address_cannot_resume.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
@@ -387,11 +414,15 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An export with no right to write lost its commit](k41_read_only_export_loses_its_commit.md)
 - [A lab's etcd with an open peer port is accepted](labs_etcd_has_an_open_peer_port.md)
 - [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
+- [The length of a dataset that reshuffles is refused](len_of_a_dataset_that_caches_or_reshuffles_is_refused.md)
+- [A hook that logs ends the run if the first step is skipped](logging_hook_ends_the_run_when_scaler_skips_step_1.md)
 - [A lone host's disk is taken for a shared directory](lone_first_host_keeps_one_copy_and_shuts_the_others_out.md)
 - [A fork with a longer length repeated its parent's tokens](long_context_fork_trains_on_the_parents_tokens_again.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
 - [A NaN reaches other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
+- [A new shape forgets what the first step noted](new_batch_size_forgets_what_the_first_step_noted.md)
+- [New labels are parted from their inputs](new_labels_are_parted_from_their_inputs.md)
 - [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
 - [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
 - [An earlier commit could not be forked once a leaf had been loaded](old_commit_cannot_be_forked_after_leaves_were_loaded.md)
@@ -410,29 +441,45 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A refused submission breaks the export](refused_submission_breaks_export.md)
 - [A reopened run took wrong learning rates](reopened_torch_run_takes_a_wrong_learning_rate.md)
 - [A reopened run changed its loop's random numbers](reopened_torch_run_tampers_with_the_loops_random_numbers.md)
+- [A date or a `Decimal` that counts looks unchanged](replaced_object_in_c_looks_unchanged.md)
 - [A replay could not save an activation of a run with a schedule](replay_cannot_save_an_activation_of_a_scheduled_run.md)
+- [Replay of a job with epochs takes other batches](replay_of_a_job_with_epochs_takes_other_batches.md)
 - [A replay saved values that the run never had](replay_saves_values_that_the_run_never_had.md)
 - [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
+- [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
 - [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
 - [Copies of a row got different bits](routed_experts_break_ties_between_copies.md)
+- [Run call keeps the first steps done](run_call_keeps_the_first_steps_done.md)
+- [Run call misses values read by a constructor](run_call_misses_values_read_by_a_constructor.md)
 - [A run in a bucket fills the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)
 - [`safetensors.torch.load_model` failed in `make`](safetensors_load_model_fails_in_make.md)
 - [A saturated float32 head got noise for its gradient](saturated_head_gets_noise_for_a_gradient.md)
+- [Schedule of epochs trains on held out rows](schedule_of_epochs_trains_on_held_out_rows.md)
+- [A scheduler sees the step's counter stand still](scheduler_reads_a_counter_of_the_step.md)
+- [A variable that a scheduler anneals is ignored](scheduler_that_anneals_a_variable_is_ignored.md)
+- [Schedules probe fills a cache with a streams first batch](schedules_probe_fills_a_cache_with_a_streams_first_batch.md)
 - [A schedule's second corpus began in its middle](second_corpus_of_a_schedule_starts_in_its_middle.md)
 - [A second `doctor` on local disks never ends](second_doctor_on_local_disks_never_ends.md)
+- [A second evaluation sees the first one's flags](second_evaluation_sees_the_first_ones_flags.md)
 - [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
 - [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
+- [A setting that a scheduler adds is ignored](setting_that_a_scheduler_adds_to_a_group_is_ignored.md)
 - [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
+- [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
 - [A slow observer kept a dead coordinator from being replaced](slow_observer_keeps_a_dead_coordinator_from_being_replaced.md)
 - [A slow observer made `train` ignore SIGTERM](slow_observer_makes_train_ignore_sigterm.md)
 - [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
 - [A Slurm job completes on an empty mount point](slurm_job_completes_on_an_empty_mount_point.md)
 - [`status` of a Slurm job on local disks says that nothing is committed](slurm_status_says_nothing_is_committed.md)
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
+- [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
+- [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
+- [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
+- [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
 - [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
 - [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
@@ -445,8 +492,16 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [TensorBoard lost steps when the lead came back](tensorboard_loses_steps_when_the_lead_comes_back.md)
 - [TensorBoard silently lacked the end of a run](tensorboard_silently_lacks_the_end_of_a_run.md)
 - [`tokenize` took a Chinese text whole](tokenize_takes_a_chinese_text_whole.md)
+- [A called function keeps an old setting](torch_call_keeps_an_old_sampling_setting.md)
+- [A variable that a later batch sets is ignored](torch_curriculum_set_by_batch_is_ignored.md)
+- [A float64 batch is rounded](torch_float64_batch_is_rounded.md)
+- [A step can tell its tensors from real ones](traced_tensors_are_told_from_real_ones.md)
 - [Two submissions share one run](two_submissions_share_one_run.md)
+- [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
+- [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
+- [Upgrade cannot resume a schedule that adds a source](upgrade_cannot_resume_a_schedule_that_adds_a_source.md)
 - [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
+- [Upgrade with a grown dataset starts it over](upgrade_with_a_grown_dataset_starts_it_over.md)
 - [Waiting for a shard's only copies ended the run](waiting_for_the_only_copies_ends_the_run.md)
 - [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
 - [Rows that the code sets to zero became NaN](zeroed_rows_of_attention_become_nan.md)
