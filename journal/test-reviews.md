@@ -349,3 +349,14 @@ Someone who wrote none of these changes read them. None hides a failure of the s
 | Slurm's `crash` goes on past a process that has died | Stricter, since the rest are now killed too. |
 | `test_watching.py` waits for a step time; `test_mistakes.py` does not count lines of progress; the checker's faults are listed on another page | The same assertions otherwise. None is a fault test. |
 | Ctrl-C during the imports loses its xfail | Stricter. It also requires exit code 130. |
+
+## The changes since 1bebcaf0
+
+Three independent readings found no change to the checker, the promises or the tolerances. These changes were not judged as strict as what they replace:
+
+| Test | Change | What is lost, and how to get it back |
+|---|---|---|
+| Model seeds 310023 and 315001 | They are held to 800,000 counted operations and 600 core-seconds, in place of 200 core-seconds. On a slow machine, 310023 took 269 s with 1bebcaf0 too, with the same count | Work that gets slower, or is not counted. Scale the 200 s by a calibration |
+| The planted bug "spares are not asked for shards" | It is scripted, since none of 2,000 drawn schedules exposes it any more | That drawn schedules reach it. Add a family that does |
+| A lone etcd member's open peer port | It is expected to fail, and its case with TLS is gone | Restore that case, and one off loopback |
+| `test_large_models`, on kept activations | It prices attention at 1.5, and the H100 target now has 20 | A case for the real target |

@@ -316,6 +316,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An assertion on a comparison is refused on Python 3.13](assert_on_a_comparison_is_refused_on_python_313.md)
 - [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
 - [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
+- [A base that is lost at a change of shapes loses the run](base_lost_at_a_change_of_shapes_loses_the_run.md)
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
 - [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
 - [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
@@ -385,6 +386,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A skipped step is counted](grad_scaler_counts_a_skipped_step_in_param_groups.md)
 - [A skipped step runs its hooks](grad_scaler_runs_the_hooks_of_a_skipped_step.md)
 - [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
+- [A hand-over during a long evaluation commits nothing](hand_over_during_a_long_evaluation_commits_nothing.md)
 - [A host with a new address cannot resume](host_with_a_new_address_cannot_resume.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
@@ -480,7 +482,9 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
 - [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
+- [A stop during the replay of a NaN drops reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
+- [A stop skips an evaluation for good](stop_skips_an_evaluation_for_good.md)
 - [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
 - [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
 - [A Stream of `BatchEncoding`s lost its place](stream_of_batch_encodings_loses_its_place.md)

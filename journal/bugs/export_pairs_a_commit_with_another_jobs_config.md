@@ -15,3 +15,5 @@ A commit of format 1 or 2 uses the old file only if the last command of those fo
 **Test.** `test_a_commit_keeps_its_own_config_and_is_gone_back_to_with_its_own_job` and `test_the_one_description_of_a_released_run_serves_only_its_own_program`, in `tests/runtime/test_commits_record.py`.
 
 **Cost.** A new format. Each distinct description stays for good.
+
+**The script can no longer set itself up.** It passed with this fix. It exports an adapter whose base is drawn at random and saved nowhere, and a later fix refuses that, since nobody could load such an export. It needs a saved base.
