@@ -39,3 +39,12 @@ The figures are seconds. Both gave the same plan hash in every row. Digests were
 | the same, unrolled | 44.4, 41.7, 60.2 | 50.8, 41.7, 39.8 | 0.94, within the noise |
 | training the demo for 300 steps | 7.1, 7.1, 7.1 | 7.0, 7.3, 7.1 | 1.00 |
 | resuming it for 10 more | 4.8, 4.1, 4.5 | 4.5, 4.3, 4.4 | 0.98 |
+
+## The fixes of 0.2.0 together
+
+The two versions took turns, three times each, on eight cores of an AMD EPYC. These are the runs' median steps.
+
+| Job | 1bebcaf0 | 0.2.0 | Ratio of the medians |
+|---|---|---|--:|
+| The small decoder, on 4x2, in seconds | 2.41, 1.87, 1.70 | 2.21, 2.02, 1.80 | 1.08, within the noise |
+| The quickstart, on 2x2, in ms | 0.75, 0.69, 0.72 | 0.73, 0.71, 0.68 | 0.98 |
