@@ -326,6 +326,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
 - [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
 - [A check in a differentiated scan was never made](check_in_a_scanned_layer_is_never_made.md)
+- [`check` of a PyTorch job object could deadlock in its fork](check_of_a_job_object_deadlocks_in_its_fork.md)
 - [`check` passes wrong PyTorch jobs](check_passes_wrong_pytorch_jobs.md)
 - [A coin from a fresh generator is tossed once](coin_from_a_fresh_numpy_generator_is_tossed_once.md)
 - [Collection emptied a linked backup](collection_deletes_a_linked_backup.md)

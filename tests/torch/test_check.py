@@ -116,5 +116,6 @@ def test_a_job_object_that_cannot_run_in_a_fork_is_checked_and_left_as_it_was():
 
     (progress, counts), outside = counting(), torch.nn.Sequential(net(), torch.nn.Dropout())
     make = lambda: (outside, torch.optim.SGD(outside.parameters(), 0.1))
+    jax.numpy.sin(jax.numpy.ones(3)), jax.clear_caches()  # The compiler has threads, and the fork would need them.
     assert checked(make, counts, lambda n: jax.random.normal(jax.random.key(n), (8, 4)))
     assert progress == {"examples": 0} and torch.equal(outside[0].weight, net().weight)

@@ -16,7 +16,8 @@ from meshcut.job import Job
 from meshcut.job.child import Child, Surroundings, ask_caller
 from meshcut.job.definition import Apart
 
-_NOT_IN_A_FORK = ("Disallowed host-to-device transfer", "fork-based multiprocessing")
+_NO_COMPILER = "JAX cannot compile in a fork"
+_NOT_IN_A_FORK = (_NO_COMPILER, "Disallowed host-to-device transfer", "fork-based multiprocessing")
 """The errors of JAX, and of a build of PyTorch for GPUs whose autograd has run before."""
 _there = SimpleNamespace(job=None, loop=None)
 """What that process holds."""
@@ -52,10 +53,18 @@ def running_apart(job: Job, rebuild: Callable[[], Job] | None) -> Iterator[Apart
         yield ask
 
 
+def _refuse_to_compile(event: str, value: float, **_: Any) -> None:
+    """JAX reports this event just before it hands a program to its compiler's threads."""
+    if "backend_compile" in event:
+        raise BadInput(f"{_NO_COMPILER}. Give `check` the job's file.")
+
+
 def _serve(request: Any, rebuild: Callable[[], Job] | None) -> Any:
     """A fork lacks JAX's threads, so the job's code gets an error there in place of a deadlock."""
     with jax.transfer_guard_host_to_device("allow" if rebuild else "disallow_explicit"):
         if not _there.loop:
+            if not rebuild:
+                jax.monitoring.register_scalar_listener(_refuse_to_compile)
             _there.job = rebuild() if rebuild else _there.job
             _there.loop = _there.job.original.start(ask_caller, is_alone=True)
         return _there.loop(request)
