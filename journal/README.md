@@ -15,6 +15,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Switches that are off by default](switches.md)
 - [Supporting more than one release of JAX](jax-versions.md)
 - [Figures that the manual used to give](earlier-figures.md)
+- [The targets of 0.1.0](targets.md)
 
 ## Shardings and rules
 
