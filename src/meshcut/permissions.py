@@ -26,7 +26,7 @@ from pathlib import Path
 from meshcut.errors import BadInput
 from meshcut.storage import Medium, medium_of
 
-# It opens colleagues' files in public directories, and has no gain to measure. It is empty by default because their
+# It opens colleagues' files in public directories. It is empty by default because their
 # owner could run code as the user. Name only those who may (journal/bugs/run_adopts_a_strangers_directory.md).
 TRUSTED_VARIABLE = "MESHCUT_TRUSTED_USERS"
 """Names those whose files are as good as the user's own, as in "alice,@lab". "*" is for a disk that has no modes."""

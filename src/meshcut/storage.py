@@ -13,7 +13,7 @@ from pathlib import Path
 
 from meshcut.errors import BadInput
 
-# It lets one host try out a cluster, and has no gain to measure. It is off because a restart, or the loss of one disk,
+# It lets one host try out a cluster. It is off because a restart, or the loss of one disk,
 # could then take every commit. Turn it on only for a run that may be lost (journal/failure-domains.md).
 REHEARSAL_VARIABLE = "MESHCUT_REHEARSAL"
 HOW_TO_REHEARSE = f"give --rehearsal, or set {REHEARSAL_VARIABLE}=1"

@@ -23,6 +23,7 @@ from meshcut.spmd.verifier import InvalidProgram, verify
 from meshcut.target import Link, Target
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, problem_of, run_on_one_device, run_poisoned
+from tests.support.strategies import random_strategies, relaxed_edge_seconds
 
 MESH = {"data": 3, "model": 2}
 # Arithmetic is so slow that even these tiny programs are worth overlapping.
@@ -90,7 +91,7 @@ def programs(case: str, seed: int | None, other_arguments: list[np.ndarray] | No
         search = Solver(problem, TARGET).with_discounts(Discounts(rounds=1, hidden_bytes=1))
         strategies = search.strategies(MemoryBudgetSearch(search).fastest.choice)
     else:
-        strategies = problem.random_strategies(random.Random(seed))
+        strategies = random_strategies(problem, random.Random(seed))
     plain, overlapped = (partition(problem.sharded(strategies, TARGET)) for _ in range(2))
     overlap.overlap(overlapped, TARGET)
     bucket_reshards(overlapped)
@@ -217,7 +218,7 @@ def test_the_solver_discounts_a_stream_only_if_its_stack_is_not_split_by_layer()
         solver = Solver(problem, TARGET).with_discounts(discounts)
         fastest = MemoryBudgetSearch(solver).fastest
         assert np.all(
-            np.array(solver.relaxed_edge_seconds(fastest.choice))
+            np.array(relaxed_edge_seconds(solver, fastest.choice))
             <= np.array(solver.measure(fastest.choice).edge_seconds) * (1 + 1e-9)
         )
         return fastest.reshard_seconds

@@ -10,6 +10,7 @@ from jax import lax
 from meshcut.rules.rounding import name_of
 from meshcut.spmd.lowering import lower
 from meshcut.target import Target
+from tests.support.strategies import random_strategies
 
 EXPERTS, WIDTH, HIDDEN = 5, 6, 10
 
@@ -145,7 +146,7 @@ def arguments(favour=SKEWED, examples=6, length=7, seed=0):
 def with_split_blocks(problem, rng, split=lambda node, drawn: drawn):
     """Returns a program that splits only the expert blocks, each as `split(node, a random strategy)` says."""
     strategies = [tuple(each or () for each in node.required) for node in problem.nodes]
-    for number, (node, drawn) in enumerate(zip(problem.nodes, problem.random_strategies(rng), strict=True)):
+    for number, (node, drawn) in enumerate(zip(problem.nodes, random_strategies(problem, rng), strict=True)):
         if node.op and name_of(node.op) == "expert_block":
             strategies[number] = split(node, drawn)
     return lower(problem.sharded(strategies, Target()), False)

@@ -38,6 +38,7 @@ from tests.passes import test_stages as models
 from tests.passes.support import draw
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, run_on_one_device
+from tests.support.strategies import random_strategies
 
 MACHINES = Target(2, Link(1e9, 1e-9), Link(1e6, 1e-9), flops_per_s=1e6)
 
@@ -151,7 +152,7 @@ def test_split_slots_and_hops_compute_what_one_device_does(model, layers, stages
     best = best_candidate(variant, None).lower().program
     loops = [each for each in best.main.walk() if isinstance(each, ScanLoop)]
     assert any(each.fills_bubbles for each in loops) or model is models.nested  # Its inner loop cannot be cut.
-    drawn = lower(variant.problem.sharded(variant.problem.random_strategies(random.Random(0)), MACHINES), True)
+    drawn = lower(variant.problem.sharded(random_strategies(variant.problem, random.Random(0)), MACHINES), True)
     for program in (best, drawn):
         assert_all_close(run_on_workers(program, arguments, MACHINES, workers), expected, 1e-4, outline(program))
         assert workers.sent_bytes == traffic(program, MACHINES).sent_bytes

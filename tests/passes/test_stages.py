@@ -29,6 +29,7 @@ from meshcut.spmd.lowering import lower
 from meshcut.target import Target
 from tests.passes.support import SLOW_DEVICES, assert_unchanged, draw
 from tests.support.partitioned import assert_all_close
+from tests.support.strategies import random_strategies
 
 MESH = {"x": 2, "y": 2}
 BATCH = ((1, 0),)
@@ -154,7 +155,7 @@ def test_any_strategy_gives_the_same_results_even_if_it_splits_the_stages_otherw
     variant = variant_of(function, *arguments)
     graph = run_passes(variant.graph, [PipelineStages(4, 1, 2, BATCH), AddReshardPoints()])
     problem = Problem(graph, variant.boundary, variant.mesh)
-    program = lower(problem.sharded(problem.random_strategies(random.Random(seed)), SLOW_DEVICES), overlaps=False)
+    program = lower(problem.sharded(random_strategies(problem, random.Random(seed)), SLOW_DEVICES), overlaps=False)
     assert_all_close(VirtualMesh(program)(*arguments), list(map(np.asarray, function(*arguments))), 1e-4, "")
 
 

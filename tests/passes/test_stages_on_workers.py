@@ -21,6 +21,7 @@ from tests.passes import test_stages as models
 from tests.passes.support import SLOW_DEVICES, draw
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, run_on_one_device
+from tests.support.strategies import random_strategies
 
 MIXTURE = ("examples/moe.py", "--mesh", "data=2,expert=2,model=1")
 SLOW_LINKS = Target(1, Link(1e9, 1e-9), Link(1e6, 1e-9), flops_per_s=1e6)
@@ -61,7 +62,7 @@ def test_idle_stages_skip_their_layers_only_where_no_other_stage_depends_on_it(m
     staged = models.variant_of(function, *arguments).pipelined(PipelineStages(2, laps, 2, models.BATCH)).frozen()
     plans = [
         best_candidate(staged, None).strategies,
-        *(staged.problem.random_strategies(random.Random(n)) for n in (0, 1)),
+        *(random_strategies(staged.problem, random.Random(n)) for n in (0, 1)),
     ]
     programs = [lower(staged.problem.sharded(each, SLOW_DEVICES), overlaps=False) for each in plans]
     skipped = [each for each in programs[0].main.walk() if isinstance(each, ScanLoop) and each.only_if]

@@ -18,6 +18,7 @@ from meshcut.target import Link, Target
 from tests.planner.exact import optimum
 from tests.planner.test_optimality import CASES, search_for
 from tests.support.partitioned import problem_of
+from tests.support.strategies import random_strategies, relaxed_edge_seconds
 
 SIZES = (1, 2, 3, 6, 64, 100, 512, 2048)
 MESHES = (*[{"x": 2, "y": 2}, {"x": 4}, {"x": 3, "y": 2}, {"x": 5}] * 3, {"x": 4, "y": 2})
@@ -81,8 +82,11 @@ def test_no_edge_costs_more_in_the_relaxation_than_it_really_does(mesh, links):
     for name in CASES:
         solver = search_for(name, mesh, dataclasses.replace(LINKS[links], memory_bytes_per_s=1e30))
         for _ in range(20):
-            choice = solver.choice_of(solver.problem.random_strategies(rng))
-            relaxed, true = np.array(solver.relaxed_edge_seconds(choice)), np.array(solver.measure(choice).edge_seconds)
+            choice = solver.choice_of(random_strategies(solver.problem, rng))
+            relaxed, true = (
+                np.array(relaxed_edge_seconds(solver, choice)),
+                np.array(solver.measure(choice).edge_seconds),
+            )
             assert np.all(relaxed <= true * (1 + 1e-9)) and relaxed.any()
 
 

@@ -15,6 +15,7 @@ from meshcut.planner.mixture import Mixture
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
 from meshcut.target import Target
+from tests.support.strategies import random_strategies
 
 MESH = {"data": 2, "model": 2}
 
@@ -44,7 +45,7 @@ def test_a_mixture_costs_what_the_solver_says(seed):
 
     square, rng = jax.ShapeDtypeStruct((16, 16), np.float32), random.Random(seed)
     solver = Solver(problem_of(function, square, [square] * 8), Target())
-    first, second = (solver.choice_of(solver.problem.random_strategies(rng)) for _ in range(2))
+    first, second = (solver.choice_of(random_strategies(solver.problem, rng)) for _ in range(2))
     base = solver.evaluate(first)
     other = solver.evaluate([rng.choice(pair) for pair in zip(first, second, strict=True)])
     groups = MemoryBudgetSearch(solver)._changed_groups(base, other)

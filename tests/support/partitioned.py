@@ -34,6 +34,7 @@ from meshcut.spmd import Program
 from meshcut.spmd.lowering import lower
 from meshcut.target import Target
 from tests.support.reference import call_on_one_device
+from tests.support.strategies import random_strategies
 
 Shardings = Sequence[PartitionSpec | None] | None
 """One for each array. None leaves it open."""
@@ -84,13 +85,13 @@ def problem_for(graph: Region, mesh: Mapping[str, int], shardings: Shardings, ou
 
 
 def forced_program(problem: Problem, seed: int, target: Target = Target(), overlaps: bool = False) -> Program:
-    return _program(problem, problem.random_strategies(random.Random(seed)), target, overlaps)
+    return _program(problem, random_strategies(problem, random.Random(seed)), target, overlaps)
 
 
 def partly_forced_program(problem: Problem, seed: int, count: int, target: Target, overlaps: bool) -> Program:
     """Gives random strategies to `count` nodes, in a few runs of neighbours, and the planner's to any others."""
     rng, solver = random.Random(seed), Solver(problem, target)
-    strategies, size = problem.random_strategies(rng), len(problem.nodes)
+    strategies, size = random_strategies(problem, rng), len(problem.nodes)
     if size > count:
         forced = {(start + step) % size for start in rng.sample(range(size), 10) for step in range(count // 10)}
         planned = solver.strategies(MemoryBudgetSearch(solver).fastest.choice)

@@ -99,7 +99,7 @@ class SubmitFlags:
     env: Annotated[
         list[str] | None, _option("SSH and Kubernetes", "Pass on this variable too, in secret.", metavar="NAME")
     ] = None
-    # It keeps the user's keys on this machine, and has no gain to measure. It is off because machines without a role
+    # It keeps the user's keys on this machine. It is off because machines without a role
     # could not reach the bucket. Turn it on if they have one, or if the keys would expire (journal/launchers.md).
     own_credentials: Annotated[
         bool, _option("SSH and Kubernetes", "Send no keys: the machines have a role.", "--own-credentials")

@@ -52,7 +52,7 @@ class Options:
     # the search takes stages by itself where they pay. Set it to compare other numbers of them (journal/stages.md).
     stages: int | None = None
     """The number of pipeline stages, which then take `microbatches` as theirs. 1 forbids a pipeline."""
-    # They tune XLA for one cluster; no gain has been measured. There are none by default because an option can move
+    # They tune XLA for one cluster. There are none by default because an option can move
     # memory either way, and change the bits. Give those that you have timed on your GPUs (journal/accelerators.md).
     xla_options: tuple[tuple[str, bool | int | float | str], ...] = ()
     """The user's own options for an accelerator's compiler, by name."""

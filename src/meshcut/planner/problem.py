@@ -12,7 +12,6 @@ as it enters, goes round and leaves, the results of all the branches of a `cond`
 step. Such a node may also hold one of the user's annotations, as a `Constraint`.
 """
 
-import random
 from collections.abc import Container, Hashable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -20,7 +19,6 @@ from typing import NamedTuple
 from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Value, While
 from meshcut.ir.fingerprint import signature
 from meshcut.planner.sharded_graph import ShardedGraph
-from meshcut.planner.strategies import random_strategy
 from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for
 from meshcut.rules.factors import StageFactor
 from meshcut.sharding import Mesh, Sharding, SubAxes
@@ -149,10 +147,6 @@ class Problem:
         chosen = {node.op: (node.rule, each) for node, each in zip(self.nodes, strategies, strict=True) if node.op}
         results = [self.nodes[index].sharding(0, strategies[index]) for index in self._result_nodes]
         return ShardedGraph(self.graph, self.mesh, target, shardings, chosen, results)
-
-    def random_strategies(self, rng: random.Random) -> list[Strategy]:
-        """Draws a valid strategy for each node. The fuzzer checks that even the worst choice gives the right answer."""
-        return [random_strategy(node.rule, node.required, self.mesh, rng) for node in self.nodes]
 
     def _add_boundary(self) -> None:
         graph, carried = self.graph, self.boundary.carried

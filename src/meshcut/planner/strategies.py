@@ -6,11 +6,9 @@ one of its groups of operands whose partial sums may pass through. rules/factors
 
 import itertools
 import math
-import random
-from collections.abc import Sequence
 
 from meshcut.rules import Rule, Strategy
-from meshcut.sharding import Mesh, SubAxes, num_shards
+from meshcut.sharding import num_shards
 
 
 def is_valid(rule: Rule, strategy: Strategy) -> bool:
@@ -32,18 +30,3 @@ def is_valid(rule: Rule, strategy: Strategy) -> bool:
         for major, minor in itertools.combinations(dim, 2)
         if strategy[minor]
     )
-
-
-def random_strategy(rule: Rule, required: Sequence[SubAxes | None], mesh: Mesh, rng: random.Random) -> Strategy:
-    """Draws a valid strategy that has the `required` sub-axes in every slot where those are not None.
-
-    Tests use it to check that any strategy gives the right answer. Some sub-axes are left unused, to cover replication.
-    """
-    strategy = tuple(sub_axes or () for sub_axes in required)
-    free_slots = [slot for slot, sub_axes in enumerate(required) if sub_axes is None]
-    for sub_axis in rng.sample(mesh.sub_axes, len(mesh.sub_axes)):
-        if free_slots and rng.random() < 0.85:
-            slot = rng.choice(free_slots)
-            extended = (*strategy[:slot], (*strategy[slot], sub_axis), *strategy[slot + 1 :])
-            strategy = extended if is_valid(rule, extended) else strategy
-    return strategy

@@ -5,7 +5,7 @@ The choice is kept in the environment, so that every process that a command star
 
 import os
 
-# It allows NCCL and an etcd without TLS; no gain in speed was measured. It is off because a stranger could then delete
+# It allows NCCL and an etcd without TLS. It is off because a stranger could then delete
 # every commit. Turn it on only behind a firewall, on machines that the job has to itself
 # (journal/bugs/nccl_takes_no_secret.md, journal/bugs/stranger_deletes_every_commit_through_etcd.md).
 TRUST_VARIABLE = "MESHCUT_TRUST_NETWORK"

@@ -90,7 +90,7 @@ class Training:
     # for a time that only the job decides. Set it if the job has an evaluation (journal/evaluation.md).
     eval_every: int | UnsetType | None = UNSET
     """The steps between calls of the job's `evaluate`. With None, the default, it is never called."""
-    # "continue" lets a run go on through a NaN; it has no gain to measure. It is off because such a run usually learns
+    # "continue" lets a run go on through a NaN. It is off because such a run usually learns
     # nothing more, yet exits with 0. Turn it on if the job makes NaNs on purpose (journal/nans.md).
     on_nan: str | UnsetType = UNSET
     """What to do when the state gains a NaN: "stop", the default, or "continue"."""
@@ -98,13 +98,13 @@ class Training:
     """Weights that replace what `init` makes, for the leaves that they name: a path, a `Weights`, or several."""
     rename: Renamings = ()
     """Regular expressions and their replacements, for the names in those weights."""
-    # It loads weights that have more arrays than the model, and has no gain to measure. It is empty by default because
+    # It loads weights that have more arrays than the model. It is empty by default because
     # a misnamed array would leave its leaf random. Name the arrays that you mean to drop (journal/initial-weights.md).
     ignore_weights: Patterns = ()
     """Regular expressions for the names of the arrays there that are not to be loaded."""
     from_step: int | None = None
     """A commit to go back to, giving up all later ones. 0 starts afresh."""
-    # It lets a run go on after a deliberate edit, and has no gain to measure. It is empty by default because an
+    # It lets a run go on after a deliberate edit. It is empty by default because an
     # accidental change would then go unnoticed. Name only what you have changed on purpose (journal/switches.md).
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
@@ -125,13 +125,13 @@ class Training:
     # later than the promised 10 s. Raise it only if an abort names it (journal/gpu-workers.md).
     longest_operation_s: float | UnsetType = UNSET
     """On a GPU, a single operation that takes longer counts as a hang. Raising it delays the abort after a real one."""
-    # It keeps milestones to evaluate or go back to, and has no gain to measure. It is off because each takes a whole
+    # It keeps milestones to evaluate or go back to. It is off because each takes a whole
     # state's room for good. Set it if you will need those steps later (journal/older-commits.md).
     keep_every: int | UnsetType | None = UNSET
     """Every step that is a multiple of this is committed, and kept for good. With None, the default, none is."""
     audit: float | UnsetType = UNSET
     """The share of the steps that are run twice, to find a machine that computes wrongly. By default 0.01."""
-    # It wins back a machine, and has no gain to measure. It is empty by default because that machine has given wrong
+    # It wins back a machine. It is empty by default because that machine has given wrong
     # bits. Name one once it has been repaired (journal/repeats.md).
     readmit: frozenset[str] = frozenset()
     """The names of machines that were barred for that, and have been mended."""
