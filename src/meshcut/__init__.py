@@ -4,11 +4,14 @@ The public names are listed in __init__.pyi, which editors and type checkers rea
 because agents and workers must start quickly and need none of the compiler.
 """
 
+import time as _time
+
 import lazy_loader
 
 from meshcut.logs import show_logs_if_asked
 
 __version__ = "0.2.0"
+_IMPORTED_AT_NS = _time.time_ns()
 
 __getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)
 __all__.remove("open")  # `from meshcut import *` must not hide Python's own.

@@ -35,7 +35,7 @@ class DiskCache:
 
     def path(self, key: str) -> Path:
         """Returns the file for a key. Another version of Meshcut's code uses other files."""
-        return self.folder / fingerprint(_own_code(Path(meshcut.__file__).parent), key).digest
+        return self.folder / fingerprint(_own_code(), key).digest
 
     def get(self, key: str) -> bytes | None:
         """Returns what was put under a key, or None if it is missing or damaged."""
@@ -50,10 +50,13 @@ class DiskCache:
     def put(self, key: str, data: bytes) -> None:
         """Writes a file atomically, if the disk allows it."""
         with _as_a_miss():
+            path = self.path(key)
+            if not _is_as_imported():
+                return
             make_own_directory(self.folder, 0o700)
             with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as file:
                 file.write(_checksum(key, data) + data)
-            os.replace(file.name, self.path(key))
+            os.replace(file.name, path)
             if len(files := list(self.folder.iterdir())) > self.most_files:
                 for stale in sorted(files, key=lambda path: path.stat().st_mtime)[: -self.most_files * 9 // 10]:
                     stale.unlink()
@@ -81,8 +84,19 @@ def _checksum(key: str, data: bytes) -> bytes:
 
 
 @cache
-def _own_code(package: Path) -> str:
+def _own_code() -> str:
+    """Returns a hash of the code that this process runs, or "" if an upgrade has made that unknown."""
+    code = b"".join(path.read_bytes() for path in _own_files())
+    return xxhash.xxh3_128_hexdigest(code) if _is_as_imported() else ""
+
+
+def _is_as_imported() -> bool:
+    """Tells whether none of Meshcut's files has changed since this process began to import them."""
+    return all(path.stat().st_ctime_ns <= vars(meshcut)["_IMPORTED_AT_NS"] for path in _own_files())
+
+
+@cache
+def _own_files() -> list[Path]:
     from meshcut import _solver
 
-    files = sorted({*package.rglob("*.py"), *Path(_solver.__file__).parent.glob("*.so")})
-    return xxhash.xxh3_128_hexdigest(b"".join(path.read_bytes() for path in files))
+    return sorted({*Path(meshcut.__file__).parent.rglob("*.py"), *Path(_solver.__file__).parent.glob("*.so")})
