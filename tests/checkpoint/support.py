@@ -3,6 +3,7 @@
 import errno
 import itertools
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -216,3 +217,10 @@ def meshcut(*arguments, exit_code=0, environment=None):
 
 def meshcut_json(*arguments, **options):
     return json.loads(meshcut(*arguments, "--json", **options).splitlines()[-1])
+
+
+def preadv_as_on_nfs(file, *more, preadv=os.preadv):
+    """There, an open file does not outlast its deletion by another machine."""
+    if not os.fstat(file).st_nlink:
+        raise OSError(errno.ESTALE, "Stale file handle")
+    return preadv(file, *more)

@@ -11,7 +11,7 @@ import pytest
 
 import meshcut
 from meshcut import checkpoint
-from meshcut.checkpoint import disk, etcd_settings
+from meshcut.checkpoint import disk, etcd_settings, locks
 from meshcut.checkpoint.etcd import client
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol import events as s
@@ -22,7 +22,7 @@ from meshcut.runtime.services.log_keeper import LogKeeper
 from meshcut.runtime.telemetry.events import encode_event
 from meshcut.runtime.telemetry.history import history_of
 from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import save_step, small_schema, start_run, write_step
+from tests.checkpoint.support import assert_holds_step, preadv_as_on_nfs, save_step, small_schema, start_run, write_step
 from tests.runtime.commands import train
 from tests.support.needs import needs_etcd
 
@@ -70,6 +70,16 @@ def test_a_base_that_is_lost_during_a_save_costs_only_that_save(job, tmp_path, s
         assert run.result()["committed_step"] == 12
         assert run.events("save_failed") and run.events("damaged") and not run.events("failure")
     assert count_in(tmp_path / "run") == 12
+
+
+@pytest.mark.processes
+def test_a_lost_base_is_reported_although_no_later_save_looks_at_it(job, tmp_path):
+    job.write_text(JOB.replace('{"count": state', '{"frozen": state["frozen"] + (state["count"] >= 6), "count": state'))
+    (tmp_path / "sitecustomize.py").write_text(PURGE.format(step=6))
+    options = {"job": job, "mesh": "data=1", "steps": 12, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(tmp_path / "run", "--commit-every", 2, **options) as run:
+        assert run.result()["committed_step"] == 12
+        assert {event["step"] for event in run.events("damaged")} == {2}
 
 
 MORE_FAULTS = """
@@ -129,6 +139,7 @@ def test_a_save_whose_commit_may_have_landed_is_never_discarded(job, tmp_path):
 
 def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path):
     save_step(start_run(run_dir := tmp_path / "run", small_schema()), checkpoint.Shards(run_dir), 1)
+    locks.allow_pins(run_dir)
     with pytest.raises(checkpoint.Unreachable, match="directory back"), checkpoint.read_saved(run_dir) as reader:
         run_dir.rename(tmp_path / "away")
         reader.verify()
@@ -223,12 +234,22 @@ def test_a_copy_with_the_originals_inode_number_is_known_even_after_an_agent_has
     assert etcd_settings.copied_from(copy) == str(original)
 
 
+def test_a_reader_that_cannot_pin_its_commit_keeps_the_files_open(tmp_path):
+    log, shards = start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path)
+    save_step(log, shards, 1)
+    with checkpoint.read_saved(tmp_path) as reader:
+        save_step(log, shards, 2, keep=1)
+        assert [save.step for save in shards.saves()] == [2]
+        assert_holds_step(reader)
+
+
 def test_an_export_that_cannot_pin_the_latest_commit_takes_the_next(tmp_path, monkeypatch):
     log, shards = start_run(tmp_path / "run", small_schema()), checkpoint.Shards(tmp_path / "run")
     save_step(log, shards, 1)
 
     def read_while_training(reader, *box):
         monkeypatch.undo()
+        monkeypatch.setattr(os, "preadv", preadv_as_on_nfs)
         save_step(log, shards, 2, keep=1)
         reader.read(*box)
 

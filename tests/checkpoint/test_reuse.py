@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import xxhash
 
-from meshcut.checkpoint import Damaged, Save, SaveFailed, Schema, Shards, locks, open_log, read_saved
+from meshcut.checkpoint import Damaged, Save, SaveFailed, Schema, locks, open_log, read_saved, storage_of
 from meshcut.checkpoint.log.retention import MAX_BASES
 from meshcut.checkpoint.records import bases_of
 from meshcut.checkpoint.shards import reuse
@@ -26,7 +26,7 @@ class Run:
     """A leader and its workers, with a record of the state at each commit."""
 
     def __init__(self, run_dir):
-        self.dir, self.shards, self.schema = run_dir, Shards(run_dir), schema_on(model=2)
+        self.dir, self.shards, self.schema = run_dir, storage_of(run_dir).shards(), schema_on(model=2)
         self.state, self.states, self.damage = state_at(self.schema, 0), {}, []
         self.log = start_run(run_dir, self.schema)
         self.resume()
@@ -197,6 +197,16 @@ def test_another_try_at_a_save_does_without_a_base_whose_only_copy_is_lost(run):
     first = run.write()
     run.file(1).unlink()
     assert [each.reused for each in run.write()] == [(), first[1].reused] and run.damage == [1]
+
+
+def test_a_replaced_worker_does_not_call_a_collected_base_damaged(run):
+    run.commit()
+    run.commit()
+    stale, save, blocks = run.writers[0], Save(run.log.generation, 3), blocks_of(run.schema, run.state, 0)
+    run.resume()
+    assert run.commit(*LAYERS, keep=1) == [] and run.steps_on_disk == [3]
+    stale.write(save, blocks)
+    assert run.damage == []
 
 
 @pytest.mark.parametrize("has_other_copies", [True, False])

@@ -24,7 +24,7 @@ from meshcut.checkpoint import (
 from meshcut.cli.etcd import etcd_settings
 from meshcut.cli.status import status
 from meshcut.errors import BadInput, MeshcutError
-from tests.checkpoint.support import MESH, assert_holds_step, leaf, save_step, small_schema, start_run
+from tests.checkpoint.support import MESH, assert_holds_step, leaf, preadv_as_on_nfs, save_step, small_schema, start_run
 from tests.support.weights import arrays_at
 
 
@@ -101,7 +101,8 @@ def test_status_does_not_say_that_there_is_no_commit_if_the_log_does_not_answer(
     assert "last commit  unknown" in capsys.readouterr().out
 
 
-def test_an_export_that_cannot_pin_its_commit_does_not_call_it_damaged(tmp_path):
+def test_an_export_that_cannot_pin_its_commit_does_not_call_it_damaged(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.preadv", preadv_as_on_nfs)
     log = saved_run(tmp_path)  # There is no lock file to open, as for a user who may only read.
     with pytest.raises(Unreachable, match="was retired while"), read_saved(tmp_path) as reader:
         save_step(log, Shards(tmp_path), 2, keep=1)

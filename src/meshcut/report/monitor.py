@@ -26,8 +26,8 @@ class Monitor(contextlib.ExitStack):
         self,
         run: RunMetrics,
         progress: bool = True,
-        # Each of these three shows the run in another tool, and has no gain to measure. They are off because they need
-        # an extra, and write files, open a port or send metrics away. Turn on those that you use (journal/switches.md).
+        # Each of these three shows the run in another tool. They are off because they need an extra, and write files,
+        # open a port or send metrics away. Turn on those that you use (journal/switches.md).
         tensorboard: str | Path | None = None,
         metrics_port: str | int | None = None,
         wandb: str | None = None,

@@ -14,6 +14,7 @@ Sameness is measured and never assumed: it takes an equal 128-bit hash, under a 
 Each save also reads its bases whole, and writes afresh what a damaged one held.
 """
 
+import contextlib
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -26,7 +27,6 @@ from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Reused, Save
 from meshcut.checkpoint.schema import Piece, Schema
 from meshcut.checkpoint.shards import shard_file
-from meshcut.checkpoint.shards.shard_file import ShardFile
 from meshcut.checkpoint.shards.shards import Shards
 
 MIN_BYTES, MIN_SHARE = 1 << 16, 1 / 8
@@ -82,6 +82,9 @@ class ShardWriter:
         """Whether the latest `write` has found the only copy of a base damaged."""
         self._seed = secrets.randbits(64)
         self._last_save = resumed.commit.save if resumed else None
+        self._needs_spare = False
+        """Whether this try at the last save has other bytes than an earlier one."""
+        self._generation = 0
         self._own: _File | None = None
         self._bases: list[_File] = []
         self._unchanged: set[str] = set()
@@ -95,16 +98,19 @@ class ShardWriter:
     def write(self, save: Save, blocks: Sequence[np.ndarray]) -> Written:
         """Durably saves those of the rank's pieces that no base holds, or raises SaveFailed."""
         pieces, self.has_lost_base = list(self._schema.cut(self.rank, blocks)), False
+        self._generation = save.generation
         if sum(array.nbytes for _, array in pieces) < MIN_BYTES:
             return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
         # Another try writes the same bytes if it can, since a copy or an upload of the first may yet land.
         if save == self._last_save and self._shards.patiently(self._has_lost_a_base):
-            self._bases, self._unchanged = [], set()
+            self._bases, self._unchanged, self._needs_spare = [], set(), True
         elif save != self._last_save:
             files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
             self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
-            self._last_save, self._own = save, None
+            self._last_save, self._own, self._needs_spare = save, None, False
+        if self._needs_spare:
+            self._shards.write_spare(self._schema, save, self.rank, blocks)
         checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
         if checksum != shard_file.NO_FILE:
             written = {name: value for name, value in hashes.items() if name not in self._unchanged}
@@ -114,6 +120,9 @@ class ShardWriter:
         return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
 
     def _on_damage(self, save: Save, reason: str) -> None:
+        with contextlib.suppress(OSError):
+            if any(each.generation > self._generation for each in self._shards.saves()):
+                return  # The run has gone on without this worker, and may have collected the file.
         self.has_lost_base = self._shards.is_shared
         self._report_damage(save, reason)
 
@@ -122,7 +131,7 @@ class ShardWriter:
         for base in self._bases if self._shards.is_shared else ():
             copy = self._shards.local_copy(base.save, self.rank)
             try:
-                ShardFile(copy, base.checksum).verify()
+                self._shards.open(base.save, self.rank, base.checksum).verify()
             except UnreadableCopy:
                 if not self._shards.is_remote:  # It may be a bad sector, and no write to a directory lands late.
                     return True
@@ -169,7 +178,7 @@ class ShardWriter:
         """Returns the pieces that a file holds unchanged, if they are enough. It raises BadCopy if it is not intact."""
         copy = self._shards.local_copy(file.save, self.rank)
         version = copy.version()  # It is taken first, so that it cannot hide a change during the check.
-        shard = ShardFile(copy, file.checksum)
+        shard = self._shards.open(file.save, self.rank, file.checksum)
         if file.hashes is None:
             likely_bytes = sum(array.nbytes for piece, array in pieces if shard.seems_to_hold(piece, array))
         else:

@@ -5,6 +5,7 @@ import functools
 import math
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,11 +18,14 @@ from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.ownership import Ownership
 from meshcut.checkpoint.records import Save
 from meshcut.checkpoint.schema import Schema
-from meshcut.checkpoint.shards.shards import Shards
+from meshcut.checkpoint.shards import shard_file
+from meshcut.checkpoint.shards.shards import LocalCopy, Shards
 from meshcut.checkpoint.storages.leases import Leases
 from meshcut.checkpoint.storages.upload_progress import watch_uploads
 from meshcut.cloud.bucket import Bucket, Parts
 from meshcut.cloud.client import Outage
+
+DELETE_THREADS = 8
 
 T = TypeVar("T")
 
@@ -35,18 +39,41 @@ class BucketShards(Shards):
     def __init__(self, run: Bucket, entries: EntryStore, leases: Leases, disk: Disk) -> None:
         super().__init__(run.url, disk, run / "shards")
         self.ownership = Ownership(run.url, self.store, entries)
-        self.is_pinned = leases.is_pinned
+        self._leases = leases
         self.store.on_progress = lambda: disk.read_through(lambda: None)
         self.store.is_sending = watch_uploads()
 
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray], *more: Any) -> Any:
         write = functools.partial(super().write, schema, save, rank, blocks, *more)
-        arrays = [array for _, array in schema.cut(rank, blocks)]
+        return self._upload(write, [array for _, array in schema.cut(rank, blocks)])
+
+    def write_spare(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> None:
+        pieces, arrays = zip(*schema.cut(rank, blocks), strict=True)
+        name = self._spare(save, rank).name
+        self._upload(lambda: self._put_as(name, save, shard_file.encode(pieces, arrays)[1]), arrays)
+
+    def spare_copies(self, save: Save, rank: int) -> list[LocalCopy]:
+        spare = self._spare(save, rank)
+        try:
+            self.store.size(spare.name)
+        except OSError as error:
+            return [] if isinstance(error, FileNotFoundError) else [spare]
+        return [spare]
+
+    def _spare(self, save: Save, rank: int) -> LocalCopy:
+        return LocalCopy(self.store, f"{self.local_copy(save, rank).name}.spare")
+
+    def _delete_unpinned(self, garbage: list[Save]) -> None:
+        """Looks at the pins only once, and deletes many saves at a time, since a new `--keep` may retire thousands."""
+        with ThreadPoolExecutor(DELETE_THREADS) as pool:
+            list(pool.map(self._delete, garbage and self._leases.unpinned(garbage)))
+
+    def _upload(self, write: Callable[[], T], arrays: Sequence[np.ndarray]) -> T:
         parts = Parts.of(sum(array.nbytes for array in arrays))
         is_copied = sum(array.nbytes for array in arrays if not array.flags.c_contiguous) > parts.size
         self.store.parts = parts._replace(at_once=1) if is_copied else parts
 
-        def attempt() -> Any:
+        def attempt() -> T:
             try:
                 return write()
             except SaveFailed as failure:

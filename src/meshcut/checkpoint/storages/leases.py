@@ -133,16 +133,16 @@ class Leases:
             lease.take()
         return lease
 
-    def is_pinned(self, save: Save) -> bool:
-        """Returns whether a reader holds the save. It deletes the pins that have expired."""
+    def unpinned(self, saves: list[Save]) -> list[Save]:
+        """Returns those of the saves that no reader holds. It deletes the pins that have expired."""
         listed = self._folder.walk()
         now = max((found.written_at for found in listed.values()), default=0.0)
         for name in (name for name in listed if name.startswith("pin")):
             if now - listed[name].written_at > PIN_LIFE_S or (holder := self._holder(name)).has_ended:
                 self._folder.delete(name)
-            elif holder.saves is None or save in holder.saves:
-                return True
-        return False
+            else:
+                saves = [] if holder.saves is None else [save for save in saves if save not in holder.saves]
+        return saves
 
     def _holder(self, name: str) -> _Holder:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):

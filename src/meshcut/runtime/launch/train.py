@@ -36,6 +36,7 @@ from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
+    collect_the_rest,
     confirm_outcome,
     is_overtaken,
     keep_export_description,
@@ -260,6 +261,8 @@ def conclude(launched: Launched) -> TrainResult:
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
     is_unfinished = is_unfinished or outcome.unaudited == "stopped"
     stopped_by = signals.received or (signal.SIGTERM.value if is_unfinished else None)
+    if storage.is_shared and not stopped_by:
+        collect_the_rest(storage, log)
     if idle and not stopped_by:
         reporter.note(idle)
     return reporter.result(bundle, _as_logged(outcome, log, stopped_by) if stopped_by else outcome, stopped_by)

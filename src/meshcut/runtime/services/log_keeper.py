@@ -27,11 +27,10 @@ from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.receipts import ReceiptWriter
 from meshcut.checkpoint.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime.config import (
-    CoordinatorSetup,
-)
+from meshcut.runtime.config import CoordinatorSetup, events_dir_of
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.log_requests import answer, check_copies
+from meshcut.runtime.telemetry.events import append_lines, encode_event
 from meshcut.threads import in_background
 
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
@@ -59,6 +58,7 @@ class LogKeeper:
         self._receipts = ReceiptWriter(self._shards)
         self._last_commit: tuple[Checkpoint, Run] | None = None
         self._unreadable_bases = 0
+        self._reported_damage = ""
 
     @property
     def identity(self) -> Identity | None:
@@ -128,9 +128,19 @@ class LogKeeper:
         """Returns whether the latest commit cannot be shown to have all its files."""
         parts = latest.parts if (latest := log.latest) else ()
         try:
-            return any(self._shards.find_missing(part.save, part.by_rank) for part in parts)
+            for part in parts:
+                if missing := self._shards.find_missing(part.save, part.by_rank):
+                    self._report_damage(part.step, missing[1])
+                    return True
         except LogUnavailable:
             return True
+        return False
+
+    def _report_damage(self, step: int, reason: str) -> None:
+        """Records a lost file. No worker looks at it again if all that it held has changed by the next save."""
+        if reason != self._reported_damage:
+            self._reported_damage, line = reason, encode_event("damaged", {"step": step, "reason": reason})
+            append_lines(events_dir_of(self._setup), line, self._setup.welcome.identity.run)
 
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
         setup = self._setup

@@ -1,0 +1,70 @@
+"""A store may carry out a request long after it was sent, and takes a round trip for each."""
+
+import contextlib
+import threading
+
+from meshcut import checkpoint
+from meshcut.checkpoint.records import bases_of
+from meshcut.cloud import bucket as buckets
+from tests.checkpoint.support import save_step, small_schema, start_run
+from tests.checkpoint.test_reuse import Run
+from tests.runtime.commands import eventually, train
+
+SLOW_COLLECTOR = """
+import sys, time
+from meshcut.checkpoint import Shards
+
+if "meshcut.runtime.services.coordinator" in sys.orig_argv:
+    Shards.collect = lambda *_: time.sleep(600)
+"""
+
+
+def test_a_first_try_that_lands_late_does_not_harm_a_second_with_other_bytes(bucket, proxy, monkeypatch):
+    run, held, may_land = Run(bucket), [], threading.Event()
+    run.commit()
+    run.train()
+    base, save = run.log.latest.save, checkpoint.Save(run.log.generation, 2)
+
+    def hold_the_first_upload(method, path):
+        if method == "PUT" and "rank-00000" in path and not held:
+            held.append(path)
+            may_land.wait()
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(may_land.set)
+        with monkeypatch.context() as patch:
+            patch.setattr(buckets, "TIMEOUT_S", 2.0)
+            proxy.fault = hold_the_first_upload
+            run.write()
+        run.shards.store.delete(run.shards.local_copy(base, 0).name)
+        checksums, reused = zip(*run.write(), strict=True)
+        second = (copy := run.shards.local_copy(save, 0)).version()
+    eventually(lambda: copy.version() != second)
+    assert not run.shards.find_missing(save, checksums)
+    run.log.commit(2, checksums, bases=bases_of(sum(reused, ()), 2))
+    run.states[2] = run.state
+    run.check_step()
+    run.resume()
+    run.commit()
+    run.check_step()
+    assert run.damage == [1]
+
+
+def test_collection_takes_two_requests_for_each_save(bucket, proxy):
+    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    shards.owner = log.identity
+    save_step(log, shards, 51, keep=None)
+    log.commit(52, log.latest.by_rank, keep=2)
+    for step in range(1, 51):
+        shards.put(checkpoint.Save(log.generation, step), 0, [b"."])
+    proxy.requests.clear()
+    shards.collect(log.retained)
+    assert len(proxy.requests) < 120 and [save.step for save in shards.saves()] == [51]
+
+
+def test_a_run_that_ends_well_leaves_no_retired_commit_however_slow_its_collector(bucket, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SLOW_COLLECTOR)
+    options = {"mesh": "data=1,model=1", "steps": 4, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(bucket, "--commit-every", 1, "--keep", 2, **options) as run:
+        run.result()
+    assert [save.step for save in checkpoint.storage_of(bucket).shards().saves()] == [3, 4]
