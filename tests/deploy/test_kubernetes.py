@@ -13,10 +13,12 @@ import pytest
 import yaml
 
 from checker.lab.bucket import SECRET_KEY
+from meshcut.deploy.kubernetes import volume
 from meshcut.deploy.kubernetes.manifests import Workload
 from meshcut.deploy.roles import Submission
 from meshcut.deploy.variables import forwarded
 from meshcut.errors import BadInput
+from meshcut.storage import Medium
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.deploy.support import assert_no_credentials, submit
 from tests.runtime.commands import JOB, eventually
@@ -76,14 +78,49 @@ def test_a_pod_does_not_see_an_edit_on_its_volume(mount_point, cluster):
 
 
 @needs_cluster
+def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(mount_point, cluster, slowly):
+    """The submitting machine has another directory of that name, and the bare mount point is not even empty."""
+    (nodes := cluster.folder / "nodes").joinpath("data").mkdir(parents=True)
+    flags = "--spares", 0, "--workers-per-machine", 4, "--kubernetes", "--image", "x", "--volume", mount_point
+    with submit(mount_point / "run", *slowly, *flags) as run:
+        run.result()
+        run.run_dir = nodes / "run"
+    eventually(lambda: run.events("commit"))
+    nodes.rename(cluster.folder / "unmounted")
+    (nodes / "data").mkdir(parents=True)
+    (first := cluster.running()[0]).send(signal.SIGKILL)
+    second = eventually(lambda: next((one for one in list(cluster.containers.values()) if one is not first), None))
+    eventually(lambda: "Check that the node has mounted" in second.log.read_text() or (nodes / "run").exists())
+    assert os.listdir(nodes) == ["data"]
+
+
+@pytest.mark.parametrize("run_dir", ["", "run", "alice/run"])
+def test_the_first_pod_too_waits_at_a_bare_mount_point_until_it_has_what_was_submitted(run_dir, tmp_path, monkeypatch):
+    for name in ("shared", "node"):
+        (tmp_path / name).mkdir()
+    monkeypatch.setattr(volume, "medium_of", lambda _: Medium.LOCAL_DISK)
+    assert not volume.prepare_here(str(tmp_path / "shared" / run_dir), str(tmp_path / "shared"))
+    monkeypatch.setattr(volume, "say", lambda _: (tmp_path / "shared").rename(tmp_path / "node"))  # Only if empty.
+    volume.await_run_directory(str(tmp_path / "node" / run_dir), str(tmp_path / "node"), lambda: True)
+    assert not (tmp_path / "shared").exists()
+
+
+def test_a_new_run_begins_on_an_empty_file_server(tmp_path, monkeypatch):
+    monkeypatch.setattr(volume, "medium_of", lambda _: Medium.UNKNOWN)
+    monkeypatch.setattr(volume, "say", pytest.fail)
+    volume.await_run_directory(str(tmp_path / "run"), str(tmp_path), lambda: True)
+    assert (tmp_path / "run").is_dir()
+
+
+@needs_cluster
 def test_on_a_claim_deleting_the_job_commits_and_an_error_fails_it(mount_point, cluster, slowly, hurry):
     def submitted(exit_code=0):
         flags = *slowly, "--set", "fails_at=200", "--commit-every", 1000, "--spares", 0
-        with submit(mount_point / "$(POD_IP)", *flags, "--kubernetes", "--image", "x", "--volume", volume) as run:
+        with submit(mount_point / "$(POD_IP)", *flags, "--kubernetes", "--image", "x", "--volume", claim) as run:
             run.run_dir = cluster.folder / "runs" / "$(POD_IP)"
             return run, run.refusal() if exit_code else run.result()["job"]
 
-    volume = f"runs:{mount_point}"
+    claim = f"runs:{mount_point}"
     run, job = submitted()
     assert f"in use by the Job {job}" in submitted(2)[1]
     reached = eventually(lambda: run.events("step"))[-1]["step"]

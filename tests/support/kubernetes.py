@@ -217,6 +217,8 @@ class Container:
             case {"persistentVolumeClaim": {"claimName": claim}}:
                 (self._cluster / claim).mkdir(exist_ok=True)
                 return [f"mount --bind {self._cluster / claim} {path}", f"chmod 777 {path}"]
+        if (seen := self._cluster / "nodes").exists():  # What the nodes have there, if not what this machine has.
+            return [f"mount --bind {seen} {path}"]
         return [f"test -d {volume['hostPath']['path']}"]
 
 

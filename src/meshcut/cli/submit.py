@@ -197,7 +197,7 @@ def _on_hosts(flags: SubmitFlags) -> None:
 
 
 def _on_kubernetes(flags: SubmitFlags) -> None:
-    from meshcut.deploy.kubernetes import kubectl, manifests
+    from meshcut.deploy.kubernetes import kubectl, manifests, volume
 
     if not flags.image:
         raise BadInput("--kubernetes needs an --image that has Meshcut and the job. docs/kubernetes.md builds one.")
@@ -218,10 +218,12 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     options.exit_by_exception_on_signals()
     secret = Secret.read_or_create(flags.secret_file) if flags.secret_file else Secret.generate()
     kubectl.clear_ended_job(workload)
+    is_here = workload.uses_nodes_directory or bool(bucket_url(flags.run_dir) and not flags.own_credentials)
     if workload.uses_nodes_directory:
         make_run_directory(flags.run_dir)
+    elif workload.nodes_volume:
+        is_here = volume.prepare_here(flags.run_dir, workload.nodes_volume)
     storage = storage_of(flags.run_dir)  # This machine need not have the pods' volumes, or their rights.
-    is_here = workload.uses_nodes_directory or (bucket_url(flags.run_dir) and not flags.own_credentials)
     run_id = begin_run(storage) if is_here else storage.open_log().run_id
     workload = replace(workload, run=replace(run, run_id=run_id))
     kubectl.submit(workload, kubectl.job_of(workload, flags.patch), secret)

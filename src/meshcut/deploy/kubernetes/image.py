@@ -14,6 +14,8 @@ from meshcut.deploy.roles import make_run_directory, say
 from meshcut.errors import MeshcutError
 from meshcut.storage import bucket_url, is_rehearsal
 
+IMAGES_FOLDER = "images"
+
 
 def check_image(run_dir: str, submission: str) -> None:
     """Raises MeshcutError if an earlier pod of this submission had other packages."""
@@ -21,7 +23,7 @@ def check_image(run_dir: str, submission: str) -> None:
         storage.check(is_rehearsal())
         if not bucket_url(run_dir):
             make_run_directory(run_dir)
-        records, own = side_log(run_dir, f"images/{submission}-{platform.machine()}"), _hash_of_packages()
+        records, own = side_log(run_dir, f"{IMAGES_FOLDER}/{submission}-{platform.machine()}"), _hash_of_packages()
         if records.read(0) is None:
             records.create(0, own)
         if records.read(0) != own:

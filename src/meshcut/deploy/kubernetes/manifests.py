@@ -91,6 +91,13 @@ class Workload:
         run_dir = self.run.run_dir
         return not bucket_url(run_dir) and not any(Path(run_dir).is_relative_to(one.path) for one in self.volumes)
 
+    @property
+    def nodes_volume(self) -> str | None:
+        """The path of the volume that holds the run directory, if that is a directory of the nodes."""
+        around = [one for one in self.volumes if Path(self.run.run_dir).is_relative_to(one.path)]
+        innermost = max(around, key=lambda one: len(one.path), default=None)
+        return innermost.path if innermost and not innermost.claim else None
+
     @functools.cached_property
     def sources(self) -> dict[str, str]:
         """The job's files whose texts are in the Secret, by their keys. Those of the image are, if there is room."""
@@ -214,11 +221,13 @@ class Workload:
             *(f"--folder={self._in_pod(folder)}" for folder in run.code.folders),
             *(f"--digest={name}={digest}" for name, digest in run.code.digests.items()),
             *("--run-id", run.run_id, "--submitted-at", str(run.code.time or 0)),
+            *(["--nodes-volume", self.nodes_volume] if self.nodes_volume else []),
             *("--", *run.train_arguments),
         ]
 
     def _environment(self) -> list[Manifest]:
         fields = {pod.ADDRESS_VARIABLE: "status.podIP", pod.NODE_VARIABLE: "spec.nodeName"}
+        fields[pod.FAILURES_VARIABLE] = "metadata.annotations['batch.kubernetes.io/job-index-failure-count']"
         sources = {name: {"fieldRef": {"fieldPath": path}} for name, path in fields.items()}
         sources |= {name: {"secretKeyRef": {"name": self.name, "key": name}} for name in self.private_names}
         plain = {name: value for name, value in self.variables.items() if name not in sources}

@@ -15,6 +15,7 @@ import sys
 from pathlib import Path
 
 from meshcut.deploy.kubernetes.image import check_image
+from meshcut.deploy.kubernetes.volume import await_run_directory
 from meshcut.deploy.mandate import Mandate
 from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
 from meshcut.errors import MeshcutError
@@ -26,6 +27,8 @@ RUN_FAILED = 70
 INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
 ADDRESS_VARIABLE = "POD_IP"
 NODE_VARIABLE = "NODE_NAME"
+FAILURES_VARIABLE = "INDEX_FAILURES"
+"""How many pods have had this one's index before it."""
 
 
 def source_key(number: int) -> str:
@@ -55,6 +58,8 @@ def run(args: argparse.Namespace) -> int:
     """Runs the command to its end, and returns the pod's exit code."""
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
     try:
+        if args.nodes_volume:
+            await_run_directory(args.run_dir, args.nodes_volume, lambda: _may_be_new(args))
         check_image(args.run_dir, _mark(args))
     except MeshcutError as error:
         say(str(error))
@@ -66,6 +71,10 @@ def run(args: argparse.Namespace) -> int:
         say(f"this coordinator ended with {code}, and no other is running, so the Job fails.")
         return RUN_FAILED
     return code if code >= 0 else 128 - code
+
+
+def _may_be_new(args: argparse.Namespace) -> bool:
+    return not (args.run_id or int(os.environ.get(FAILURES_VARIABLE) or 0) or any(map(is_listening, args.coordinators)))
 
 
 def _mark(args: argparse.Namespace) -> str:
@@ -101,6 +110,7 @@ def main() -> int:
     parser.add_argument("--digest", action="append", default=[], help="MODULE=HASH, wherever the pod finds that module")
     parser.add_argument("--submitted-at", type=float)
     parser.add_argument("--run-id", default="")
+    parser.add_argument("--nodes-volume", help="the directory of the node that holds --run-dir")
     parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return run(parser.parse_args())

@@ -1,0 +1,18 @@
+# A new run inside a nodes' `--volume` starts over on a node that lacks the mount
+
+**Found by.** A search for the SSH launcher's mistake in the other launchers.
+
+**How it showed.** A pod was replaced on a node where the volume's path was a bare mount point. It began a second run there, from step 0.
+
+**Cause.** Only a run that the submitting machine can begin has an id for its pods, and that machine need not have the volume. Every pod created the run's directory if it was missing.
+
+**Fix.** `deploy/kubernetes/volume.py`: a pod waits for the run's directory. It creates it only if it is the first pod of its index, no id is known, no coordinator listens, and the volume is not an
+empty directory of the node's own disk. `submit` creates the directory if it has the volume, and on a file server it also begins the run, so that the pods get its id.
+
+Beginning the run wherever the submitting machine has that path was rejected. A laptop's `/home/alice` is not the nodes', and its pods would wait for ever.
+
+No fix is possible for a first pod on a bare mount point that holds other files, if the submitting machine lacks the volume. It sees just what a new run's pod sees.
+
+**Test.** `test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount` in `tests/deploy/test_kubernetes.py`, and the two after it. They replace an expected failure that only looked for an id in the manifest.
+
+**Cost.** A new run waits for a `mkdir` if the submitting machine lacks the volume, and either that is an empty local directory or all first pods were lost before they ran.
