@@ -1,12 +1,14 @@
 """A job reads and imports nothing that a stranger has planted, and everything that is shared in the ordinary way."""
 
 import contextlib
+import json
 import os
 import tempfile
 from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from meshcut.errors import BadInput
 from meshcut.job.user_code import user_code
@@ -72,3 +74,39 @@ def test_a_strangers_module_in_a_public_folder_on_the_path_is_passed_over(top, t
     (tmp_path / "job.py").write_text(f"{JOB.read_text()}\nimport own, scale")
     monkeypatch.setenv("PYTHONPATH", str(top / "public"), prepend=os.pathsep)
     assert "No module named 'scale'" in meshcut("plan", tmp_path / "job.py", "--mesh", "data=1,model=1", exit_code=2)
+
+
+READING_JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+
+def build(mesh, path):
+    def batch(step):
+        return np.float32(np.loadtxt(path) if step == 3 else 1)
+
+    return meshcut.Job(mesh, lambda key: jnp.zeros(()), batch, lambda total, x: (total + x, {"total": total + x}))
+"""
+
+
+@pytest.mark.processes
+def test_no_step_is_trained_on_a_strangers_file_that_a_later_batch_reads(top, tmp_path, monkeypatch):
+    (tmp_path / "job.py").write_text(READING_JOB)
+    train = "train", tmp_path / "job.py", "--mesh", "data=1", "--steps", 5, "--run-dir", tmp_path / "run"
+    train += "--set", f"path={theirs(top / 'public' / 'scale.txt')}"
+
+    def totals():
+        events = map(json.loads, (tmp_path / "run" / "events.jsonl").read_text().splitlines())
+        return {event["metrics"]["total"] for event in events if event["event"] == "step"}
+
+    assert f"{TRUSTED_VARIABLE}={OTHER}" in meshcut(*train, exit_code=1)
+    assert totals() <= {1, 2, 3}
+    monkeypatch.setenv(TRUSTED_VARIABLE, str(OTHER))
+    meshcut(*train)
+    assert totals() == {1, 2, 3, 669, 670}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Compiled code raises no audit event.")
+def test_a_strangers_file_is_refused_to_a_compiled_library(top):
+    save_file({"scale": np.ones(1)}, planted := top / "public" / "scale.safetensors")
+    os.chown(planted, OTHER, OTHER)
+    with pytest.raises(BadInput), user_code("reading"):
+        load_file(planted)

@@ -77,6 +77,8 @@ def test_a_member_follows_its_hosts_address_and_leaves_a_port_that_is_taken():
     assert [member.address for member in members] == ["a:12002", "new:12002", "c:12002"], "if two move, all do"
     members = sites("abc", WHOLE, addresses={"b": "new"}).choose(False, False)
     assert [member.address for member in members] == ["a:12000", "new:12000", "c:12000"]
+    members = sites("abc", WHOLE, taken="c").choose(False, False)
+    assert [member.address for member in members] == ["a:12000", "b:12000", "c:12002"]
     with pytest.raises(BadInput, match="can no longer listen at b:12000"):
         sites("abd", WHOLE, taken="b").choose(False, True)
 

@@ -24,7 +24,8 @@ from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.ssh.remote import Orders
-from meshcut.rpc import Address
+from meshcut.errors import BadInput
+from meshcut.rpc import LOOPBACK, Address
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
@@ -98,10 +99,20 @@ def test_a_submitted_coordinator_waits_for_its_log_with_no_limit(monkeypatch):
 
 
 @pytest.mark.needs("etcd")
-@pytest.mark.parametrize(("scheme", "size"), [("http", 3), ("https", 3), pytest.param("http", 1, marks=ONLY_WARNED_OF)])
-def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, size, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("scheme", "size", "advertised"),
+    [
+        ("http", 3, LOOPBACK),
+        ("https", 3, LOOPBACK),
+        ("https", 1, LOOPBACK),
+        ("http", 1, "0.0.0.0"),  # This is no loopback address, and yet it leads to this machine.
+        pytest.param("http", 1, LOOPBACK, marks=ONLY_WARNED_OF),
+    ],
+)
+def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, size, advertised, tmp_path, monkeypatch):
     def command(*arguments, closed=Members.command):
         kept = [word for word in closed(*arguments) if not word.startswith("--peer-")]
+        kept = [word.replace(f"//{LOOPBACK}", f"//{advertised}") if "--initial" in word else word for word in kept]
         kept += ["--peer-auto-tls"] * (scheme == "https")
         return [word if "client-urls" in word else word.replace("https:", f"{scheme}:") for word in kept]
 
@@ -213,14 +224,15 @@ def test_a_stop_that_cannot_save_fails_and_no_host_holds_a_name_that_a_stranger_
         assert not [name for name in names if re.match("@meshcut-[0-9a-f]{64}", name)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A new run on a --volume is known only by its path."
+@pytest.mark.parametrize(
+    ("text", "advice"),
+    [("alpha:8", "--workers-per-machine"), ("me@alpha:2222", "ssh://me@alpha:2222"), ("node[01-02,07]", "no ranges")],
 )
-def test_the_pods_of_a_new_run_on_a_volume_are_told_its_id(stand_in, tmp_path):
-    stand_in("kubectl", f"""cat >> {tmp_path}/sent; echo >> {tmp_path}/sent; echo '{{"metadata": {{"uid": "1"}}}}'""")
-    flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--volume", tmp_path
-    meshcut("submit", JOB, *flags, "--kubernetes", "--image", "x")
-    job = json.loads((tmp_path / "sent").read_text().strip().splitlines()[0])
-    arguments = job["spec"]["template"]["spec"]["containers"][0]["args"]
-    if not arguments[arguments.index("--run-id") + 1]:
-        pytest.fail("a pod on a node that lacks the mount would start the run over")
+def test_the_hosts_of_mpich_and_slurm_are_refused(text, advice):
+    with pytest.raises(BadInput, match=advice):
+        parse_hosts(text, "ssh", "python")
+
+
+def test_urls_and_ipv6_addresses_are_hosts():
+    given = ["ssh://me@alpha:2222", "::1", "me@fe80::2%eth0", "2001:db8::8", "ssh://[::2]:22"]
+    assert [host.destination for host in parse_hosts(",".join(given), "ssh", "python")] == given

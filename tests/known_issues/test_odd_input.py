@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.errors import BadInput
 from meshcut.job.user_code import user_code
 from meshcut.permissions import write_own_file
@@ -52,13 +51,6 @@ def test_an_absurd_number_gives_no_traceback(tmp_path, flag):
 def test_a_full_disk_under_a_named_file_is_a_clear_error():
     with pytest.raises(meshcut.MeshcutError, match="No space"):
         write_own_file("/dev/full", b"plan")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is taken for the name of one host")
-@pytest.mark.parametrize("line", ["alpha:8", "node[01-02]"])
-def test_the_hosts_of_mpich_and_slurm_are_read_or_refused(line):
-    with contextlib.suppress(BadInput):
-        assert [host.name for host in parse_hosts(line, "ssh", "python")] != [line]
 
 
 @pytest.mark.xfail(strict=True, raises=BadInput, reason="`tokenize` calls a pipe damaged")

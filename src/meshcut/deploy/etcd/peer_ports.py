@@ -30,7 +30,7 @@ def refuse_open_peer_ports(etcd: Etcd) -> None:
             f"The peer port of the etcd at {url} asks for no certificate, so anyone who reaches it can rewrite the "
             f"commit log. Give its members TLS and --peer-client-cert-auth or, to use it as it is, {HOW_TO_TRUST}."
         )
-        if len(listed.members) > 1 or not is_loopback(urlsplit(url).hostname or ""):
+        if len(listed.members) > 1 or url.startswith("https:") or not is_loopback(urlsplit(url).hostname or ""):
             raise BadInput(problem)
         say(f"warning: {problem}")  # This is etcd's default for a lone member, and no other machine reaches it.
 

@@ -72,6 +72,7 @@ def parse_hosts(text: str, ssh: str, python: str) -> tuple[Host, ...]:
         if not re.fullmatch(r"[\w:][\w.@:/%\[\]-]*(=[\w.:-]+)?", word):
             raise BadInput(f"--hosts has {word!r}, which is no host. Write it like alpha,ubuntu@beta or @FILE.")
         destination, _, address = word.partition("=")
+        _refuse_other_notations(destination)
         hosts.append(Host(destination, address or None, tuple(shlex.split(ssh)), python))
     if not hosts:
         raise BadInput("--hosts names no host. Write it like alpha,beta,gamma or @FILE.")
@@ -79,6 +80,21 @@ def parse_hosts(text: str, ssh: str, python: str) -> tuple[Host, ...]:
     if count > 1:
         raise BadInput(f"--hosts names {name} {count} times. Name each once, and give --workers-per-machine.")
     return tuple(hosts)
+
+
+def _refuse_other_notations(destination: str) -> None:
+    """Refuses what MPICH and Slurm would expand, and `ssh` would take for one name. A URL or IPv6 address passes."""
+    name = "" if destination.startswith("ssh://") else destination.rpartition("@")[2]
+    if found := re.fullmatch(r"([^:]+):(\d+)", name):
+        raise BadInput(
+            f"--hosts has {destination!r}, which is no host. If {found[2]} is its number of workers, write {found[1]} "
+            f"and give --workers-per-machine. If it is SSH's port, write ssh://{destination}."
+        )
+    if re.search(r"[\[\]]", name) and ":" not in name:
+        raise BadInput(
+            f"--hosts has {destination!r}, and takes no ranges. List each host, or give @FILE with the output of "
+            "`scontrol show hostnames`."
+        )
 
 
 class Call(contextlib.AbstractContextManager["Call"]):
