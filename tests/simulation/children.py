@@ -263,7 +263,7 @@ class WorkerProcess(ChildProcess):
             if turn == "save":
                 self._snapshot[0] = self._state ^ self._flip("snapshot", generation, step)
                 self._snapshot_of, self._expected = (rank, Save(generation, step)), self._repeater.state_hash
-                self._saving = True
+                self._saving, writer.saves_whole = True, self.lease.saves_whole(step)
                 self.start_thread(self._write, writer, Save(generation, step))
                 continue
             step += 1

@@ -70,6 +70,8 @@ class Wishes(Message, frozen=True):
     """A step to commit now."""
     saves_asked: int = 0
     last_step: int = NO_LAST_STEP
+    will_restart: bool = False
+    """Whether new workers are to go on from the commit of `save`."""
 
 
 class Standing(Message, frozen=True):

@@ -10,7 +10,8 @@ only once the workers have come to an evaluation, and wait in a ring of their ow
       | <------- Lease --------- | <------------ Grant ---------------------------- |
 
 The leader grants a batch once all machines have it and agree on it. So no worker waits in a collective for another's
-data, and a run that is stopping can have all of them give up an evaluation at the same batch.
+data, and a run that is stopping can have all of them give up an evaluation at the same batch. They then go back
+to the state before its step, so that no step is committed without its evaluation.
 """
 
 from collections.abc import Callable, Mapping
@@ -47,7 +48,8 @@ class SetOffer(msgspec.Struct, frozen=True, omit_defaults=True):
 
     batches: dict[int, tuple[str, BatchHashes]] = {}
     """The description and the hashes of some that it has, and that have not been granted."""
-    is_stuck: bool = False
+    stuck_step: int | None = None
+    """The step whose evaluation has long been waiting for a batch."""
 
 
 class MachineSets:
@@ -57,6 +59,8 @@ class MachineSets:
         self.began_at = 0.0
         """When the first loader began the batch that is being made."""
         self.lengths: dict[str, int] = {}
+        self.step = 0
+        """The latest step that any worker has begun to evaluate."""
         self._used = dict.fromkeys(ranks, 0)
         self._wanted = self._requested = self._ready = self._depth = self._deaths = 0
         self._error: str | None = None
@@ -139,7 +143,7 @@ class MachineSets:
         """Returns its part of a Status."""
         if self.may_offer:
             self._offered = dict(self._ungranted)
-        return SetOffer(self._offered, self.is_awaited and now - self.began_at >= slow_s)
+        return SetOffer(self._offered, self.step if self.is_awaited and now - self.began_at >= slow_s else None)
 
 
 class MeshSets:
@@ -151,11 +155,11 @@ class MeshSets:
         """Why the next batch may not be used."""
         self._machines = machines
         self._offered: dict[int, dict[str, tuple[str, BatchHashes]]] = {}
-        self._stuck: set[str] = set()
+        self._stuck: dict[str, int | None] = {}
 
     def hear(self, agent: str, offer: SetOffer) -> bool:
         """Takes a machine's offer, and returns whether all now have the next batch."""
-        (self._stuck.add if offer.is_stuck else self._stuck.discard)(agent)
+        self._stuck[agent] = offer.stuck_step
         for number, batch in offer.batches.items():
             if number > self.grant.last:
                 self._offered.setdefault(number, {})[agent] = batch
@@ -178,8 +182,8 @@ class MeshSets:
                 self.grant = SetGrant(self.grant.last + 1)
         return self.grant != before
 
-    def give_up_if_stuck(self) -> bool:
-        """Makes the grant final if some machine's batch is late, and returns whether it did."""
-        if is_due := bool(self._stuck) and not self.grant.is_final:
+    def give_up_if_stuck(self, step: int) -> bool:
+        """Makes the grant final if a batch of this step's evaluation is late, and returns whether it did."""
+        if is_due := step in self._stuck.values() and not self.grant.is_final:
             self.grant = SetGrant(self.grant.last, is_final=True)
         return is_due

@@ -76,6 +76,10 @@ class WorkerLease:
             return False
         return self._last_save != (lease.generation, step, lease.save_retries)
 
+    def saves_whole(self, step: int) -> bool:
+        """Returns whether this step's save is to use no base."""
+        return self.current is not None and step in self.current.whole
+
     def awaits_commit(self, save: Save) -> bool:
         """Returns whether a save of the current generation has been neither committed nor given up."""
         return self.current is not None and self.holds(save.generation) and save.step in self.current.saves

@@ -31,13 +31,12 @@ class StepReport:
         """Takes the results of the job's `evaluate`."""
         self._evaluation = to_message(unmarked(self._read("evaluate", results)))
 
-    def evaluate_sets(self, lengths: Mapping[str, int], call: Callable[[str], Sequence[Block] | None]) -> None:
-        """Goes through every data set. `call` runs a function on the state and the next batch, if that comes."""
+    def evaluate_sets(self, lengths: Mapping[str, int], call: Callable[[str], Sequence[Block]]) -> None:
+        """Goes through every data set. `call` runs a function on the state and the next batch."""
         totals = {name: Totals() for name in lengths}
         for position in range(sum(lengths.values())):
             batch = batch_at(position, lengths, self._bundle)
-            if (results := call(batch.function)) is None:
-                return
+            results = call(batch.function)
             totals[batch.name].add(self._read(batch.function, results), _examples(self._bundle, batch))
             del results  # The bound does not count them during the next call.
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}

@@ -9,6 +9,10 @@ from meshcut.runtime.protocol.messages import WantsSetBatches
 from meshcut.runtime.worker.agent_link import AgentLink
 
 
+class EvaluationGivenUp(Exception):
+    """The leader will grant no further batch in this generation."""
+
+
 class SetBatches:
     """Reads one rank's blocks in one generation. While it waits, the worker shows signs of life and heeds an abort."""
 
@@ -17,16 +21,16 @@ class SetBatches:
         self._lengths = lengths
         self._used = self._last = 0
 
-    def next_batch(self, function: str) -> list[np.ndarray] | None:
-        """Returns the next batch's blocks, or None if the evaluation has been given up."""
+    def next_batch(self, function: str, step: int) -> list[np.ndarray]:
+        """Returns the blocks of the next batch for a step's evaluation, or raises EvaluationGivenUp."""
         if self._used == self._last:
             self._last += sum(self._lengths.values())
-            self._report(self._lengths)
+            self._report(self._lengths, step)
         if not self._agent_link.wait(self._may_read, self._generation):
-            return None
+            raise EvaluationGivenUp
         self._used += 1
         blocks = self._reader.read(self._used, function)
-        self._report({})
+        self._report({}, step)
         return blocks
 
     def _may_read(self) -> bool | None:
@@ -36,6 +40,7 @@ class SetBatches:
         granted = lease.current.sets
         return True if self._used < granted.last else False if granted.is_final else None
 
-    def _report(self, lengths: dict[str, int]) -> None:
+    def _report(self, lengths: dict[str, int], step: int) -> None:
         ring, rank = self._reader
-        self._agent_link.tell(WantsSetBatches(self._generation, rank, self._used, self._last, ring.depth, lengths))
+        wish = WantsSetBatches(self._generation, rank, self._used, self._last, ring.depth, lengths, step)
+        self._agent_link.tell(wish)

@@ -9,6 +9,7 @@ after which the worker waits for the next one, perhaps with another rank. If its
 asks to be replaced instead. The process ends when its agent hangs up.
 """
 
+import contextlib
 import os
 import socket
 import time
@@ -35,7 +36,7 @@ from meshcut.runtime.worker.nan_search import NanSearch
 from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
-from meshcut.runtime.worker.set_batches import SetBatches
+from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 from meshcut.runtime.worker.state_loader import StateLoader
 
@@ -94,38 +95,53 @@ class Worker(Participant):
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
+                    writer.saves_whole = self._agent_link.lease.saves_whole(step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
             elif turn == "again":
                 self._repeater.run_third(step)
             elif isinstance(turn, m.Returned):
                 self._make_call(turn)
             else:
-                step += 1
-                own_began_s, network_began_s = self._clocks()
-                self._first_nans = ()
-                if self._program.inspection and step == self._program.last_step:
-                    self._first_nans = self._inspect(generation, step, batches, self._program.inspection)
-                metrics, nan_changes = self._step(rank, step, batches), nans.changes(self._state)
-                own_s, network_s = self._clocks()
-                spent_s = own_s - own_began_s, network_s - network_began_s
-                self._check_memory(generation, processes.peak_resident_bytes())
-                self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
-                del metrics  # They refer to the step's arrays, which the bound does not count during the next.
+                state_hash = self._repeater.state_hash
+                with contextlib.suppress(EvaluationGivenUp):
+                    self._take_step(generation, join, step + 1, batches, nans)
+                    step += 1
+                    continue
+                self._restore_kept_state()  # Only now, since the traceback refers to the step's arrays.
+                self._repeater.state_hash = state_hash
+
+    def _take_step(self, generation: int, join: m.Join, step: int, batches: BatchReader, nans: NanCounter) -> None:
+        """Runs a step with all that belongs to it, and reports it."""
+        if self._program.set_lengths and (self._program.evaluates_after(step) or step == self._program.last_step):
+            self._keep_state(generation, join, step - 1)
+        own_began_s, network_began_s = self._clocks()
+        self._first_nans = ()
+        if self._program.inspection and step == self._program.last_step:
+            self._first_nans = self._inspect(generation, step, batches, self._program.inspection)
+        metrics, nan_changes = self._step(join.rank, step, batches), nans.changes(self._state)
+        own_s, network_s = self._clocks()
+        spent_s = own_s - own_began_s, network_s - network_began_s
+        self._check_memory(generation, processes.peak_resident_bytes())
+        self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
+
+    def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
+        """Has the snapshot hold the state, which is that of this step."""
+        snapshot, restored = self._snapshot, join.start.checkpoint if step == join.start.step else None
+        if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
+            self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
+            snapshot.keep(map(self._device.view, self._state))
+
+    def _restore_kept_state(self) -> None:
+        self._state = []  # It is freed first, so that the memory bound holds.
+        self._state = [self._device.put(block) for block in self._snapshot.blocks]
 
     def _begin_repeating(self, generation: int, join: m.Join, batches: BatchReader) -> Repeater[list[Block]]:
         """Returns what runs this generation's steps. Those that it repeats start again from the snapshot."""
         device, snapshot, start = self._device, self._snapshot, join.start
 
-        def keep_state(step: int) -> None:
-            restored = start.checkpoint if step == start.step else None
-            if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
-                self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
-                snapshot.keep(map(device.view, self._state))
-
         def run_with_trail(step: int, from_snapshot: bool) -> tuple[list[Block], Run]:
             if from_snapshot:
-                self._state = []  # It is freed first, so that the memory bound holds.
-                self._state = [device.put(block) for block in snapshot.blocks]
+                self._restore_kept_state()
             device.begin_trail()
             try:
                 results = self._run_step(step, batches)
@@ -135,7 +151,7 @@ class Worker(Participant):
             return results, Run(trail, state, metrics)
 
         run, hash_kept = partial(self._run_step, batches=batches), partial(hash_blocks, snapshot.blocks)
-        stepper = Stepper(run, keep_state, hash_kept, run_with_trail, device.self_test)
+        stepper = Stepper(run, partial(self._keep_state, generation, join), hash_kept, run_with_trail, device.self_test)
         state_hash = snapshot.expected_hash if start.checkpoint else None
         return Repeater(stepper, self._agent_link.tell, generation, join.rank, start.step, state_hash)
 
@@ -206,7 +222,7 @@ class Worker(Participant):
             self._state = []
             found = NanSearch(self._bundle, device, arguments).run(inspection.gate_times, inspection.metrics)
             if inspection.takes_step == "always" or (inspection.takes_step != "never" and not found):
-                self._state = list(map(device.put, self._snapshot.blocks))
+                self._restore_kept_state()
                 return found
         self._check_memory(generation, processes.peak_resident_bytes())
         self._agent_link.apply(m.StepDone(generation, step, report.message(step, found, is_inspection=True)))
@@ -215,9 +231,8 @@ class Worker(Participant):
     def _evaluate(self, step: int, batches: BatchReader, report: StepReport) -> None:
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
 
-        def call(function: str) -> list[Block] | None:
-            if (arrays := self._sets.next_batch(function)) is None:
-                return None
+        def call(function: str) -> list[Block]:
+            arrays = self._sets.next_batch(function, step)
             blocks = [self._device.put(arrays.pop(0)) for _ in range(len(arrays))]
             return self._device.call(function, [*self._state, *blocks])
 

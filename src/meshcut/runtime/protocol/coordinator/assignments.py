@@ -120,7 +120,7 @@ class Assignments:
         """Adds what a machine that is leaving needs to know."""
         lead = self._lead
         running = lead.running if member.ranks else None
-        saved = running and member.leaves_after is not None and running.window.settled >= member.leaves_after
+        saved = running and running.ends.is_settled(member.status.agent)
         limit_s, since = lead.config.stall_limit_s, member.leaving_since
         lacks_spare = self._stragglers.lacks_spare and lead.now - since >= limit_s
         waits_in_vain = lacks_spare or self._stalls.has_lasted(limit_s, since)

@@ -9,6 +9,7 @@ The replay repeats no events, so the history reads as if the run had known when 
 
 from typing import NamedTuple
 
+from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
 from meshcut.runtime.protocol.messages import Cause, Fault
@@ -52,6 +53,19 @@ class Doubts:
             self._replay = generation + 1, step
             return True
         return False
+
+    def last_reported(self, config: CoordinatorConfig) -> int:
+        """Returns the step up to which a stop has to replay, or 0. A caller gives its own orders for that."""
+        return 0 if config.has_caller else min(min(self.steps, default=1) - 1, config.last_step)
+
+    def explain_early_stop(self, config: CoordinatorConfig, committed: int) -> str | None:
+        """Returns the error of a stop that has not got as far as that."""
+        if committed >= (step := self.last_reported(config)):
+            return None
+        return (
+            f"Could not commit step {step} before stopping. It had to be run again because step {step + 1} went wrong, "
+            "and its machines or its batches did not come. Run the same command again to resume."
+        )
 
     def is_replayed(self, generation: int, step: int) -> bool:
         """Returns whether a step is reached again only for the sake of a later one."""

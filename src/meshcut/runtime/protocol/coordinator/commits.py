@@ -51,6 +51,11 @@ class Commits:
         return (self.step or 0) < self._damage_found_at
 
     @property
+    def has_bases(self) -> bool:
+        """Whether the latest commit needs files of earlier ones."""
+        return self.log is not None and bool(self.log.retained.latest_bases)
+
+    @property
     def is_going_back(self) -> bool:
         """Whether a rollback is proposed."""
         return self.log is not None and self.log.has_proposal

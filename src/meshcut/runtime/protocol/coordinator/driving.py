@@ -43,6 +43,8 @@ class Driving:
         if wishes.save == window.run_until != self._commits.step and wishes.save not in window.saves:
             if window.abandoned != wishes.save or window.may_try_again or self._saves_tried < wishes.saves_asked:
                 self._saves_tried = wishes.saves_asked
+                if wishes.will_restart and not config.copies:
+                    window.whole.add(window.run_until)
                 window.save_soon()
                 yield Tell.WORKING
             else:

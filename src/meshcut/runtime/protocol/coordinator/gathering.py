@@ -32,12 +32,21 @@ class Gathering:
         self._machines: tuple[Machine, ...] = ()
         self._placement: Placement | None = None
         """The working machines as of the last `Place`, and which of them keep which shards."""
-        self._had_machines_at = lead.now
+        self._had_machines_at = self._ran_at = lead.now
 
     @property
     def lacks_machines(self) -> bool:
         """Whether no generation runs, and there are too few machines for one."""
         return self._lead.phase is not Phase.RUNNING and self._membership.is_short
+
+    @property
+    def _must_stop(self) -> bool:
+        """Whether the run was told to stop, and either needs no replay for a bad step first or cannot have one."""
+        lead = self._lead
+        owes_replay = lead.start_step < self._training.doubts.last_reported(lead.config)
+        has_waited = lead.now - max(lead.stopped_at, self._ran_at) >= lead.config.stall_limit_s
+        may_replay = owes_replay and not (has_waited or self._failures.keep_coming or self._membership.is_short)
+        return lead.is_stopping and not may_replay
 
     def adopt_policy(self, begun: s.GenerationBegun, own_program: str) -> Iterator[Decision]:
         """Takes the policy from the log, where a command that started after this coordinator may have changed it."""
@@ -53,9 +62,9 @@ class Gathering:
         """Asks for a placement once every rank has an idle worker and the last failure has been handled."""
         lead = self._lead
         is_done = lead.is_trained and not lead.commits.awaits_healing
-        if lead.is_stopping or (is_done and not lead.config.verifies_last_commit):
+        if self._must_stop or (is_done and not lead.config.verifies_last_commit):
             if may_end:
-                yield End(lead.config.damage)
+                yield End(lead.config.damage or self._training.doubts.explain_early_stop(lead.config, lead.start_step))
             return
         may_begin = yield from self._choose_plan()
         if end := self._end_for_lack_of_machines(is_done):
@@ -81,11 +90,14 @@ class Gathering:
         lead = self._lead
         self._resizing.recorded(lead.start_step, placed.resizes)
         endpoints = self._membership.endpoints(lead.generation, lead.config.program)
-        if not endpoints or lead.is_stopping or self._machines != self._membership.machines():
+        if not endpoints or self._must_stop or self._machines != self._membership.machines():
             return None
-        return self._training.begin(
+        state = self._training.begin(
             lead.config, lead.generation, placed.checkpoint, self._placement, endpoints, self._failures.save_before
         )
+        if lead.is_stopping:
+            state.ends.stop()
+        return state
 
     def watch(self) -> Iterator[Decision]:
         """Replaces the machines that keep a generation from starting. Call it at every tick, in any phase."""
@@ -97,6 +109,8 @@ class Gathering:
             yield Reassign()
         if not self.lacks_machines:
             self._had_machines_at = lead.now
+        if lead.running:
+            self._ran_at = lead.now
 
     def describe_wait(self) -> str | None:
         """Returns which machines the next generation is waiting for, if the user should hear of that."""

@@ -133,7 +133,10 @@ class StepWindow:
         """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
         self.has_skipped_save = False
         """Whether a save that was due has been left out, so that the steps need not wait for healing."""
+        self.whole: set[int] = set()
+        """The steps whose saves are to use no base, because the workers restart after them."""
         self.repeating = Repeating()
+        self._is_closed = False
         self._healing_since: float | None = None
         self._granted_retries = 0
         self._retry_at = 0.0
@@ -157,7 +160,13 @@ class StepWindow:
             self.settled,
             self._granted_retries,
             repeats=self.repeating.repeats,
+            whole=tuple(step for step in self.saves if step in self.whole),
         )
+
+    @property
+    def may_go_on(self) -> bool:
+        """Whether any further step may be granted."""
+        return self.run_until < self.last_step and not self._is_closed
 
     def begin_uncommitted(self, step: int, saves_it: bool) -> None:
         """Moves a new window to a step that the run has not committed itself."""
@@ -210,6 +219,11 @@ class StepWindow:
         """Makes the last granted step the run's last, and saves it."""
         self.last_step = self.save_soon()
 
+    def close_at_finished(self) -> None:
+        """Takes back the unfinished steps, and grants no more. The workers must be unable to finish the next one."""
+        self.run_until, self._is_closed = self.finished, True
+        self.saves = [step for step in self.saves if step <= self.finished]
+
     def finish(self, now: float, step: int) -> None:
         """Notes that every worker has finished the steps up to this one."""
         if self._finished_at is not None:
@@ -245,7 +259,7 @@ class StepWindow:
             ahead = min(ahead, 1)
         if self._granted_retries < self.save_retries:
             return False  # Workers that went on could no longer save the step again.
-        if self.run_until - self.finished > ahead // 2:
+        if self._is_closed or self.run_until - self.finished > ahead // 2:
             return False
         before = self.run_until
         for step in range(before + 1, min(self.finished + ahead, self.last_step) + 1):

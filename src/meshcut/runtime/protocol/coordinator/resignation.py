@@ -1,23 +1,31 @@
 """Decides when a coordinator whose machine is being drained may exit and leave the run to a standby.
 
 It tells the agents nothing. They lose their connection, and a standby takes over as after a crash. So all that a leader
-has to do first is to commit the steps that would otherwise be run again.
+has to do first is to commit the steps that would otherwise be run again. It waits for whatever is only slow.
 """
 
-from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.leadership import Leadership
+from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.planned_ends import Party
+from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
 
 
 class Resignation:
     """A coordinator's wait for its last commit, under `--on-sigterm hand-over`."""
 
-    def __init__(self, deadline: float, running: GenerationState | None) -> None:
-        self._deadline = deadline
-        self._generation = running if running and running.window.finished > running.window.settled else None
-        if self._generation:
-            self._generation.window.stop_soon()
+    def __init__(self, lead: Leadership, membership: Membership, stalls: StorageStalls) -> None:
+        self._lead, self._membership, self._stalls = lead, membership, stalls
+        self._since, self._generation = lead.now, None
+        if (state := lead.running) and (state.ends.has_uncommitted_steps or lead.commits.has_bases):
+            self._generation = state
+            state.ends.ask(Party.LEADER)
 
-    def is_due(self, now: float, running: GenerationState | None) -> bool:
-        """Returns whether that save is settled, has been lost with its generation, or is stuck."""
-        if running is None or running is not self._generation:
+    @property
+    def is_due(self) -> bool:
+        """Whether that save is settled, has been lost with its generation, or has been stuck for the stall limit."""
+        lead, limit_s = self._lead, self._lead.config.stall_limit_s
+        if (state := lead.running) is None or state is not self._generation or state.ends.is_settled(Party.LEADER):
             return True
-        return running.window.settled >= running.window.last_step or now >= self._deadline
+        slowdowns = (member.status.slowdown for member in self._membership.working)
+        is_stuck = any(one and one.is_stuck and one.lasted_s >= limit_s for one in slowdowns)
+        return (is_stuck and lead.now - self._since >= limit_s) or self._stalls.has_lasted(limit_s, self._since)

@@ -17,8 +17,9 @@ from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.planned_ends import Party, PlannedEnds
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
-from meshcut.runtime.protocol.coordinator.slow_machines import Move, SlowMachines
+from meshcut.runtime.protocol.coordinator.slow_machines import SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
@@ -69,6 +70,8 @@ class Training:
             window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
+        if last_step < config.last_step and not config.copies:
+            window.whole.add(last_step)
         for step in self.doubts.steps:
             window.save_at(step - 1)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
@@ -79,6 +82,7 @@ class Training:
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
+        state.ends = PlannedEnds(window, min(self.doubts.last_reported(config), last_step))
         state.pair_machines([member.ranks for member in working])
         self._slow_machines.begin_generation()
         self.corruption.begin(config, state, frozenset(self.doubts.steps))
@@ -154,14 +158,14 @@ class Training:
             is_in_doubt = config.verifies_last_commit or commits.awaits_healing
             is_verified = not is_in_doubt or _has_restored(config, state, is_healed)
             if may_end and ((is_stopping and self._log_queue.idle) or (is_verified and not commits.is_going_back)):
-                yield End(None)
+                yield End(self.doubts.explain_early_stop(config, window.settled))
             return
         if (bad := state.bad_step) and all(save >= bad.step for save in window.saves) and not state.unlogged_nans:
             if self._log_queue.idle and (decision := bad.decide(now, window, self.interval.step_s)):
                 yield decision
             return
         yield from self._compare_batches(state)
-        if window.grant_retry(now):
+        if window.grant_retry(now) or state.ends.give_up_if_stuck(now, config, state.batches_until):
             yield Tell.WORKING
         if self._log_queue.idle and (nan := state.nan_to_log()):
             self._log_queue.ask(s.RecordNan(nan))
@@ -169,10 +173,7 @@ class Training:
             yield from self._settle_save(now, config, state, report, is_stopping)
         yield from self._move_ranks(now, state)
         yield from self._grow(state)
-        # Once a machine is leaving, no step beyond its save could be kept.
-        last_saves = {member.leaves_after for member in self._membership.working} | {state.move and state.move.step}
-        last_saves.add(state.grows_after)
-        if any(map(window.ends_with, last_saves)) or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
+        if state.ends.is_reached or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
             return
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
@@ -208,8 +209,14 @@ class Training:
     def _grant_set_batches(self, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
         if state.sets.extend(lambda agent: self._membership.members[agent].status.machine):
             yield Tell.WORKING
-        elif is_stopping and state.sets.give_up_if_stuck():
-            self._record("waiting", reason="the run stops without its evaluation, whose next batch has not come")
+        elif (is_stopping or state.ends.has_leavers) and state.sets.give_up_if_stuck(step := state.window.finished + 1):
+            reason = f"step {step} is left for later, because the next batch of its evaluation has not come"
+            self._record("waiting", reason=reason)
+            if state.window.abandoned == step - 1:  # Its files are being deleted, so it cannot be tried again.
+                error = f"Could not save step {step - 1} before stopping: {state.save_error}"
+                yield End(error) if is_stopping else Abort(Fault(Cause.STRAGGLER, reason))
+            state.window.close_at_finished()
+            state.ends.settle_for_granted()
             yield Tell.WORKING
 
     def _is_healed(self, state: GenerationState) -> bool:
@@ -220,13 +227,14 @@ class Training:
     def _move_ranks(self, now: float, state: GenerationState) -> Iterator[Decision]:
         """Asks for a save when slow machines are to give way, and ends the generation once that is committed."""
         window, committed = state.window, self._commits.step or 0
-        if state.move is None and (members := self._slow_machines.to_move(now, window, committed)):
-            state.move = Move(members, window.save_soon())
+        if not state.to_move and (members := self._slow_machines.to_move(now, window, committed)):
+            state.to_move = members
+            state.ends.ask(Party.MOVE)
             yield Tell.WORKING
-        if state.move and window.settled >= state.move.step:
-            move, state.move = state.move, None
+        if state.ends.is_settled(Party.MOVE):
+            members, state.to_move, step = state.to_move, [], state.ends.withdraw(Party.MOVE)
             # If the save has failed or the spare has gone, training goes on where it is.
-            if committed == move.step and self._slow_machines.carry_out(now, move):
+            if committed == step and self._slow_machines.carry_out(now, members, committed):
                 yield Abort(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
 
     def _grow(self, state: GenerationState) -> Iterator[Decision]:
@@ -234,11 +242,11 @@ class Training:
         window, committed = state.window, self._commits.step or 0
         is_in_time = state.start.step < window.run_until < window.last_step and window.abandoned is None
         if not (is_in_time and self.resizing.would_grow):
-            state.grows_after = None  # If the save has failed or a machine has gone again, training goes on as it is.
-        elif state.grows_after is None:
-            state.grows_after = window.save_soon()
+            state.ends.withdraw(Party.GROWTH)  # The save has failed, or a machine has gone again.
+        elif Party.GROWTH not in state.ends:
+            state.ends.ask(Party.GROWTH)
             yield Tell.WORKING
-        elif committed >= state.grows_after:
+        elif committed >= state.ends.step_of(Party.GROWTH):
             yield Abort(Fault(Cause.MOVE, "the run goes on with a larger mesh"))
 
     def _settle_save(
@@ -260,6 +268,8 @@ class Training:
             return
         if not report.error:
             self.interval.cost_s = report.cost_s
+            if report.reused and not config.copies:
+                state.ends.note_bases(report.step)
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
@@ -268,7 +278,7 @@ class Training:
             self._commits.make_room()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
         state.settle(now, report.step, is_committed=False)
-        is_awaited = is_stopping or any(member.leaves_after == report.step for member in self._membership.working)
+        is_awaited = is_stopping or state.ends.is_left_after(report.step)
         may_move = config.copies and not is_awaited
         if is_awaited and state.window.may_try_again:
             state.window.save_soon()

@@ -144,6 +144,8 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     """The latest call that every machine has the arguments of."""
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
+    whole: tuple[int, ...] = ()
+    """Those of the `saves` that are to use no base."""
 
 
 class Heirs(msgspec.Struct, frozen=True):

@@ -35,6 +35,8 @@ class Lease(Message, frozen=True):
     """A call that is to be made once, before any further step."""
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
+    whole: tuple[int, ...] = ()
+    """The `Grant.whole`."""
 
 
 class Join(Message, frozen=True):
@@ -191,6 +193,8 @@ class WantsSetBatches(Message, frozen=True):
     """How many the ring holds."""
     lengths: dict[str, int]
     """At the start of an evaluation, the `Program.set_lengths`."""
+    step: int
+    """The step that is being evaluated."""
 
 
 class SetBatchReady(Message, frozen=True):
