@@ -10,6 +10,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.messages import Cause
 
 MOST_COMMITS_NAMED = 8
 
@@ -37,7 +38,19 @@ class Bars:
             self._effects.append(s.Record("readmitted", {"host": bar.machine, "step": bar.step}))
         if bars != logged:
             self._log_queue.ask(s.RecordBars(bars))
+        self.recover(list(self._membership.members.values()), config)
         return bars != logged
+
+    def recover(self, members: Iterable[Member], config: CoordinatorConfig) -> None:
+        """Imposes the bars that an earlier leader had told its agents of, and did not live to record."""
+        known = {bar.generation for bar in (*self._membership.bars, *config.lifted_bars)}
+        for member in members:
+            status, fault = member.status, member.status.fault
+            is_blamed = fault is not None and fault.cause is Cause.CORRUPTION and fault.suspect in status.ranks
+            # Under any later generation it may have been given other ranks.
+            if fault and is_blamed and status.joined == status.generation and status.joined not in known:
+                self._has_seen_all = False
+                self.impose([(member, fault.reason)], status.joined, fault.step or 0, is_repeatable=True)
 
     def note_work(self, start: int, has_missed_steps: bool) -> None:
         """Notes that the working machines go on from a step. Any machine may have worked on steps that were missed."""
@@ -67,7 +80,8 @@ class Bars:
                 fields = {"host": bar.machine, "step": bar.step, "commits": touched, "text": text}
                 self._effects.append(s.Record("barred", fields))
                 self._unreplaced.append(text)
-        self._unrecorded, self._recorded_at = {}, now
+        self._unrecorded = {bar: each for bar, each in self._unrecorded.items() if bar not in answer.log.bars}
+        self._recorded_at = now
 
     def lack_of_spare(self, now: float, config: CoordinatorConfig, is_short: bool) -> str | None:
         """Returns the error that ends the run if no machine has come to take the ranks of one that was just barred."""
