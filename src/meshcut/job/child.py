@@ -33,10 +33,10 @@ from typing import Any, TypeVar
 
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
+from meshcut.stop_signals import STOP_SIGNALS, signals_to_take
 
 T = TypeVar("T")
 
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 POLL_S = 0.1
 EXIT_PATIENCE_S = 3.0
 """A child gets this long for its exit handlers. A thread of the job's may never end."""
@@ -119,8 +119,8 @@ class Child:
 
     @contextlib.contextmanager
     def taking_signals(self) -> Iterator[None]:
-        """Leaves Ctrl-C and SIGTERM to the child during the block, if this is the main thread."""
-        numbers = STOP_SIGNALS if threading.current_thread() is threading.main_thread() else ()
+        """Leaves the stop signals to the child during the block, if this is the main thread."""
+        numbers = signals_to_take()
         previous = {each: signal.signal(each, lambda number, _: self._process.send_signal(number)) for each in numbers}
         try:
             yield
@@ -306,7 +306,7 @@ def serve(descriptor: int) -> None:
     os.set_inheritable(descriptor, False)
     threading.Thread(target=_die_with, args=(os.pidfd_open(os.getppid()),), name="mc-caller", daemon=True).start()
     caller = _caller = _Caller(Connection(descriptor))
-    for number in STOP_SIGNALS:
+    for number in (signal.SIGINT, signal.SIGTERM):  # A run takes SIGHUP only if it has no handler.
         signal.signal(number, caller.on_signal)
     logger = logging.getLogger("meshcut")
     logger.handlers, logger.propagate, warnings.showwarning = [caller], False, caller.warn  # type: ignore[assignment]

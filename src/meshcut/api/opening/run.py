@@ -261,8 +261,8 @@ def _copied(array: Any, leaf: Leaf) -> np.ndarray:
 
 @contextlib.contextmanager
 def _leaving_on_sigterm() -> Iterator[None]:
-    """Makes SIGTERM raise SystemExit, so that the run commits, unless the program handles that signal itself."""
-    if threading.current_thread() is not threading.main_thread() or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
+    """Makes SIGTERM and SIGHUP raise SystemExit, so that the run commits, unless the program deals with them."""
+    if threading.current_thread() is not threading.main_thread():
         yield
         return
     pid, has_left = os.getpid(), False
@@ -276,10 +276,13 @@ def _leaving_on_sigterm() -> Iterator[None]:
             has_left = True
             sys.exit(128 + number)
 
-    signal.signal(signal.SIGTERM, leave)
+    numbers = [number for number in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(number) is signal.SIG_DFL]
+    for number in numbers:
+        signal.signal(number, leave)
     try:
         yield
     finally:
-        if signal.getsignal(signal.SIGTERM) is leave:
-            with contextlib.suppress(ValueError):  # Another thread has closed the run.
-                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        for number in numbers:
+            if signal.getsignal(number) is leave:
+                with contextlib.suppress(ValueError):  # Another thread has closed the run.
+                    signal.signal(number, signal.SIG_DFL)

@@ -14,9 +14,8 @@ import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from meshcut.stop_signals import STOP_SIGNALS as STOP_SIGNALS
 from meshcut.threads import HELPER_PREFIX, PAUSED_STATES, read_stat, read_status, thread_states
-
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 FAULT_AROUND_BYTES = 256 << 10
 """The most that one page fault may map of a library. A quarter of it saves only 1 MB (journal/worker-memory.md)."""
@@ -29,7 +28,7 @@ def start_module(
 ) -> subprocess.Popen[bytes]:
     """Starts `python -m module` with these file descriptors, whose numbers become its arguments.
 
-    The child ignores Ctrl-C and SIGTERM, and its output goes to standard error. Only the user's command acts on those
+    The child ignores the stop signals, and its output goes to standard error. Only the user's command acts on those
     signals and writes to standard output.
     """
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Inherited, so the child is never exposed.
