@@ -65,7 +65,7 @@ def test_a_bar_during_planning_ends_the_run_only_if_no_smaller_mesh_gets_a_plan(
         leader = world.coordinator_hosts[0].coordinator
         core = leader.core
         core._training.corruption.bars.impose([(core._membership.working[3], "wrong")], core.generation, 9, False)
-        core._fail(m.Fault(m.Cause.CORRUPTION, "wrong", 3))
+        core._transitions.fail(m.Fault(m.Cause.CORRUPTION, "wrong", 3))
         world.run(15)
         assert not world.kernel.stopped
         if has_plan:
