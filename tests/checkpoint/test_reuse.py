@@ -1,5 +1,6 @@
 """Saves that leave out what has not changed. tests/simulation puts them through the faults of a whole run."""
 
+import errno
 import random
 
 import numpy as np
@@ -42,6 +43,10 @@ class Run:
         hooks = lambda save: save == self.log.retained.new_base, lambda save, _: self.damage.append(save.step)
         ranks = range(self.schema.mesh.size)
         self.writers = [reuse.ShardWriter(self.shards, self.schema, rank, resumed, *hooks) for rank in ranks]
+
+    def save_whole(self, is_so):
+        for writer in self.writers:
+            writer.saves_whole = is_so
 
     def write(self):
         save = Save(self.log.generation, self.step)
@@ -229,3 +234,41 @@ def test_the_log_refuses_a_base_that_the_latest_commit_does_not_use(run):
     run.commit(*LAYERS)
     with pytest.raises(ValueError, match="uses a file that the latest commit does not"):
         run.log.commit(3, first.by_rank, bases=(first,))
+
+
+def test_a_whole_save_uses_no_base_and_becomes_the_next_one(run):
+    assert [run.commit(), run.commit()] == [[], [1]]
+    run.save_whole(True)
+    assert run.commit() == []
+    run.save_whole(False)
+    assert run.commit() == [3] and run.steps_on_disk == [3, 4]
+    run.check_step()
+
+
+@pytest.mark.parametrize("is_tried_again", [True, False])
+def test_the_bases_serve_again_if_a_whole_save_fails(run, is_tried_again):
+    run.commit()
+    run.save_whole(True)
+    run.train()
+    assert not any(each.reused for each in run.write())
+    if is_tried_again:
+        assert all(each.reused for each in run.write())
+    run.save_whole(False)
+    assert run.commit() == [1]
+    run.check_step()
+
+
+@pytest.mark.parametrize(("errors", "damage"), [(2, []), (100, [1])])
+def test_a_base_that_stays_unreadable_is_reported(run, monkeypatch, errors, damage):
+    run.commit()
+    read_into, left = run.shards.store.read_into, iter(range(1, errors + 1))
+
+    def failing(name, *arguments):
+        if str(run.file(1)).endswith(name) and next(left, 0):
+            raise OSError(errno.EIO, "Input/output error")
+        return read_into(name, *arguments)
+
+    monkeypatch.setattr(run.shards.store, "read_into", failing)
+    run.commit()
+    assert run.damage == damage
+    run.check_step()

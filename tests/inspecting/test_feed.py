@@ -116,5 +116,8 @@ def test_a_stop_gives_up_an_evaluation_whose_batch_is_stuck(tmp_path):
     with train_with(tmp_path, "blocks_once", "--stall-limit", 3000, steps=1000) as run:
         run.await_event("slow")
         run.process.terminate()
-        assert run.result(exit_code=128 + signal.SIGTERM)["committed_step"] == run.events("step")[-1]["step"] >= 4
+        assert run.result(exit_code=128 + signal.SIGTERM)["committed_step"] == run.events("step")[-1]["step"] == 3
         assert not run.events("eval")
+    with train_with(tmp_path, "blocks_once") as run:
+        run.result()
+        assert [event["step"] for event in run.events("eval")] == [4, 8]

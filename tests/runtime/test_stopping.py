@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.runtime.commands import JOB, train
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
@@ -56,3 +57,16 @@ def test_a_standby_that_is_still_compiling_lets_its_workers_commit(tmp_path, hur
         leader.process.terminate()
         assert leader.result(exit_code=143)["committed_step"] == leader.events("step")[-1]["step"]
         assert standby.wait() == 143
+
+
+@pytest.mark.needs("etcd")
+def test_a_command_that_is_stopped_as_it_starts_says_that_its_disk_must_be_kept(tmp_path):
+    (job := tmp_path / "stuck.py").write_text(f"import time\nopen({str(tmp_path / 'began')!r}, 'w')\ntime.sleep(3600)")
+    with TrialCluster(tmp_path / "etcd", size=1) as etcd:
+        flags = "--etcd", etcd.members.endpoints[0], "--secret-file", tmp_path / "etcd/secret", "--copies", 1
+        with train(tmp_path / "run", *flags, steps=1, mesh="data=1,model=1") as run:
+            run.result()
+        with train(tmp_path / "run", *flags, mesh="data=1,model=1", job=job) as run:
+            eventually((tmp_path / "began").exists)
+            run.process.terminate()
+            assert "its disk must be kept" in run.refusal(143)

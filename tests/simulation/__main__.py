@@ -31,6 +31,7 @@ from tests.simulation.schedules import (
     draw_driven,
     draw_frozen,
     draw_lasting,
+    draw_spares,
     play_audited_seed,
     play_compacted_seed,
     play_crowded_seed,
@@ -39,6 +40,7 @@ from tests.simulation.schedules import (
     play_frozen_seed,
     play_lasting_seed,
     play_seed,
+    play_spares_seed,
     play_stall_seed,
 )
 
@@ -53,6 +55,7 @@ KINDS = {
     "audited": (draw_audited, play_audited_seed),
     "driven": (draw_driven, play_driven_seed),
     "drains": (draw_drains, play_drain_seed),
+    "spares": (draw_spares, play_spares_seed),
     "resizing": (draw_resizing, play_resizing_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
@@ -140,6 +143,7 @@ if __name__ == "__main__":
     additions |= {"driven": "a caller that gives batches and makes calls"}
     additions |= {"audited": "a repeat of every step, and a machine that computes wrongly"}
     additions |= {"resizing": "a machine that is lost for long, in a run that may shrink and change its shapes"}
+    additions |= {"spares": "spares, and an outage of all the machines that have the copies"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

@@ -220,6 +220,13 @@ def power_loss_everywhere(strike: Strike) -> None:
     _cut_power(strike, list(strike.world.machines.values()), strike.world.disks)
 
 
+def outage_of_all_that_work(strike: Strike) -> None:
+    """Cuts the power of the machines that have ranks. If spares take those meanwhile, they come back as spares."""
+    working = {worker.machine for worker in strike.world.running_workers()}
+    machines = [machine for machine in strike.world.machines.values() if machine in working]
+    _cut_power(strike, machines, [machine.disk for machine in machines])
+
+
 def _cut_power(strike: Strike, machines: list[Machine], disks: list) -> None:
     random = strike.world.random
     strike.must_abort([process for machine in machines for process in machine.processes], permanent=True)

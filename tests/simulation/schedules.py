@@ -371,6 +371,21 @@ def play_drain_seed(seed: int, history: list[dict] | None = None) -> Report:
     return play(*draw_drains(seed), seed, history)
 
 
+def draw_spares(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw`, on local disks and with many spares. The machines that have the copies are first away together."""
+    (setup, schedule), random = draw(seed), Random(f"spares {seed}")
+    hosts = max(setup.hosts, 2)
+    setup = replace(setup, copies=setup.copies or 2, hosts=hosts + random.randint(1, hosts))
+    after_s = random.uniform(0.3, 0.9) * setup.last_step * setup.step_s + 1
+    first = Fault(faults.outage_of_all_that_work, (AgentProcess,), random.uniform(1, 12), after_s)
+    return setup, [first, *schedule[1:]]
+
+
+def play_spares_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_spares` draws."""
+    return play(*draw_spares(seed), seed, history)
+
+
 def draw_frozen(seed: int) -> tuple[Setup, list[Fault]]:
     """Like `draw` and `draw_drains` in turn, with leaves that seldom or never change, so that commits have bases."""
     (setup, schedule), random = (draw, draw_drains)[seed % 2](seed), Random(f"frozen {seed}")

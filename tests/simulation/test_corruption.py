@@ -7,8 +7,11 @@ from random import Random
 import msgspec
 import pytest
 
+from meshcut.checkpoint.records import Bar
 from meshcut.runtime.protocol import repeats
 from meshcut.runtime.protocol.coordinator.corruption import WARY_STEPS
+from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.messages import Status
 from tests.simulation import faults
 from tests.simulation.oracle import Violation
 from tests.simulation.schedules import draw_audited, draw_driven, play, play_audited_seed
@@ -242,3 +245,33 @@ def test_a_run_that_a_caller_drives_is_audited_like_any_other():
         report = play(replace(setup, audit=1, hosts=setup.hosts + 1), schedule[:1], seed)
         barred += any(event["event"] == "barred" for event in report.history)
     assert barred > 10
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_bar_outlasts_a_leader_that_dies_before_the_log_has_it(coordinators):
+    world = Scripted(audit=1, hosts=3, num_coordinators=coordinators)
+    spoil(world, "result", 25)
+    leader = world.coordinator_hosts[0]
+    world.on_event = lambda event: event == "corruption" and setattr(leader, "disk_stalls", 1)
+    while not leader.disk_stalls:
+        world.run(0.1)
+    world.run(0.1)
+    leader.coordinator.kill()
+    leader.disk_stalls = 0
+    assert not world.open_log().bars
+    leader.start_soon()
+    world.run(20)
+    assert [bar.machine for bar in world.open_log().bars] == ["host1"] and hosts(world) == {"host0", "host2"}
+    assert [(event["host"], event["step"]) for event in world.events("barred")] == [("host1", 25)]
+
+
+def test_an_agent_that_shares_its_machines_name_does_not_escape_its_bar_by_a_restart():
+    membership = Membership((0,), 1, True)
+
+    def is_barred(now: float, agent: str) -> bool:
+        return membership.hear(now, Status(agent, "host", 1)).computes_wrongly
+
+    assert not any(is_barred(now, agent) for now, agent in enumerate(["faulty", "sound", "faulty"]))
+    membership.set_bars((Bar("host", 1, 25, "faulty"),))
+    membership.drop(membership.members["faulty"])
+    assert is_barred(5, "restarted") and not is_barred(6, "sound")

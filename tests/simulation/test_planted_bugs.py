@@ -27,6 +27,7 @@ from tests.simulation.schedules import (
     play_flags_seed,
     play_frozen_seed,
     play_seed,
+    play_spares_seed,
 )
 from tests.simulation.test_scripted_faults import running
 from tests.simulation.world import Setup, World
@@ -108,7 +109,7 @@ def test_the_simulator_catches(name, monkeypatch):
 
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_the_simulator_catches_spares_that_are_not_asked_for_shards(is_planted, monkeypatch):
-    """Both machines that have the copies come back as spares. Hardly one drawn schedule in 2,000 does that."""
+    """Both machines that have the copies come back as spares."""
     if is_planted:
         plant(monkeypatch, Membership, "spares", "if not one.ranks and", "if False and")
     world = running(ranks=2, hosts=4, slots=1, copies=2)
@@ -121,6 +122,13 @@ def test_the_simulator_catches_spares_that_are_not_asked_for_shards(is_planted, 
         machine.power_on()
     world.run(RECOVER_WITHIN_S)
     assert (world.commits[-1] > committed) != is_planted
+
+
+def test_drawn_schedules_catch_spares_that_are_not_asked_for_shards(monkeypatch):
+    plant(monkeypatch, Membership, "spares", "if not one.ranks and", "if False and")
+    with pytest.raises(Violation, match="progress"):
+        for seed in range(150):  # As many as CI plays without the bug.
+            play_spares_seed(seed)
 
 
 def test_the_simulator_catches_a_reader_that_trusts_an_unsynced_entry(monkeypatch):

@@ -26,6 +26,7 @@ from tests.simulation.schedules import (
     play_flags_seed,
     play_frozen_seed,
     play_seed,
+    play_spares_seed,
 )
 from tests.simulation.world import Setup, World
 
@@ -63,6 +64,11 @@ def test_read_only_dead_and_lost_disks_among_other_faults_break_no_promise():
 def test_drains_and_lost_racks_among_other_faults_break_no_promise():
     struck = {name for seed in range(150) for name in play_drain_seed(seed).struck}
     assert struck >= {kind.__name__ for _, kind, _ in DRAIN_MENU}
+
+
+def test_no_schedule_breaks_a_promise_when_only_spares_have_the_copies():
+    for seed in range(150):
+        play_spares_seed(seed)
 
 
 def test_no_schedule_loses_a_file_that_a_later_commit_uses():

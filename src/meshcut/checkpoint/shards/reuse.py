@@ -15,22 +15,26 @@ Each save also reads its bases whole, and writes afresh what a damaged one held.
 """
 
 import contextlib
+import functools
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import xxhash
 
 from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
 from meshcut.checkpoint.records import Checkpoint, Reused, Save
+from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.schema import Piece, Schema
 from meshcut.checkpoint.shards import shard_file
 from meshcut.checkpoint.shards.shards import Shards
 
 MIN_BYTES, MIN_SHARE = 1 << 16, 1 / 8
 """A file is kept whole for as long as it is used, so it is used only for this much, and for this share of its size."""
+
+T = TypeVar("T")
 
 
 class Written(NamedTuple):
@@ -80,6 +84,10 @@ class ShardWriter:
         self._report_damage = on_damage
         self.has_lost_base = False
         """Whether the latest `write` has found the only copy of a base damaged."""
+        self.saves_whole = False
+        """Whether the next save is to use no base. Another try at it may, since a directory may lack the room."""
+        self._is_whole = False
+        """Whether the latest try has left out nothing, although it could have."""
         self._seed = secrets.randbits(64)
         self._last_save = resumed.commit.save if resumed else None
         self._needs_spare = False
@@ -105,19 +113,25 @@ class ShardWriter:
         # Another try writes the same bytes if it can, since a copy or an upload of the first may yet land.
         if save == self._last_save and self._shards.patiently(self._has_lost_a_base):
             self._bases, self._unchanged, self._needs_spare = [], set(), True
-        elif save != self._last_save:
+        elif save == self._last_save:
+            self._is_whole, self._own = self._is_whole and self._shards.is_remote, None
+        else:
+            if self._is_whole and self._last_save and self._bases and self._may_be_base(self._last_save):
+                self._bases = []
             files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
             self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
             self._last_save, self._own, self._needs_spare = save, None, False
+            self._is_whole = self.saves_whole
+        bases, left_out = ([], set()) if self._is_whole else (self._bases, self._unchanged)
         if self._needs_spare:
             self._shards.write_spare(self._schema, save, self.rank, blocks)
-        checksum = self._shards.write(self._schema, save, self.rank, blocks, self._unchanged)
+        checksum = self._shards.write(self._schema, save, self.rank, blocks, left_out)
         if checksum != shard_file.NO_FILE:
-            written = {name: value for name, value in hashes.items() if name not in self._unchanged}
+            written = {name: value for name, value in hashes.items() if name not in left_out}
             self._own = _File(
                 save, checksum, written, self._shards.patiently(self._shards.local_copy(save, self.rank).version)
             )
-        return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
+        return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in bases))
 
     def _on_damage(self, save: Save, reason: str) -> None:
         with contextlib.suppress(OSError):
@@ -131,14 +145,25 @@ class ShardWriter:
         for base in self._bases if self._shards.is_shared else ():
             copy = self._shards.local_copy(base.save, self.rank)
             try:
-                self._shards.open(base.save, self.rank, base.checksum).verify()
+                self._insisting(functools.partial(self._verify, base))
             except UnreadableCopy:
-                if not self._shards.is_remote:  # It may be a bad sector, and no write to a directory lands late.
-                    return True
+                continue
             except BadCopy as fault:
                 self._on_damage(base.save, f"{copy.place} {fault}")
                 return True
         return False
+
+    def _verify(self, file: _File) -> None:
+        self._shards.open(file.save, self.rank, file.checksum).verify()
+
+    def _insisting(self, read: Callable[[], T]) -> T:
+        """Reads a base. In a shared directory, an error that outlasts the retries counts as damage."""
+        if self._shards.is_remote or not self._shards.is_shared:
+            return read()
+        try:
+            return with_retries(read, lambda error: isinstance(error, UnreadableCopy))
+        except UnreadableCopy as error:
+            raise BadCopy(str(error)) from None
 
     def _candidates(self, pieces: list[tuple[Piece, np.ndarray]], hashes: dict[str, int]) -> list[_File]:
         """Returns the files that may be used, newest first. It waits for the last save only if that could help."""
@@ -161,7 +186,7 @@ class ShardWriter:
         room = sum(sizes.values())
         for file in files:
             try:
-                same = self._worth_using(file, pieces, hashes)
+                same = self._insisting(functools.partial(self._worth_using, file, pieces, hashes))
             except UnreadableCopy:
                 continue
             except BadCopy as fault:

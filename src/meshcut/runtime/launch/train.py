@@ -25,6 +25,7 @@ from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
 from meshcut.checkpoint import last_seen, remembered_etcd
+from meshcut.checkpoint.replication.sites import has_local_copies
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
@@ -67,6 +68,10 @@ class Stopped(MeshcutError):
         self.exit_code = 128 + signal_number
 
 
+class _Drained(Interrupted):
+    """The command was interrupted, and its agent has since left and said what may become of its disk."""
+
+
 class Launched(NamedTuple):
     """A run whose processes have started on this machine."""
 
@@ -92,17 +97,21 @@ def train(
     """Trains until `training.steps` is committed, resuming and recovering as needed.
 
     Observers are called with each line of events.jsonl as it appears, and first with a "compiled" event that is
-    not in that file. Ctrl-C or SIGTERM commits and returns, with `stopped_by` set.
+    not in that file. A stop signal commits and returns, with `stopped_by` set.
     """
     training, cluster = located(training, cluster)
     reporter = Reporter(observers, started_at or time.time(), cluster.has_standbys)
-    signals = Signals(cluster.on_sigterm == "hand-over", waits_for_commit=training.commits_on_signal)
+    # A terminal that closes on one machine is no reason to stop a run that a standby can lead.
+    hands_over_on = [signal.SIGHUP] * cluster.has_standbys + [signal.SIGTERM] * (cluster.on_sigterm == "hand-over")
+    signals = Signals(hands_over_on, waits_for_commit=training.commits_on_signal)
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             launched = launch(training, cluster, reporter, signals, stack)
             return launched if isinstance(launched, TrainResult) else conclude(launched)
-    except Interrupted:
+    except Interrupted as interruption:
         failure: MeshcutError = Stopped(signals.received or 0)
+        if not isinstance(interruption, _Drained) and has_local_copies(training.run_dir):
+            failure.args = (f"{failure} This machine has copies of the run's commits, so its disk must be kept.",)
     except MeshcutError as error:
         if training.from_step is None:
             raise
@@ -184,6 +193,7 @@ def launch(
         is_starting_standby = kind is Interrupted and cluster.has_standbys and not signals.deferred
         if is_starting_standby and agent and os.path.getsize(admitted.path):
             wait_for_agent(agent, signals)
+            raise _Drained
 
     with signals.held():
         importlib.import_module("meshcut.compiler")  # This imports JAX, which takes seconds.

@@ -15,6 +15,7 @@ from meshcut.runtime.protocol.coordinator.failures import Failures
 from meshcut.runtime.protocol.coordinator.gathering import Gathering
 from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+from meshcut.runtime.protocol.coordinator.log_watch import LogWatch
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.training import Training
 from meshcut.runtime.protocol.messages import Fault
@@ -32,6 +33,7 @@ class Transitions:
         gathering: Gathering,
         assignments: Assignments,
         election: LeaderElection,
+        log_watch: LogWatch,
         log_queue: LogWriteQueue,
         effects: list[s.Effect],
     ) -> None:
@@ -40,7 +42,7 @@ class Transitions:
         """The last request to the log, while the coordinator waits for it."""
         self._lead, self._membership, self._training, self._failures = lead, membership, training, failures
         self._gathering, self._assignments, self._election = gathering, assignments, election
-        self._log_queue, self._effects = log_queue, effects
+        self._log_watch, self._log_queue, self._effects = log_watch, log_queue, effects
 
     def claim(self, known_generation: int | None, known_length: int | None) -> None:
         """Asks the log for the lead, which it refuses if a rival has got beyond what is known."""
@@ -78,19 +80,20 @@ class Transitions:
         owes_audit = not (error or lead.auditing.is_over or lead.commits.is_going_back)
         if owes_audit and not lead.is_stopping and not lead.auditing.lacks_machines:
             return
-        outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=self._resizing.bounds)
+        bounds = self._training.resizing.bounds
+        outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=bounds)
         if owes_audit:
             outcome = msgspec.structs.replace(outcome, unaudited="stopped" if lead.is_stopping else "no machines")
         finish = m.Finish(lead.config.program, outcome, log.retained if log else None, lead.generation)
         self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         if lead.config.num_coordinators > 1 and lead.generation and (error or lead.is_stopping):
-            lead.phase, self._ending = Phase.DONE, Ending(lead.now, outcome, self._log_queue)
+            lead.phase, self.ending = Phase.DONE, Ending(lead.now, outcome, self._log_queue)
         else:
             self.conclude(outcome)
 
     def conclude(self, outcome: m.Outcome) -> None:
         """Ends this coordinator, and tells no agent."""
-        self._lead.phase, self._ending = Phase.DONE, None
+        self._lead.phase, self.ending = Phase.DONE, None
         self._effects.append(s.Conclude(outcome))
 
     def step_down(self, reason: str, rival_generation: int | None = None, log_length: int = 0) -> None:

@@ -1,0 +1,100 @@
+"""Stops, drains, hand-overs and planned restarts lose no reported step, no evaluation and no commit."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from meshcut import checkpoint, rpc
+from tests.runtime.commands import Command, eventually, train
+from tests.support.ports import free_ports
+
+JOB = """
+import time, jax.numpy as jnp, numpy as np, meshcut
+from pathlib import Path
+
+def build(mesh, change_at="0", evaluation_s="0"):
+    def held_out(n):
+        if Path("slow").exists():
+            Path("began").touch(), time.sleep(float(evaluation_s))
+        return np.ones(4, np.float32)
+
+    def batch(n):
+        while n == 20 and float(evaluation_s) and not Path("slow").exists():
+            time.sleep(0.02)
+        return np.ones(8 if 0 < int(change_at) <= n else 4, np.float32)
+
+    init = lambda _: {"w": jnp.zeros(()), "frozen": jnp.arange(1_000_000)}
+    step = lambda state, x: (state | {"w": state["w"] + x.sum()}, {})
+    valid = meshcut.Evaluation(lambda state, x: {"total": x.sum()}, held_out, count=40)
+    changes = [int(change_at)] * (change_at != "0")
+    return meshcut.Job(mesh, init, batch, step, evaluations={"valid": valid}, shape_changes=changes)
+"""
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (path := tmp_path / "job.py").write_text(JOB)
+    return path
+
+
+def committed_w(run: Command) -> float:
+    with checkpoint.read_saved(run.run_dir) as reader:
+        return float(reader.read_whole("w"))
+
+
+def test_the_commit_at_a_change_of_shapes_needs_no_earlier_file(job, tmp_path):
+    flags = "--commit-every=2", "--keep-every=2", "--set=change_at=6"
+    with train(tmp_path / "run", *flags, steps=8, mesh="x=1", job=job) as run:
+        eventually(lambda: 6 in (event["step"] for event in run.events("commit")))
+        next(tmp_path.glob("run/shards/step-000000002*/rank-*")).unlink()
+        run.result()
+        bases = {each.step: [base.step for base in each.bases] for each in checkpoint.open_log(run.run_dir).commits}
+        assert bases == {2: [], 4: [2], 6: [], 8: [6]} and committed_w(run) == 6 * 4 + 2 * 8
+
+
+@contextlib.contextmanager
+def evaluating_step_30(job, batch_s: float, *flags):
+    """Yields a leader and its only agent, once they have begun an evaluation whose batches each take this long."""
+    address, run_dir = f"127.0.0.1:{free_ports(1)}", job.with_name("run")
+    rpc.Secret.read_or_create(secret := job.with_name("secret"))
+    shared = "--secret-file", secret, "--coordinators", address
+    flags += "--commit-every=30", "--eval-every=30", f"--set=evaluation_s={batch_s}", "--on-sigterm=hand-over"
+    with (
+        train(run_dir, *shared, *flags, "--listen", address, "--workers=0", mesh="x=2", job=job) as leader,
+        Command("agent", *shared, "--workers=2", run_dir=run_dir) as agent,
+    ):
+        leader.await_event("step")
+        job.with_name("slow").touch()
+        eventually(lambda: job.with_name("began").exists() and len(leader.events("step")) == 29)
+        yield leader, agent
+
+
+def test_a_hand_over_waits_for_an_evaluation_that_outlasts_the_stall_limit(job):
+    with evaluating_step_30(job, 0.3, "--stall-limit=7") as (leader, _):
+        leader.process.terminate()
+        assert leader.result(exit_code=143)["committed_step"] == leader.events("step")[-1]["step"] >= 30
+
+
+@pytest.mark.parametrize(("leaver", "audit"), [(0, 0), (1, 1)], ids=["leader", "agent"])
+def test_whoever_leaves_in_a_stuck_evaluation_commits_the_step_before(job, leaver, audit):
+    with evaluating_step_30(job, 600, f"--audit={audit}") as commands:
+        commands[leaver].process.terminate()
+        assert commands[leaver].wait() == 143
+        assert [event["step"] for event in commands[0].events("commit")] == [29] and committed_w(commands[0]) == 29 * 4
+        assert commands[0].events("step")[-1]["step"] == 29
+
+
+@pytest.mark.parametrize("is_ignored", [False, True], ids=["plain", "nohup"])
+def test_a_closed_terminal_commits_unless_the_command_is_to_ignore_that(tmp_path, is_ignored):
+    prefix = "setsid", "env", "--ignore-signal=HUP" if is_ignored else "--default-signal=HUP"
+    with train(tmp_path, "--commit-every", 10**9, steps=10**9, mesh="data=1,model=1", prefix=prefix) as run:
+        run.await_event("step")
+        os.killpg(run.process.pid, signal.SIGHUP)
+        if is_ignored:
+            run.await_event("step", since=run.events("step")[-1]["time"] + 3)
+            run.process.terminate()
+        assert run.result(exit_code=143 if is_ignored else 129)["committed_step"] == run.events("step")[-1]["step"]
+        assert not run.events("abort")

@@ -1,0 +1,115 @@
+"""Workers give up their state on purpose only for a commit that has every reported step, and that needs no base."""
+
+import pytest
+
+from meshcut.checkpoint import Shards
+from meshcut.runtime.protocol import events as s
+from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
+
+ENDS = {
+    "stop": lambda world: world.coordinator_hosts[0].coordinator.feed(s.Stop()),
+    "hand-over": lambda world: world.coordinator_hosts[0].coordinator.feed(s.Stop(hands_over=True)),
+    "drain": lambda world: world.machines["host1"].agent.feed(s.Stop()),
+    "move": lambda world: setattr(world.machines["host1"], "slowness", 4.0),
+}
+
+
+def run_until(world: Scripted, is_so, patience_s: float = 200) -> None:
+    deadline = world.kernel.now + patience_s
+    while not is_so():
+        assert world.kernel.now < deadline
+        world.run(0.002)
+
+
+def last_step(world: Scripted) -> int:
+    return max(event["step"] for event in world.events("step"))
+
+
+def has_left(world: Scripted) -> bool:
+    return any(map(world.events, ("concluded", "agent_quit", "moved")))
+
+
+def with_spare(**settings) -> Scripted:
+    """Returns a run that trains on the first two of three machines."""
+    world = Scripted(hosts=3, num_coordinators=2, **settings)
+    world.machines["host2"].power_off()
+    run_until(world, lambda: world.events("step"))
+    world.machines["host2"].power_on()
+    return world
+
+
+@pytest.mark.parametrize("commit_every", [1, 10])
+@pytest.mark.parametrize("end", ["hand-over", "drain", "move"])
+def test_a_base_that_is_lost_as_the_workers_restart_costs_nothing(end, commit_every):
+    with with_spare(periods=(1000,), step_s=0.2, commit_every=commit_every, survives_abort=False) as world:
+        world.run(7)
+        (base,) = world.open_log().latest.bases
+        ENDS[end](world)
+        run_until(world, lambda: has_left(world))
+        assert world.commits[-1] == last_step(world)
+        Shards(world.run_dir, world.shared_disk).discard(base.save)
+        world.run(15)
+        assert_goes_on(world)
+
+
+def test_a_drain_first_makes_the_quick_commit_and_does_not_wait_long_for_a_whole_one():
+    with with_spare(periods=(1000,)) as world:
+        for machine in world.machines.values():
+            machine.stuck_batch = 46
+        run_until(world, lambda: last_step(world) == 45)
+        ENDS["drain"](world)
+        run_until(world, lambda: world.commits[-1] == 45, patience_s=1)
+        run_until(world, lambda: has_left(world), patience_s=8)
+
+
+@pytest.mark.parametrize(("end", "copies"), [("stop", None), ("drain", 2)])
+def test_no_leaf_is_written_again_for_a_stop_or_where_it_has_copies(end, copies):
+    with with_spare(periods=(1000,), copies=copies) as world:
+        world.run(3)
+        ENDS[end](world)
+        run_until(world, lambda: has_left(world))
+        assert [base.step for base in world.open_log().latest.bases] == [10]
+
+
+def replaying_a_nan() -> Scripted:
+    world = with_spare(commit_every=100)
+    world.nan_changes = {(60, 2): {"w": 1}}
+    run_until(world, lambda: "NaN" in str(world.events("waiting")))
+    return world
+
+
+@pytest.mark.parametrize(
+    ("end", "after_s"), [*(("stop", s) for s in (0, 0.05, 0.1, 0.15, 0.2, 0.3, 1)), ("hand-over", 1), ("drain", 1)]
+)
+def test_the_steps_that_were_reported_before_a_nan_are_committed(end, after_s):
+    with replaying_a_nan() as world:
+        world.run(after_s)
+        ENDS[end](world)
+        run_until(world, lambda: has_left(world))
+        assert world.commits[-1] == last_step(world) == 59
+        assert not any(outcome.error for outcome in world.outcomes)
+
+
+def test_a_stop_fails_if_the_batches_of_that_replay_do_not_come():
+    with replaying_a_nan() as world:
+        for machine in world.machines.values():
+            machine.stuck_batch = 30
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0), patience_s=world.setup.stall_limit_s + 10)
+        assert world.commits[-1] == 29 and "Could not commit step 59" in world.outcome(0).error
+
+
+def test_a_hand_over_waits_for_a_step_that_outlasts_the_stall_limit():
+    with with_spare(step_s=12.0, stall_limit_s=7.0) as world:
+        ENDS["hand-over"](world)
+        run_until(world, lambda: has_left(world))
+        assert world.commits == [last_step(world)]
+
+
+@pytest.mark.parametrize("trouble", ["disk_stalls", "disk_errors"])
+def test_a_hand_over_does_not_wait_for_ever_for_a_broken_disk(trouble):
+    with with_spare(stall_limit_s=20.0) as world:
+        for name in ("host0", "host1"):
+            setattr(world.machines[name], trouble, 1)
+        ENDS["hand-over"](world)
+        run_until(world, lambda: has_left(world), patience_s=25)
