@@ -357,6 +357,6 @@ Three independent readings found no change to the checker, the promises or the t
 | Test | Change | What is lost, and how to get it back |
 |---|---|---|
 | Model seeds 310023 and 315001 | They are held to 800,000 counted operations and 600 core-seconds, in place of 200 core-seconds. On a slow machine, 310023 took 269 s with 1bebcaf0 too, with the same count | Work that gets slower, or is not counted. Scale the 200 s by a calibration |
-| The planted bug "spares are not asked for shards" | It is scripted, since none of 2,000 drawn schedules exposes it any more | That drawn schedules reach it. Add a family that does |
+| The planted bug "spares are not asked for shards" | It is scripted, since none of 2,000 drawn schedules exposes it any more | Nothing now. The `spares` family of schedules finds it within the 150 seeds that CI plays |
 | A lone etcd member's open peer port | It is expected to fail, and its case with TLS is gone | Restore that case, and one off loopback |
 | `test_large_models`, on kept activations | It prices attention at 1.5, and the H100 target now has 20 | A case for the real target |

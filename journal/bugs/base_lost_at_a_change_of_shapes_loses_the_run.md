@@ -1,13 +1,24 @@
-# A base that is lost at a change of shapes loses the run
+# A base that was lost at a planned restart left no readable commit
 
-**Found by** an independent check of the promises under faults.
+**Found by** an independent test of the core.
 
-**How it showed.** The file went just after the commit at a change of shapes. `train` exited with 1, and no commit could be read.
+**How it showed.** A base's file was deleted just after the commit at a change of shapes. The run ended with 1, and none of its commits could be read.
 
-**Cause.** At a planned restart, healthy workers drop their state before the commit has been read back. Moves and growth look the same, and were not tried.
+**Cause.** Healthy workers gave up their state for a commit that shared a file with all the earlier ones. Drains, hand-overs, moves and growth did the same.
 
-**Fix.** None was tried yet. The state, or the commit's open files, must be kept until the next generation has restored.
+**Fix.** All of those now wait for one thing, in `coordinator/planned_ends.py`: a commit that has every reported step and uses no base. A change of shapes is known ahead, so its save is whole at once.
+The others first make the ordinary commit, since a machine that is drained may have little time. If that uses a base, one more step is run and saved whole. Local disks have copies, and need none of this.
 
-**Test.** `test_a_base_that_is_lost_at_a_change_of_shapes_costs_no_state` is expected to fail. It races the restore, so it is not strict.
+| Other designs | Why not |
+|---|---|
+| Keep the old workers until the new ones have restored | Twice the memory, which breaks the cap. A machine that leaves could not wait |
+| Hold the commit's files open | It helps only against deletion, and not in a bucket or on NFS |
+| Read the commit back first | The file can be lost just after that |
+| Save whole at a stop and at the last step too | No worker follows, so a later loss is that of any stored file. Every run would store its frozen weights twice |
 
-**Cost.** None.
+The bases still serve if the whole save fails in a directory, as for want of room, or if the next batch takes over 6 s. Under `meshcut.open` the commit before a new function is whole,
+but only if that step was not committed already, since a step cannot be saved twice and the next is the caller's to take.
+
+**Test.** `test_a_base_that_is_lost_as_the_workers_restart_costs_nothing` in tests/simulation/test_planned_ends.py, and `test_the_commit_at_a_change_of_shapes_needs_no_earlier_file` in tests/runtime/test_leaving.py.
+
+**Cost.** Frozen weights are written once more at each planned restart on shared storage. Grants and leases have another field.

@@ -1,13 +1,15 @@
-# A stop skips an evaluation for good
+# A stop skipped an evaluation for good, and a drain dropped steps
 
-**Found by** an independent check of the promises under faults.
+**Found by** an independent test of the core.
 
-**How it showed.** SIGTERM came while an evaluation's batch took 9 s. The resume ended with 0, and that step was never evaluated.
+**How it showed.** While an evaluation's batch was stuck, a stop committed the step unevaluated, and no resume made that up. An agent that was drained left with 59 steps uncommitted.
 
-**Cause.** The fix of the hang at such a stop gives the evaluation up, and nothing records that it is owed.
+**Cause.** By then the step had overwritten the state. So the run could commit it without its evaluation, or commit nothing.
 
-**Fix.** None was tried yet. That fix stays, since the hang lost steps.
+**Fix.** Before a step that is evaluated on data sets, each worker keeps the state in its snapshot, as it does for a repeated step. When the evaluation is given up, the workers go back to that, and the leader
+takes back its grant and commits the step before. The step was never reported, so both promises hold. Noting the owed evaluation in the commit would have changed the stored format.
 
-**Test.** `test_an_evaluation_that_a_stop_gives_up_is_made_later` is expected to fail.
+**Test.** `test_whoever_leaves_in_a_stuck_evaluation_commits_the_step_before` in tests/runtime/test_leaving.py. `test_a_stop_gives_up_an_evaluation_whose_batch_is_stuck` demanded the unevaluated commit.
+It now demands the step before, and both evaluations after a resume.
 
-**Cost.** None.
+**Cost.** One copy of the state for each evaluation, in memory that the bound already counts. If an earlier save is still being written, the step waits for it.

@@ -34,7 +34,7 @@ class Assignments:
         """The sender of each status since the last `send_due`."""
         self._lead, self._membership, self._stragglers = lead, membership, training.stragglers
         self._failures, self._departures, self._stalls, self._effects = failures, departures, stalls, effects
-        self._serial = 0
+        self._bars, self._serial = training.corruption.bars, 0
 
     @property
     def is_crowded(self) -> bool:
@@ -97,6 +97,7 @@ class Assignments:
             stall_limit_s=self._stragglers.limit_s,
             needs_help=self._stragglers.lacks_spare or self._failures.keep_coming,
             stepped_in=self._membership.stepped_in,
+            unrecorded_bars=self._bars.unrecorded,
             is_crowded=self.is_crowded,
         )
 

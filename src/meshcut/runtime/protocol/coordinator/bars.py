@@ -10,7 +10,6 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
-from meshcut.runtime.protocol.messages import Cause
 
 MOST_COMMITS_NAMED = 8
 
@@ -41,16 +40,18 @@ class Bars:
         self.recover(list(self._membership.members.values()), config)
         return bars != logged
 
+    @property
+    def unrecorded(self) -> tuple[Bar, ...]:
+        """The bars that the log does not have yet. Agents keep them for the next leader."""
+        return tuple(self._unrecorded)
+
     def recover(self, members: Iterable[Member], config: CoordinatorConfig) -> None:
-        """Imposes the bars that an earlier leader had told its agents of, and did not live to record."""
-        known = {bar.generation for bar in (*self._membership.bars, *config.lifted_bars)}
-        for member in members:
-            status, fault = member.status, member.status.fault
-            is_blamed = fault is not None and fault.cause is Cause.CORRUPTION and fault.suspect in status.ranks
-            # Under any later generation it may have been given other ranks.
-            if fault and is_blamed and status.joined == status.generation and status.joined not in known:
-                self._has_seen_all = False
-                self.impose([(member, fault.reason)], status.joined, fault.step or 0, is_repeatable=True)
+        """Imposes the bars that an earlier leader had told these agents of, and did not live to record."""
+        told = dict.fromkeys(bar for member in members for bar in member.status.unrecorded_bars)
+        if lost := [bar for bar in told if bar not in (*self._membership.bars, *config.lifted_bars)]:
+            self._unrecorded |= {bar: (f"an earlier leader blamed {bar.machine} in step {bar.step}", 0) for bar in lost}
+            self._membership.set_bars((*self._membership.bars, *lost))
+            self._log_queue.ask(s.RecordBars(self._membership.bars))
 
     def note_work(self, start: int, has_missed_steps: bool) -> None:
         """Notes that the working machines go on from a step. Any machine may have worked on steps that were missed."""

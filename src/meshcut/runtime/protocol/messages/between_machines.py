@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from meshcut.checkpoint import LogExtent, Placement, Retained, Save
+from meshcut.checkpoint.records import Bar
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
@@ -64,6 +65,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     """Whether it has a worker for each slot that is idle or running, and so could soon take part in a generation."""
     stepped_in: int = 0
     """The latest `Assignment.stepped_in` that it has heard for its program."""
+    unrecorded_bars: tuple[Bar, ...] = ()
+    """Those of its latest Assignment."""
     leaving: bool = False
     """Whether the agent was told to stop, and is waiting for a commit before it exits."""
     is_handing_over: bool = False
@@ -226,6 +229,8 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """Whether the run keeps failing, or has no spare for a stuck machine. A standby may reach more machines."""
     stepped_in: int = 0
     """The latest generation in which the mesh is known to have finished a step. Agents keep it for the next leader."""
+    unrecorded_bars: tuple[Bar, ...] = ()
+    """The bars that the commit log does not have yet. Agents keep these for the next leader too."""
     batches_compared: int = 0
     """The last step whose batch all machines have agreed on, so that its hashes need not be repeated."""
     checked_ranks: tuple[int, ...] = ()
