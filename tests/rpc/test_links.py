@@ -91,15 +91,35 @@ def test_a_cut_keeps_its_true_age_while_the_watcher_is_paused(ends):
     assert cut_at - 1.3 < near.heard_at <= cut_at + 0.02
 
 
+def fill_window(sock: socket.socket) -> None:
+    while tcp_info(sock).unsent_bytes == 0 or tcp_info(sock).unacked_segments:
+        with contextlib.suppress(BlockingIOError):
+            sock.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize("full_ends", [1, 2])
+def test_a_cut_behind_a_full_window_is_found_without_the_kernels_help(ends, full_ends):
+    """These sockets back off without limit, as all do before Linux 6.15. After 15 s the next probe is 10 s away."""
+    near = ends[0]
+    assert not limits_backoff(near.socket)
+    with socket.create_server((near.socket.getpeername()[0], 0)) as listener, contextlib.closing(near):
+        near.probe_port = listener.getsockname()[1]
+        for end in ends[:full_ends]:
+            fill_window(end.socket)
+        assert max(silences_s(near, 15)) < 2.5
+        with listener.accept()[0] if full_ends == 2 else socket.socket() as stand_in:
+            for sock in (near.socket, stand_in):
+                make_deaf(sock)
+            assert silences_s(near, 3)[-1] > 2.9
+
+
 def test_a_cut_is_found_while_both_ends_have_unread_data(ends):
     """Both workers are in a long kernel, and their background transfers wait for room."""
     SendWindows(lambda: (end.socket for end in ends), Share()).adjust()
     if not limits_backoff(ends[0].socket):
         pytest.skip("before Linux 6.15, a full window is probed too seldom")
     for end in ends:
-        while tcp_info(end.socket).unsent_bytes == 0 or tcp_info(end.socket).unacked_segments:
-            with contextlib.suppress(BlockingIOError):
-                end.socket.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+        fill_window(end.socket)
     assert max(silences_s(ends[0], 4)) < 2.5
     make_deaf(ends[0].socket)
     assert silences_s(ends[0], 3)[-1] > 2.9
