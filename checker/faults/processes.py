@@ -225,8 +225,7 @@ def standby_with_other_flags(cluster: Cluster):
 def clock_jump(cluster: Cluster):
     machine = cluster.random.choice([cluster.leader(), any_machine(cluster)])
     offset_s = cluster.random.choice([-DAY_S, DAY_S])
-    # A store refuses requests that are signed with a wrong time, so there the commits must wait for the clock.
-    strike = Strike([machine], survivable=not cluster.store, details={"offset_s": offset_s})
+    strike = Strike([machine], survivable=True, details={"offset_s": offset_s})
     machine.controls.clock_offset_s = offset_s
     yield strike
     machine.controls.clock_offset_s = 0

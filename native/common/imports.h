@@ -2,7 +2,7 @@
 //
 // This does for one library what LD_PRELOAD does for a whole process. Meshcut uses it for what jaxlib does not expose:
 // the CPU client's allocator (cpu_kernels/block_pool.h), the stack size of its loader (cpu_kernels/stacks.h), and whom
-// Gloo talks to (gloo/module.cc).
+// Gloo talks to (gloo/module.cc). It also corrects obstore's clock (clock/module.cc).
 #pragma once
 
 namespace meshcut {

@@ -10,7 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
-from obstore.exceptions import BaseError
+from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import ObjectStore
 
 from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, Unfound, advice, client, translate
@@ -297,7 +297,7 @@ class Bucket:
         def request(store: ObjectStore) -> Any:
             try:
                 return store.head(self._key(name))
-            except FileNotFoundError:  # The answer to HEAD has no body, and so no code.
+            except (FileNotFoundError, PermissionDeniedError):  # The answer to HEAD has no body, and so no code.
                 return store.get(self._key(name)).meta
 
         return _found(self._ask_about(name, request))
@@ -377,12 +377,13 @@ class Bucket:
 
 @contextlib.contextmanager
 def _translating(url: str) -> Iterator[None]:
+    sent_at = time.monotonic()
     try:
         yield
     except Outage:
         raise
     except (BaseError, OSError, NotImplementedError) as error:
-        translated = translate(error)
+        translated = translate(error, sent_at)
         translated.filename = url
         raise translated from None
     except BaseException as error:

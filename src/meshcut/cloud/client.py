@@ -37,6 +37,9 @@ _NO_BUCKET = ("NoSuchBucket", "ContainerNotFound")
 _NO_OBJECT = ("NoSuchKey", "BlobNotFound")
 _PASSING = ("RequestTimeout", "IncompleteBody", "InvalidPart", "NoSuchUpload", "XAmzContentSHA256Mismatch")
 """Stores blame these on the client, although it is the network that causes them."""
+_WRONG_TIME = "RequestTimeTooSkewed"
+_MAYBE_WRONG_TIME = rf"{_WRONG_TIME}|AuthenticationFailed|invalid_grant"
+"""Azure, and Google's server of tokens, give the same codes for wrong keys."""
 
 
 class Outage(OSError):
@@ -91,8 +94,8 @@ def _client(root: str, timeout_s: float, retries: int, variables: tuple[tuple[st
         raise BadInput(f"The variables for {root} are incomplete or malformed (set: {given}). {advice(root)}") from None
 
 
-def translate(error: Exception) -> OSError:
-    """Returns the error that stands for one of obstore's."""
+def translate(error: Exception, sent_at: float) -> OSError:
+    """Returns the error that stands for one of obstore's, whose request began at this monotonic time."""
     text = str(error)
     found, named = re.search(r"status code: (\d{3})", text), re.search(r"<Code>([A-Za-z0-9]{1,60})</Code>", text)
     status, code = int(found[1]) if found else 0, named[1] if named else ""
@@ -105,6 +108,8 @@ def translate(error: Exception) -> OSError:
         return FileNotFoundError(errno.ENOENT, "there is no such object")
     if (isinstance(error, FileNotFoundError) or status == 404) and code not in (*_NO_BUCKET, *_PASSING):
         return Unfound(errno.EBUSY, "the store or its gateway answers 404")
+    if _has_corrected_clock(text, sent_at) or code == _WRONG_TIME:
+        return Outage(errno.EBUSY, "the store has refused this machine's time of day")
     if status == 416:
         return PastTheEnd(errno.ERANGE, answer)
     if status == 507 or "Quota" in code:
@@ -122,3 +127,12 @@ def translate(error: Exception) -> OSError:
     if "ConnectionRefused" in text:
         return Outage(errno.EHOSTUNREACH, "the store refuses connections")
     return Outage(errno.EHOSTUNREACH, "the store does not answer")
+
+
+def _has_corrected_clock(error: str, sent_at: float) -> bool:
+    """Returns whether a request was signed with a wrong time, which the next will not be."""
+    if not (re.search(_MAYBE_WRONG_TIME, error) and (url := re.search(r"performing [A-Z]+ (https?://[^\s?]+)", error))):
+        return False
+    from meshcut.cloud.clock import follow_clock_of  # Workers otherwise do without a second HTTP client.
+
+    return follow_clock_of(url[1], sent_at)

@@ -1,0 +1,1 @@
+meshcut_module(_clock module.cc ../common/imports.cc)
