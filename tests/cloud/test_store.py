@@ -372,7 +372,6 @@ def test_a_prefix_that_a_lifecycle_rule_expires_is_refused(bucket, proxy):
     assert examine_bucket(bucket).verdict == "failed" and not Bucket(bucket).walk()
 
 
-@pytest.mark.xfail(reason="a known issue: the local copy is never cut", raises=AssertionError, strict=True)
 def test_events_that_have_reached_the_bucket_leave_the_temporary_folder(bucket):
     history = BucketHistory(bucket)
     lines = b"".join(encode_event("step", {"step": step, "metrics": {"x": [0] * 5000}}) for step in range(200))

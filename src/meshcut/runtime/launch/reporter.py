@@ -14,6 +14,8 @@ from meshcut.runtime.launch.result import StepTimes, TrainResult
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.plans import BOUNDS, worst
 from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
+from meshcut.runtime.telemetry.known_lines import RecentLines
+from meshcut.runtime.telemetry.trimming import Hold, may_be_trimmed
 from meshcut.runtime.telemetry.usage import Usage
 
 
@@ -33,6 +35,9 @@ class Reporter:
         self._news_since = started_at if has_standbys else float("-inf")
         self._tail: EventTail | None = None
         self._from_start: EventTail | None = None
+        self._hold: Hold | None = None
+        self._may_be_trimmed = False
+        self._recent = RecentLines()
         self._notes = collections.deque[str]()
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
@@ -70,13 +75,15 @@ class Reporter:
 
     def start_following(self, run_id: str) -> None:
         """Marks the present end of events.jsonl. Only later lines are forwarded."""
+        self._hold, self._may_be_trimmed = Hold(self.folder), may_be_trimmed(self.folder)
         self._tail = EventTail(self.folder, from_end=True, run_id=run_id)
         self._from_start = copy.copy(self._tail)
 
     def forward_new_events(self) -> None:
         """Passes on the events that have been written since the last call."""
-        for lines in self._tail.blocks() if self._tail else ():
-            for event in decode_events(lines):
+        while self._tail and self._hold and (lines := self._tail.read_block()):
+            self._hold.move(self._tail.offset)
+            for event in decode_events(filter(self._is_news, lines)):
                 if event["time"] >= self._news_since:
                     self._count(event)
                     self._tell(event)
@@ -109,6 +116,10 @@ class Reporter:
             stopped_by=stopped_by,
             evaluation=self._evaluation,
         )
+
+    def _is_news(self, line: bytes) -> bool:
+        may_be_repeat = self._may_be_trimmed or b'"event":"commit"' in line
+        return not may_be_repeat or self._recent.is_new(line)
 
     def _count(self, event: Event) -> None:
         if event["event"] in ("step", "eval") and (texts := texts_of(event["metrics"], self.decode)):

@@ -16,6 +16,7 @@ from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import connections
 from meshcut.runtime.telemetry.bookmark import Bookmark, bookmark_at
 from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail, events_path
+from meshcut.runtime.telemetry.trimming import Hold
 
 MIRROR_EVERY_S = 0.1
 MIRROR_PART_BYTES = 1 << 17
@@ -30,12 +31,13 @@ async def mirror_events(
     wanted: Callable[[bytes], bool] | None = None,
 ) -> None:
     """Sends the wanted lines of this machine's history that come after the `known` place, until the channel closes."""
-    path = events_path(run_dir)
+    path, hold = events_path(run_dir), await asyncio.to_thread(Hold, run_dir)
     sent_offset = await asyncio.to_thread(lambda: known[0] if known and Bookmark(*known).fits(path) else 0)
     tail = EventTail(run_dir, run_id=run_id, offset=sent_offset)
 
     def next_parts() -> list[EventLines]:
         lines = list(filter(wanted, tail.read_block()))
+        hold.move(tail.offset)
         if not lines and tail.offset - sent_offset < BLOCK_BYTES:
             return []
         placed = zip(itertools.accumulate(map(len, lines)), lines, strict=True)
@@ -46,7 +48,7 @@ async def mirror_events(
             up_to = tail.offset, bookmark_at(path, tail.offset).fingerprint
         return [*map(EventLines, earlier), EventLines(last, up_to)]
 
-    with contextlib.suppress(rpc.ChannelClosed):
+    with contextlib.suppress(rpc.ChannelClosed), contextlib.closing(hold):
         while not channel.closed:
             offset = tail.offset
             for part in await asyncio.to_thread(next_parts):

@@ -25,9 +25,10 @@ import msgspec
 
 from meshcut.checkpoint.drafts import private_folder
 from meshcut.cloud.bucket import Bucket, Version
-from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail, decode_events
+from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail, decode_events, events_path
 from meshcut.runtime.telemetry.known_lines import key_of
 from meshcut.runtime.telemetry.summary import Summary
+from meshcut.runtime.telemetry.trimming import allow_trimming, trim
 
 SEGMENT_BYTES = 4 << 20
 UPLOAD_EVERY_S = 1.0
@@ -63,12 +64,13 @@ class BucketHistory:
     @contextlib.contextmanager
     def folder(self) -> Iterator[str]:
         with private_folder(Path(tempfile.gettempdir()), "meshcut-events", 0o700) as folder:
+            allow_trimming(folder)
             yield str(folder)
 
     @contextlib.contextmanager
     def kept(self, folder: str, run_id: str, say: Callable[[str], None]) -> Iterator[None]:
         is_over, is_whole = threading.Event(), threading.Event()
-        arguments = EventTail(folder), is_over, is_whole
+        arguments = folder, is_over, is_whole
         threading.Thread(target=self._keep_uploading, args=arguments, name="upload-events", daemon=True).start()
         try:
             yield
@@ -84,10 +86,14 @@ class BucketHistory:
         summary.add(_lines(end.recent))
         return summary
 
-    def lines(self) -> list[bytes]:
+    def blocks(self) -> Iterator[list[bytes]]:
         with self._bucket.first_contact():
             end = self._read_end()
-            return _lines(b"".join([*map(self._segment, range(end.segments)), end.recent]))
+            yield from (_lines(self._segment(number)) for number in range(end.segments))
+            yield _lines(end.recent)
+
+    def lines(self) -> list[bytes]:
+        return [line for lines in self.blocks() for line in lines]
 
     def append(self, lines: list[bytes]) -> None:
         """Adds those of the lines that the history lacks. If it raises OSError, it may safely be called again."""
@@ -105,9 +111,9 @@ class BucketHistory:
                 self._recent_keys.update(new)
                 return
 
-    def _keep_uploading(self, tail: EventTail, is_over: threading.Event, is_whole: threading.Event) -> None:
+    def _keep_uploading(self, folder: str, is_over: threading.Event, is_whole: threading.Event) -> None:
         lines: list[bytes] = []
-        deadline = math.inf
+        tail, deadline = EventTail(folder), math.inf
         while time.monotonic() < deadline:
             size = len(self._end.recent) if self._end else 0
             if is_last := is_over.wait(max(UPLOAD_EVERY_S, size / UPLOAD_BYTES_PER_S)):
@@ -115,6 +121,7 @@ class BucketHistory:
             try:
                 while lines := lines or tail.read_block():
                     self.append(lines)
+                    trim(events_path(folder), tail.offset)
                     is_caught_up, lines = sum(map(len, lines)) < BLOCK_BYTES // 2, []
                     if is_caught_up and not is_last:
                         break

@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
@@ -24,6 +24,9 @@ class History(Protocol):
     def summary(self) -> Summary:
         """Returns the summary of it all."""
 
+    def blocks(self) -> Iterator[list[bytes]]:
+        """Yields its `lines`, a few megabytes at a time."""
+
     def lines(self) -> list[bytes]:
         """Returns all of it, in the order in which it was written."""
 
@@ -43,8 +46,11 @@ class DirectoryHistory:
     def summary(self) -> Summary:
         return summarize(self._run_dir)[0]
 
+    def blocks(self) -> Iterator[list[bytes]]:
+        return itertools.chain(copied_segments(self._run_dir), EventTail(self._run_dir).blocks())
+
     def lines(self) -> list[bytes]:
-        return [*itertools.chain(*copied_segments(self._run_dir)), *EventTail(self._run_dir).read()]
+        return [line for lines in self.blocks() for line in lines]
 
 
 def history_of(run_dir: str | Path) -> History:

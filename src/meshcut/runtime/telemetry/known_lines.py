@@ -8,10 +8,13 @@ import contextlib
 import io
 import math
 import re
+from collections import OrderedDict
+from collections.abc import Sequence
 from pathlib import Path
 
 from meshcut.runtime.telemetry.bookmark import read_bookmark
 from meshcut.runtime.telemetry.events import ERASED, EventTail, events_path
+from meshcut.runtime.telemetry.trimming import trimmed_part
 
 LOOK_BACK_BYTES = 1 << 16
 MOST_FOLLOWED_BYTES = 16 << 20
@@ -32,8 +35,9 @@ class KnownLines:
     def __init__(self, run_dir: str | Path, run_id: str) -> None:
         self._path = events_path(run_dir)
         self._bookmark = read_bookmark(self._path)
-        self._tail = EventTail(run_dir, run_id=run_id, offset=self._bookmark.offset if self._bookmark else 0)
-        self._start = self._origin = self._tail.offset
+        offset = self._bookmark.offset if self._bookmark else trimmed_part(run_dir)[0]
+        self._tail = EventTail(run_dir, run_id=run_id, offset=offset)
+        self._start, self._origin = offset if self._bookmark else 0, offset
         self._keys: set[int] = set()
         self._first_entry = math.inf
         """The least entry among the commits that have been read."""
@@ -43,13 +47,24 @@ class KnownLines:
         """Whether it should make way for a new one, so that a run of months does not fill the memory."""
         with contextlib.suppress(OSError):
             if self._path.stat().st_size - self._origin > MOST_FOLLOWED_BYTES:
-                return (read_bookmark(self._path) or self._bookmark) != self._bookmark
+                is_trimmed = trimmed_part(self._path.parent)[0] > self._origin
+                return is_trimmed or (read_bookmark(self._path) or self._bookmark) != self._bookmark
         return False
 
-    def catch_up(self) -> None:
-        """Reads the lines that have been appended."""
+    @property
+    def offset(self) -> int:
+        """Where the next `catch_up` begins."""
+        return self._tail.offset
+
+    def catch_up(self, commits: Sequence[bytes] = ()) -> list[bytes]:
+        """Reads the lines that have been appended, and returns those of `commits` that repeat an earlier event."""
+        repeats = []
         for lines in self._tail.blocks():
+            for at in sorted(lines.index(line) for line in commits if line in lines):
+                self._remember(lines[:at])
+                repeats += [lines[at]] if key_of(lines[at]) in self._keys else []
             self._remember(lines)
+        return repeats
 
     def has(self, line: bytes, time: float) -> bool:
         """Returns whether the history had this event, which happened at `time`, as of the last `catch_up`."""
@@ -71,3 +86,22 @@ class KnownLines:
         self._keys.update(map(key_of, lines))
         entries = (int(commit[1]) for commit in map(_COMMIT.match, lines) if commit)
         self._first_entry = min([self._first_entry, *entries])
+
+
+class RecentLines:
+    """Spares a follower repeats. A mirror can bring back a line that was trimmed, and a paused leader a commit."""
+
+    MOST = 20_000
+
+    def __init__(self) -> None:
+        self._keys: dict[bool, OrderedDict[int, None]] = {False: OrderedDict(), True: OrderedDict()}
+        """Steps have their own, so that they do not push out the rare events, which can come back much later."""
+
+    def is_new(self, line: bytes) -> bool:
+        """Returns whether it is first asked about this event."""
+        keys = self._keys[b'"event":"step"' in line]
+        if is_new := (key := key_of(line)) not in keys:
+            keys[key] = None
+            if len(keys) > self.MOST:
+                keys.popitem(last=False)
+        return is_new

@@ -125,6 +125,7 @@ class EventWriter:
                 self._with_gaps.update(places)
                 if self._on_refused:
                     self._on_refused([each.line for each in batch if each.is_own])
+            self._take_back_repeats([each.line for each in batch if each.is_own and each.may_be_known])
             self._mirrored |= {source: at for source, at in places.items() if at and source not in self._with_gaps}
             written.set_result(None)
 
@@ -139,6 +140,16 @@ class EventWriter:
             if not may_be_known or any(not self._known.has(line, event["time"]) for event in decode_events([line])):
                 lines.setdefault(key_of(line), line)
         return list(lines.values())
+
+    def _take_back_repeats(self, commits: list[bytes]) -> None:
+        """Erases those of its commits that a successor reported between this writer's look and its append."""
+        if commits and self._known:
+            start = self._known.offset
+            if repeats := self._known.catch_up(commits):
+                # What is erased becomes white space before the next line, so there must be one.
+                note = encode_event("late_report", {"time": decode_events(repeats)[0]["time"]})
+                if events.append_lines(self._run_dir, note, self._run_id):
+                    events.erase_repeats(self._run_dir, self._run_id, repeats, start)
 
     def _keep_syncing(self) -> None:
         noted_at = time.monotonic()
