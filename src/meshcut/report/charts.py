@@ -11,9 +11,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshcut.errors import MeshcutError
 from meshcut.media import pixels_of
-from meshcut.report.run_metrics import RunMetrics
+from meshcut.report.run_metrics import RunMetrics, scalars
+from meshcut.report.uncharted import events_between, position
 from meshcut.runtime.telemetry.events import Event
+from meshcut.runtime.telemetry.history import history_of
 
 MOST_WAITING = 10_000
 """While this many points wait to be written, so does the observer."""
@@ -54,7 +57,8 @@ class Charts(abc.ABC):
 
     def __init__(self, run: RunMetrics) -> None:
         self._run = run
-        self._waiting = queue.SimpleQueue[Point | None]()
+        self._waiting = queue.SimpleQueue[Point | int | None]()
+        """A number is a position, before which the charts are to catch up with the history."""
         self._written = {"step": 0, "eval": 0}
         self._run_figures_at = float("-inf")
         self._begins_turn, self._dropped, self._taken_at = True, 0, time.monotonic()
@@ -66,6 +70,10 @@ class Charts(abc.ABC):
     def write(self, points: Iterator[Point]) -> None:
         """Writes the points as they come. It opens nothing before the first, so that a refused run leaves nothing."""
 
+    def charted_until(self) -> int | None:
+        """Returns the position of the last event that any command has written, or None if that is unknown."""
+        return None
+
     def __call__(self, event: Event) -> None:
         kind, run = event["event"], self._run
         if not run.leads:
@@ -75,13 +83,15 @@ class Charts(abc.ABC):
             self._add(event, {"failures": event["reason"]})
         if kind not in self._written or event["step"] <= self._written[kind]:
             return  # A step that is replayed has the same metrics again.
+        if not any(self._written.values()):
+            self._put(position(event["step"], kind == "eval"))
         self._written[kind] = event["step"]
-        group, numbers = ("train", run.metrics) if kind == "step" else ("eval", run.evaluation)
-        values = {f"{group}/{name}": value for name, value in {**numbers, **_media(event)}.items()}
-        self._add(event, values | self._run_figures(event["time"]))
+        self._add(event, _values(event) | self._run_figures(event["time"]))
 
     def close(self) -> None:
         """Writes what is left, unless the writing is stuck. Then it says how much is missing."""
+        if self._run.leads and not any(self._written.values()):
+            self._put(position(self._run.last_step + 1, False))  # The run may have had no step left to take.
         self._put(None)
         is_written = self._outlast(self._thread.is_alive)
         if missing := self._dropped + (0 if is_written else self._waiting.qsize()):
@@ -91,10 +101,23 @@ class Charts(abc.ABC):
 
     def _points(self) -> Iterator[Point]:
         for point in iter(self._waiting.get, None):
-            self._taken_at = time.monotonic()
-            yield point
+            self._note_progress()
+            yield from self._missed_before(point) if isinstance(point, int) else [point]
 
-    def _put(self, point: Point | None) -> None:
+    def _missed_before(self, before: int) -> Iterator[Point]:
+        """Yields the points of the history between the last that was written and a position, if a step is missing."""
+        if before <= position(1, False) or not (run_dir := self._run.about.get("run_dir")):
+            return
+        with contextlib.suppress(OSError, MeshcutError):
+            if (after := self.charted_until()) is not None and position(after // 2 + 1, False) < before:
+                for number, event in enumerate(events_between(history_of(run_dir), after, before, self._note_progress)):
+                    self._note_progress()
+                    yield Point(event["step"], event["time"], _values(event), not number and event["event"] == "step")
+
+    def _note_progress(self) -> None:
+        self._taken_at = time.monotonic()
+
+    def _put(self, point: Point | int | None) -> None:
         if self._waiting.empty():
             self._taken_at = time.monotonic()
         self._waiting.put(point)
@@ -129,6 +152,11 @@ class Charts(abc.ABC):
             self._begins_turn = False
         elif values:
             self._dropped += 1
+
+
+def _values(event: Event) -> dict[str, Value]:
+    group = "train" if event["event"] == "step" else "eval"
+    return {f"{group}/{name}": value for name, value in {**scalars(event["metrics"]), **_media(event)}.items()}
 
 
 def _media(event: Event) -> dict[str, Value]:

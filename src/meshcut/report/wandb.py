@@ -13,6 +13,7 @@ import numpy as np
 from meshcut.errors import BadInput
 from meshcut.report.charts import Bins, Charts, Point, Value
 from meshcut.report.run_metrics import RunMetrics
+from meshcut.report.uncharted import position
 
 _AXIS = "step"
 """The charts go by this value. The service's own step only grows, so it would drop those after --from-step."""
@@ -29,16 +30,27 @@ class WeightsAndBiases(Charts):
         self._entity, _, self._project = project.rpartition("/")
         if not self._project or set(self._project) & set("\\#?%:"):
             raise BadInput(f"--wandb {project} is no project's name. Write it as PROJECT or TEAM/PROJECT.")
+        self._session: Any = None
+        self._sent_until = 0
         super().__init__(run)
 
+    def charted_until(self) -> int | None:
+        """The service says so as a session opens. So it is unknown offline, and in a later turn as the leader."""
+        if os.environ.get("WANDB_MODE") == "offline":
+            return None
+        session = self._session = self._session or self._open()
+        step = session.summary.get(_AXIS) if session.resumed else 0
+        is_known = session.settings.mode == "online" and isinstance(step, int) and not self._sent_until
+        return position(step, True) if is_known else None
+
     def write(self, points: Iterator[Point]) -> None:
-        session = None
         try:
             for point in points:
-                session = session or self._open()
+                session = self._session = self._session or self._open()
+                self._sent_until = point.step
                 session.log({_AXIS: point.step} | {tag: _converted(value) for tag, value in point.values.items()})
-            if session:
-                session.finish()
+            if self._session:
+                self._session.finish()
         except Exception as error:
             with contextlib.suppress(OSError):
                 print(f"meshcut: the run goes on without Weights & Biases: {error}", file=sys.stderr)
