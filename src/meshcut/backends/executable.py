@@ -122,6 +122,8 @@ class Executable(msgspec.Struct, frozen=True):
     """Whether the code multiplies and adds f16 with one rounding. XLA does so only if the compiling processor can."""
     sent_bytes: int | None = None
     """What the code's own collectives send in one call, if the platform counts that. It replaces the plan's figure."""
+    machine_sent_bytes: int = 0
+    """How much of that leaves the busiest machine."""
     xla_options: dict[str, bool | int | float | str] = {}
     """The options under which an accelerator's module was certified, and with which workers compile it."""
     overlaps: bool = False

@@ -129,7 +129,7 @@ class Builder:
         rewrites = tuple(main.describe_rewrites())
         useful_s, _ = arithmetic_s(main)
         executables = {name: future.result() for name, future in building.items()}
-        counted_bytes = executables[main_name(planned)].sent_bytes
+        counted = executables[main_name(planned)]
         bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
         bundle = Bundle(
             plan_hash=plan_hash(functions),
@@ -143,8 +143,8 @@ class Builder:
             peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
-            sent_bytes=sent.sent_bytes if counted_bytes is None else counted_bytes,
-            machine_sent_bytes=sent.machine_sent_bytes,
+            sent_bytes=sent.sent_bytes if counted.sent_bytes is None else counted.sent_bytes,
+            machine_sent_bytes=(sent if counted.sent_bytes is None else counted).machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.timeline.seconds,
             arithmetic_s=useful_s,

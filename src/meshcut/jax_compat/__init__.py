@@ -14,7 +14,7 @@ try:
         jaxlib_core,
         lapack,
         plugin_client,
-        replica_group_size,
+        replica_groups,
         to_stablehlo,
         xla_bridge,
         xla_client,

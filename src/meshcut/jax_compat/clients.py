@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import jax
+import numpy as np
 from jax._src import config, dispatch, distributed, lib, xla_bridge
 
 from meshcut.errors import MeshcutError
@@ -27,11 +28,13 @@ def to_stablehlo(traced: jax.stages.Traced, platform: str) -> Any:
         return traced.lower(lowering_platforms=(platform,)).compiler_ir("stablehlo")
 
 
-def replica_group_size(groups: Any, axis_sizes: Mapping[str, int]) -> int:
-    """Returns the size of a StableHLO collective's groups. JAX 0.12 names their mesh axes, and 0.10 lists them."""
-    if "replica_group_mesh_axes" in str(groups):
-        return math.prod(axis_sizes[name] for name in re.findall(r'axis_ref<name = "(.*?)"', str(groups)))
-    return int(groups.type.shape[1])
+def replica_groups(groups: Any, axis_sizes: Mapping[str, int]) -> np.ndarray:
+    """Returns a row of devices for each group of a collective. JAX 0.12 names their mesh axes, and 0.10 lists them."""
+    if hasattr(groups, "__len__"):
+        return np.array(groups)
+    axes = [[*axis_sizes].index(name) for name in re.findall(r'axis_ref<name = "(.*?)"', str(groups))]
+    devices = np.arange(math.prod(sizes := [*axis_sizes.values()])).reshape(sizes)
+    return np.moveaxis(devices, axes, range(-len(axes), 0)).reshape(-1, math.prod(sizes[axis] for axis in axes))
 
 
 def coordination_client() -> Any:

@@ -44,7 +44,7 @@ def summary(plan: PlanFacts) -> str:
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
         "Instead of microbatches (--microbatches 1 tries this)": [f"  {each}" for each in plan.instead_of_microbatches],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
-        "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")),
+        "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")) + _beyond_the_arrays(plan),
         "Costliest lines": _bars(plan_summary.sent_by(plan.transfers, "source")[:ROWS]),
         "Costliest collectives": list(collective_lines(costliest, [each.cause for each in costliest])),
         "Warnings": [f"  warning: {warning}" for warning in plan.warnings],
@@ -79,6 +79,12 @@ def _between_machines(plan: PlanFacts) -> list[str]:
     if not 1 < (devices := bundle.target.devices_per_machine) < bundle.mesh.size:
         return []
     return [f"A machine of {devices} devices sends at most {describe_bytes(plan.machine_sent_bytes)} to the others."]
+
+
+def _beyond_the_arrays(plan: PlanFacts) -> list[str]:
+    """Returns a line for what the engine sends that is in no transfer of the plan."""
+    extra = plan.compiled.bundle.sent_bytes - sum(each.sent_bytes for each in plan.transfers)
+    return [f"  {describe_bytes(extra):>9}  more for padding and checksums"] if extra > 0 else []
 
 
 def collective_lines(collectives: Sequence[plan_summary.Collective], reasons: Sequence[str]) -> Iterator[str]:

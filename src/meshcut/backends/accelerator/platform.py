@@ -78,7 +78,7 @@ class AcceleratorPlatform:
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         # MLIR is not thread-safe, so the module is read here and not in the background.
         text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
-        sent_bytes = traffic.sent_bytes(lowered.module, function.mesh)
+        sent_bytes, machine_sent_bytes = traffic.figures(lowered.module, function.mesh, function.target)
         constant_bytes, workspace_bytes = _constant_bytes(lowered.module), _workspace_bytes(lowered.module)
         groups = traffic.groups_of(lowered.module) if self.name == "cuda" else ()
 
@@ -96,6 +96,7 @@ class AcceleratorPlatform:
                 embedded_bytes=constant_bytes,
                 call_targets=call_targets,
                 sent_bytes=sent_bytes,
+                machine_sent_bytes=machine_sent_bytes,
                 xla_options=dict(report.options),
                 overlaps=report.overlaps,
                 groups=groups,

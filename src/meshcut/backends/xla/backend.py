@@ -26,7 +26,7 @@ class XlaBackend:
     def build(self, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         from meshcut.backends.xla.build import lower  # It imports most of the compiler, which workers do not need.
         from meshcut.backends.xla.greeting import lower_greeting
-        from meshcut.backends.xla.traffic import sent_bytes
+        from meshcut.backends.xla.traffic import figures
 
         self.platform.warm_up(numerics, 1)
         lowered = lower(function, self.platform)
@@ -34,10 +34,11 @@ class XlaBackend:
             return self.platform.compile(lowered, function, numerics)
         # It is quick, and waiting for it saves starting another compiler.
         greeting = self.platform.compile(*lower_greeting(lowered, function, self.platform), numerics).result()
-        payload_bytes = sent_bytes(lowered.module, function.mesh, over_gloo=True)
+        sent, leaving = figures(lowered.module, function.mesh, function.target, over_gloo=True)
         compiling = self.platform.compile(lowered, function, numerics)
         return in_background(
-            lambda: replace(compiling.result(), greeting=greeting, sent_bytes=payload_bytes), "mc-compile"
+            lambda: replace(compiling.result(), greeting=greeting, sent_bytes=sent, machine_sent_bytes=leaving),
+            "mc-compile",
         )
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:

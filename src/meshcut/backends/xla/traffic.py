@@ -4,6 +4,7 @@ Each collective counts as the least that any algorithm must send. In a group of 
 larger of its operand and its result, and twice as much for an all-reduce.
 """
 
+import functools
 import re
 
 import numpy as np
@@ -12,8 +13,10 @@ from jax.extend.mlir import ir
 
 from meshcut.backends import mlir
 from meshcut.backends.xla import axes
-from meshcut.jax_compat import replica_group_size
+from meshcut.jax_compat import replica_groups
 from meshcut.sharding import Mesh
+from meshcut.sharding.machine_traffic import machines_of
+from meshcut.target import Target
 
 _PASSES_OVER_DATA = {
     "stablehlo.all_gather": 1,
@@ -23,12 +26,24 @@ _PASSES_OVER_DATA = {
 }
 
 
-def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False) -> int:
-    """Returns what the busiest device sends in one call.
+def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False, by_machine: Target | None = None) -> int:
+    """Returns what the busiest device sends in one call or, given a target, what leaves the busiest machine.
 
     A branch counts as its costliest case, and a `while` as the trips that the plan assumes for it.
     """
     axis_sizes, functions = axes.stacked(mesh).mesh.shape, ir.SymbolTable(module.operation)
+    machines = machines_of(mesh, by_machine) if by_machine else np.arange(mesh.size)
+
+    def leaving(senders: np.ndarray, receivers: np.ndarray, amounts: np.ndarray | int) -> np.ndarray:
+        return np.bincount(machines[senders], (machines[senders] != machines[receivers]) * amounts, mesh.size)
+
+    @functools.cache
+    def leaving_shares(attribute: ir.Attribute, can_combine: bool) -> np.ndarray:
+        """Sums, for each machine, the share of each group that is elsewhere: once, or for each of its devices in it."""
+        members = machines[replica_groups(attribute, axis_sizes)]
+        pairs, together = np.unique(members + mesh.size * np.arange(len(members))[:, None], return_counts=True)
+        shares = (1 if can_combine else together) * (1 - together / members.shape[1])
+        return np.bincount(pairs % mesh.size, shares, mesh.size)
 
     def in_region(region: ir.Region) -> np.ndarray:
         total = np.zeros(mesh.size)
@@ -41,20 +56,27 @@ def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False) -> int:
         if op.name == "func.call":
             return in_operation(functions[ir.FlatSymbolRefAttr(op.attributes["callee"]).value].operation)
         if op.name == "stablehlo.all_reduce" and over_gloo:
-            return _gloo_ring_passes(mesh.size) * mlir.size_bytes(op.operands[0])
+            ring = np.arange(mesh.size)
+            return leaving(ring, np.roll(ring, 1), _gloo_ring_passes(mesh.size) * mlir.size_bytes(op.operands[0]))
         if op.name in _PASSES_OVER_DATA:
-            group = replica_group_size(op.attributes["replica_groups"], axis_sizes)
             larger = max(sum(map(mlir.size_bytes, values)) for values in (op.operands, op.results))
-            return _PASSES_OVER_DATA[op.name] * larger * (group - 1) / group
+            shares = leaving_shares(op.attributes["replica_groups"], op.name != "stablehlo.all_to_all")
+            return _PASSES_OVER_DATA[op.name] * larger * shares
         if op.name == "stablehlo.collective_permute":
             senders, receivers = _pairs(op).T
-            return np.isin(np.arange(mesh.size), senders[senders != receivers]) * mlir.size_bytes(op.operands[0])
+            return leaving(senders, receivers, mlir.size_bytes(op.operands[0]))
         if not len(op.regions):
             return 0.0
         inner = [in_region(region) for region in op.regions]
         return _trips(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
 
     return round(float(np.max(in_operation(mlir.main(module)))))
+
+
+def figures(module: ir.Module, mesh: Mesh, target: Target, over_gloo: bool = False) -> tuple[int, int]:
+    """Returns an executable's `sent_bytes` and `machine_sent_bytes`."""
+    by_device = sent_bytes(module, mesh, over_gloo)
+    return by_device, sent_bytes(module, mesh, over_gloo, target) if target.devices_per_machine > 1 else by_device
 
 
 def groups_of(module: ir.Module) -> tuple[str, ...]:
