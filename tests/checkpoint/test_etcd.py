@@ -1,6 +1,9 @@
+import contextlib
 import re
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -197,6 +200,26 @@ def test_a_full_database_loses_no_commit_and_says_what_to_do(tmp_path, monkeypat
         cluster.start_unchecked(0, 1, 2)
         cluster.wait_for(0, 1, 2)
         assert steps(tmp_path, cluster.settings()) == [1]
+
+
+def test_a_cluster_that_filled_an_earlier_releases_quota_takes_commits_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshcut.deploy.etcd.members.QUOTA_BYTES", 1 << 20)
+    with TrialCluster(tmp_path, size=1) as cluster:
+        monkeypatch.undo()
+        log, filler = start_run(tmp_path, small_schema(), etcd=cluster.settings(0)), EtcdCluster(cluster.settings(0), 0)
+        while not EtcdCluster(cluster.settings(0)).call("/maintenance/alarm", {"action": "GET"}).alarms:
+            with contextlib.suppress(LogUnavailable):
+                filler.call("/kv/put", {"key": "AA==", "value": "eHh4" * 50_000})
+        cluster.kill(0)
+        assert "--quota-backend-bytes=-1" in cluster.members.command(cluster.members.addresses[0], cluster.data_dir(0))
+        flags = *cluster.flags, "--me", cluster.flags[1], cluster.data_dir(0)
+        with subprocess.Popen([sys.executable, "-m", "meshcut.cli", "etcd", *flags]) as member:
+            try:
+                EtcdCluster(cluster.settings(0), 120).call("/kv/put", {"key": "AA==", "value": "eHh4" * 50_000})
+                log.commit(1, CHECKSUMS, keep=None)
+                assert steps(tmp_path, cluster.settings(0)) == [1]
+            finally:
+                member.terminate()
 
 
 def test_members_that_cannot_read_their_logs_say_so_and_keep_their_data(cluster):

@@ -54,8 +54,8 @@ from meshcut.rpc import Address
 from meshcut.rpc.address import is_ip
 from meshcut.rpc.trust import HOW_TO_TRUST
 
-QUOTA_BYTES = 8 << 30
-"""The limit on etcd's database, which is enough for over a million kept commits of 512 ranks."""
+QUOTA_BYTES = -1
+"""There is no limit on etcd's database but its disk. At a quota, etcd would refuse every later commit."""
 ENTRIES_PER_SNAPSHOT = 5000
 """etcd holds up to this many entries in memory, and 5,000 more for members that lag (see snapshots.py)."""
 

@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.client import holds_runs
+from meshcut.checkpoint.etcd.client import clear_quota_alarms, holds_runs
 from meshcut.checkpoint.failures import LogUnavailable
 from meshcut.deploy.etcd import proxy, snapshots, wal
 from meshcut.deploy.etcd.data_dir import DataDir
@@ -115,6 +115,7 @@ def _run(command: list[str], cluster: Members, me: Address, data: DataDir, say: 
                         etcd.kill()
                 elif not has_caught_up:  # A member answers a linearizable read only once it has caught up.
                     snapshots.keep_up(client, data.path)
+                    clear_quota_alarms(client)
                     cluster.finish_rejoining(me)
                     for kept in data.finish_catching_up():
                         say(f"{kept} may hold data that the cluster lacks. Delete it if no run misses a commit.")
