@@ -143,8 +143,8 @@ def read_target(path: Path, base: Target = Target()) -> Target:
 
 def with_workers_per_machine(target: Target | None, count: int) -> Target:
     """Returns the target on machines of this many workers. A TPU's links join chips whatever their hosts."""
-    if count < 1:
-        raise BadInput(f"--workers-per-machine is {count}. It must be at least 1.")
+    if not 1 <= count <= 10**6:
+        raise BadInput(f"--workers-per-machine is {count}. It must be at least 1, and at most a million.")
     if target is None:
         return Target.for_machines(count)
     return target if target.accelerator and target.accelerator.tpu else replace(target, devices_per_machine=count)

@@ -23,7 +23,7 @@ import pwd
 import stat
 from pathlib import Path
 
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.storage import Medium, medium_of
 
 # It opens colleagues' files in public directories. It is empty by default because their
@@ -141,8 +141,32 @@ def write_own_file(path: str | Path, data: bytes) -> None:
     """Creates or overwrites a file that the user has named. It raises BadInput if a stranger was there first."""
     is_new = not os.path.lexists(path)
     refuse_if_exposed(path, may_be_missing=is_new)
-    with open(path, "xb" if is_new else "wb") as file:
-        file.write(data)
+    try:
+        with open(path, "xb" if is_new else "wb", opener=_keeping_content) as file:
+            if is_regular := stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+                _make_room(file.fileno(), len(data), Path(path) if is_new else None)
+            file.write(data)
+            if is_regular:
+                file.truncate()
+    except OSError as error:
+        kind = MeshcutError if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO) else BadInput
+        raise kind(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def _keeping_content(path: str | Path, flags: int) -> int:
+    return os.open(path, flags & ~os.O_TRUNC, 0o666)
+
+
+def _make_room(file: int, size: int, new: Path | None) -> None:
+    """Lengthens a file to this size. If the disk refuses, the file stays as it was, or goes if it is `new`."""
+    before = os.fstat(file).st_size
+    try:
+        if size > before:
+            os.posix_fallocate(file, before, size - before)
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            new.unlink() if new else os.ftruncate(file, before)
+            raise
 
 
 def no_follow(path: str | Path, flags: int) -> int:

@@ -83,7 +83,7 @@ def tokenize(
 
     def advance(size: int) -> None:
         nonlocal done_bytes
-        progress(done_bytes := done_bytes + size, total_bytes)
+        progress(done_bytes := done_bytes + size, max(total_bytes, done_bytes))  # A pipe has no size.
 
     def counted(encoded: Iterable[tuple[np.ndarray, int]]) -> Iterator[np.ndarray]:
         nonlocal count

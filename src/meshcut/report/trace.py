@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.executable import Bucket
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import write_own_file
 from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
 from meshcut.units import describe_bytes
@@ -72,9 +72,7 @@ def write_trace(timeline: Timeline, path: Path) -> str:
     verdict = straggler or "This engine does not tell waiting from working, so no straggler can be named."
     try:
         write_own_file(path, gzip.compress(data, 3) if path.suffix == ".gz" else data)
-    except OSError as error:
-        return f"Cannot write the trace to {path}: {error.strerror}. {verdict}"
-    except BadInput as refusal:
+    except MeshcutError as refusal:
         return f"The trace was not written. {refusal}\n{verdict}"
     return f"Open {path} at https://ui.perfetto.dev. {verdict}"
 

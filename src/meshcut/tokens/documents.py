@@ -88,14 +88,18 @@ def read_chunks(
     try:
         if not format and suffixes & _TABLE_SUFFIXES:
             raise ValueError("it is a table. Convert it to JSON Lines, or give --format text to take it as it is")
-        with open(path, "rb") as stored, io.TextIOWrapper(_decompressed(path, stored), encoding) as file:
+        with (
+            open(path, "rb") as opened,
+            io.BufferedReader(stored := _Counted(opened)) as buffered,
+            io.TextIOWrapper(_decompressed(path, buffered), encoding) as file,
+        ):
             if format == "jsonl" or (not format and suffixes & _JSON_SUFFIXES):
                 chunks: Iterator[Chunk] = _lines(file, path, field)
             else:
                 chunks = _parts(file, may_be_json=format == "text")
             position = 0
             for chunk in chunks:
-                advance(-position + (position := stored.tell()))
+                advance(-position + (position := stored.count))
                 yield chunk
     except UnicodeError as error:
         raise BadInput(f"{path} is not text in that encoding: {error}. Name its own with --encoding.") from None
@@ -105,7 +109,21 @@ def read_chunks(
         raise BadInput(f"Cannot tokenize {path}: {error}.") from None
 
 
-def _decompressed(path: str, stored: io.BufferedReader) -> Any:
+class _Counted(io.RawIOBase):
+    """Makes a pipe read like a file: it knows how far it has come, and gives few bytes only at its end."""
+
+    def __init__(self, file: io.BufferedReader) -> None:
+        self._file, self.count = file, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        self.count += (count := self._file.readinto(buffer))
+        return count
+
+
+def _decompressed(path: str, stored: "io.BufferedReader[_Counted]") -> Any:
     openers: dict[bytes, Callable[[IO[bytes]], Any]] = {
         rb"\x1f\x8b": gzip.open,
         rb"BZh[1-9](1AY&SY|\x17rE8P\x90)": bz2.open,

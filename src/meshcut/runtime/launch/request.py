@@ -5,6 +5,7 @@ import functools
 import hashlib
 import os
 import socket
+import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -205,12 +206,15 @@ class Training:
         storage.bucket_url(self.run_dir)  # It refuses any other URL.
         least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in (least | {"min_workers": 1}).items():
-            if (
-                (value := getattr(self, name)) not in (None, UNSET)
-                and (name, value) != ("keep", "auto")
-                and value < minimum
-            ):
+            if (value := getattr(self, name)) in (None, UNSET) or (name, value) == ("keep", "auto"):
+                continue
+            if value < minimum:
                 raise BadInput(f"--{name.replace('_', '-')} is {value}. It must be at least {minimum}.")
+            if value > (most := sys.maxsize if name == "keep" else 2**64 - 1):
+                raise BadInput(f"--{name.replace('_', '-')} is {value}. It must be at most {most}.")
+        for name in ("allow_changes", "readmit"):
+            names = given.split(",") if isinstance(given := getattr(self, name), str) else given or ()
+            object.__setattr__(self, name, frozenset(filter(None, names)))
         if not -(2**63) <= self.seed < 2**63:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")
         if self.step_deadline_s is not UNSET and not self.step_deadline_s > 0:
@@ -224,7 +228,7 @@ class Training:
         least_s = Timing().deadlock_s
         if self.longest_operation_s is not UNSET and not self.longest_operation_s >= least_s:
             raise BadInput(f"--longest-operation is {self.longest_operation_s:g}. Give at least {least_s:g} seconds.")
-        if self.audit is not UNSET and not 0 <= self.audit <= 1:
+        if self.audit is not UNSET and not (self.audit == 0 or sys.float_info.min <= self.audit <= 1):
             raise BadInput(f"--audit is {self.audit:g}. Give the share of the steps to repeat, from 0 to 1.")
         if self.on_nan not in (UNSET, *ON_NAN):
             raise BadInput(f"--on-nan is {self.on_nan!r}. Choose among: {', '.join(ON_NAN)}.")
@@ -295,8 +299,8 @@ class Cluster:
         object.__setattr__(self, "listen", listen)
         object.__setattr__(self, "coordinators", tuple(others))
         storage.refuse_url(self.secret_file or "")  # Whoever can read a bucket must not be able to join its run.
-        if self.copies is not UNSET and self.copies < 1:
-            raise BadInput(f"--copies is {self.copies}. It must be at least 1.")
+        if self.copies is not UNSET and not 1 <= self.copies <= sys.maxsize:
+            raise BadInput(f"--copies is {self.copies}. It must be at least 1, and fit in 64 bits.")
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
         if self.on_sigterm not in ON_SIGTERM:
