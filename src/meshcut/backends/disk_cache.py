@@ -91,8 +91,13 @@ def _own_code() -> str:
 
 
 def _is_as_imported() -> bool:
-    """Tells whether none of Meshcut's files has changed since this process began to import them."""
-    return all(path.stat().st_ctime_ns <= vars(meshcut)["_IMPORTED_AT_NS"] for path in _own_files())
+    """Tells whether none of Meshcut's files has been written or replaced since this process began to import them.
+
+    An installer may give a file an old time, but not its folder. A new hard link changes neither.
+    """
+    since = vars(meshcut)["_IMPORTED_AT_NS"]
+    touched = (path for path in _own_files() if path.stat().st_ctime_ns > since)
+    return all(each.stat().st_mtime_ns <= since for path in touched for each in (path, path.parent))
 
 
 @cache
