@@ -52,7 +52,12 @@ def states(bucket, monkeypatch):
     seen = []
 
     def watched(request):
-        return lambda *args: (request(*args), seen.append(contents(f"{bucket}/out")))[0]
+        def watched_request(store, *args):
+            request(store, *args)
+            if store.url == f"{bucket}/out":
+                seen.append(contents(store.url))
+
+        return watched_request
 
     for name in "put", "delete":
         monkeypatch.setattr(Bucket, name, watched(getattr(Bucket, name)))
@@ -96,3 +101,16 @@ def test_a_users_copy_of_exported_weights_is_not_deleted(run, tmp_path):
     (out / "best.safetensors").write_bytes(weights_of(contents(out)))
     with pytest.raises(BadInput, match="Cannot write a folder"):
         export(run, 2, out)
+
+
+def test_a_second_export_to_a_url_is_refused_while_one_is_under_way(run, bucket, monkeypatch):
+    def switch_after_a_rival(upload, fixed, switch=Upload._switch):
+        monkeypatch.setattr(Upload, "_switch", switch)
+        with pytest.raises(BadInput, match="Another export"):
+            export(run, 2, f"{bucket}/out")
+        upload._switch(fixed)
+
+    export(run, 1, f"{bucket}/alone")
+    monkeypatch.setattr(Upload, "_switch", switch_after_a_rival)
+    export(run, 1, f"{bucket}/out")
+    assert contents(f"{bucket}/out") == contents(f"{bucket}/alone") and len(Bucket(bucket).walk()) == 10

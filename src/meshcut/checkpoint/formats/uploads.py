@@ -13,8 +13,9 @@ from meshcut.checkpoint.formats.export import RUN_FILES, Content, safetensors_co
 from meshcut.checkpoint.formats.orbax import TREE_FILE, export_orbax
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, Selection
 from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.storages.leases import Leases
 from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Parts
-from meshcut.cloud.client import advice
+from meshcut.cloud.client import Refusal, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import ModelFolder
@@ -47,9 +48,12 @@ class Upload:
         An earlier export stays whole until all the new weights have been read and verified. Shards go up beside it,
         under names of their own. The files whose names are fixed, such as an adapter's, wait on this machine's disk.
         """
-        files = dict(huggingface.folder_files(reader, folder, dtype, self._taken))
-        with self._writing(max(8 * math.prod(leaf.shape) for leaf in reader.schema.leaves)):
-            if not self._path.name or (self._path.exists() and not huggingface.is_replaceable(self._path, folder)):
+        if not self._path.name:
+            raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
+        with self._writing(max(8 * math.prod(leaf.shape) for leaf in reader.schema.leaves)), self._alone():
+            self._taken = self._bucket.walk()
+            files = dict(huggingface.folder_files(reader, folder, dtype, self._taken))
+            if self._path.exists() and not huggingface.is_replaceable(self._path, folder):
                 raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
             with private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700) as scratch:
                 fixed = {name: scratch / str(at) for at, name in enumerate(files) if not huggingface.is_shard(name)}
@@ -61,6 +65,18 @@ class Upload:
             for name in self._taken:
                 if name not in files:
                     self._bucket.delete(name)
+
+    @contextlib.contextmanager
+    def _alone(self) -> Iterator[None]:
+        """Holds a lease beside the folder, if the store allows it. Two exports at once would mix their shards."""
+        with contextlib.ExitStack() as stack:
+            try:
+                with contextlib.suppress(Refusal):
+                    leases = Leases(Bucket(f"{self._bucket.url}.exporting", self._bucket.patience))
+                    stack.enter_context(leases.training(shared=False))
+            except BadInput:
+                raise BadInput(f"Another export is writing {self._path}. Wait for it, or name another place.") from None
+            yield
 
     def _put_shards(self, shards: Mapping[str, Content]) -> None:
         """Uploads files that no index lists yet. Those that a kill or an outage leaves go with the next export."""
