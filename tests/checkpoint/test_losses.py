@@ -82,6 +82,28 @@ def test_a_lost_base_is_reported_although_no_later_save_looks_at_it(job, tmp_pat
         assert {event["step"] for event in run.events("damaged")} == {2}
 
 
+BAD_SECTOR = """
+import errno, glob
+from meshcut.checkpoint.disk import Disk
+
+def read_into(self, path, *more, read_into=Disk.read_into):
+    if "step-000000002." in str(path) and glob.glob(f"{path.parents[1]}/step-000000006.*/rank*"):
+        raise OSError(errno.EIO, "Input/output error")
+    return read_into(self, path, *more)
+
+Disk.read_into = read_into
+"""
+
+
+@pytest.mark.processes
+def test_a_base_that_gives_read_errors_just_before_a_commit_does_not_hold_it_up_for_ever(job, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(BAD_SECTOR)
+    options = {"job": job, "mesh": "data=1", "steps": 6, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with train(tmp_path / "run", "--commit-every", 2, **options) as run:
+        assert run.result()["committed_step"] == 6 and run.events("save_failed") and not run.events("failure")
+    assert count_in(tmp_path / "run") == 6 and not checkpoint.open_log(tmp_path / "run").latest.bases
+
+
 MORE_FAULTS = """
 from meshcut.checkpoint import SaveFailed, Shards
 

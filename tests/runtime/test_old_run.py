@@ -1,6 +1,6 @@
 """Run directories that earlier releases wrote can still be inspected, exported and resumed.
 
-Each folder in old_runs is named for the commit that made it. Never make one again with a later version.
+Each folder in old_runs is named for the commit or the format that made it. Never make one again with a later version.
 
     3c9765a   meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
     1bebcaf0-described
@@ -8,12 +8,16 @@ Each folder in old_runs is named for the commit that made it. Never make one aga
                   --steps 2 --set rate=1, and then with --steps 4 --set rate=10 --allow-change program
     others    meshcut train tokens_job.py --mesh data=2 --steps 6 --commit-every 2 --keep 0 --machine alpha \\
                   --init-from start.safetensors --run-dir run
+    *-local-disks.tar.xz
+              the same with --etcd, --etcd-name run and --copies 1, beside the data of a `meshcut etcd` of one member
 
 The weights, a "total" of 1000 to 4000, are gone, as they may be for any run that has a commit.
 """
 
 import re
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -22,8 +26,12 @@ import safetensors.flax
 
 import meshcut
 from meshcut import checkpoint
+from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.log import entries
+from meshcut.rpc import Secret
 from tests.runtime.commands import Command, files_of, train
+from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -103,7 +111,7 @@ def expected_total(step: int) -> list[int]:
 def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     """Resumes as a user would: first with no flag, and then with the one that a refusal asks for."""
     before, options = files_of(run_dir), {"job": OLD_RUNS / "tokens_job.py", "mesh": "data=2", "steps": 8}
-    if release == "1bebcaf0":  # Whether it needs the flag depends on the version of JAX, and on the processor.
+    if release in ("1bebcaf0", "format-3"):  # Whether it needs the flag depends on JAX's version and the processor.
         return train(run_dir, "--allow-change", "numerics,program", **options, prefix=prefix)
     with train(run_dir, **options, prefix=prefix) as run:
         changes = re.search(r"--allow-change ([a-z,]+)", run.refusal())[1]
@@ -112,7 +120,7 @@ def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     return train(run_dir, "--allow-change", changes, **options, prefix=prefix)
 
 
-@pytest.mark.parametrize("release", ["43807c4", "66007733", "1bebcaf0"])
+@pytest.mark.parametrize("release", ["43807c4", "66007733", "1bebcaf0", "format-3"])
 def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(release, tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
     assert [total_at(step, run_dir) for step in (2, 4, 6)] == [expected_total(step) for step in (2, 4, 6)]
@@ -141,3 +149,30 @@ def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(t
     last.write_bytes(entries._sealed(text))
     with pytest.raises(meshcut.BadInput, match="Upgrade Meshcut"):
         checkpoint.open_log(run_dir, skip_damaged=True)
+
+
+@needs_etcd
+@pytest.mark.parametrize("release", ["66007733", "1bebcaf0"])
+def test_a_released_run_on_local_disks_goes_on_with_its_etcd_at_a_new_address(release, tmp_path):
+    subprocess.run(["tar", "-xf", OLD_RUNS / f"{release}-local-disks.tar.xz", "-C", tmp_path], check=True)
+    Secret.read_or_create(secret := tmp_path / "secret")
+    address, run_dir = f"127.0.0.1:{free_ports(2)}", tmp_path / "run"
+    (run_dir / "etcd.json").unlink()  # As `train` advises for a directory that has moved.
+    etcd = checkpoint.Etcd.of([f"https://{address}"], "run", secret)
+    flags = tmp_path / "member", "--members", address, "--me", address, "--secret-file", secret
+    with subprocess.Popen([sys.executable, "-m", "meshcut.cli", "etcd", *flags]) as member:
+        try:
+            EtcdCluster(etcd, retry_for_s=120).call("/kv/range", {"key": "AA=="})
+            flags = (
+                *etcd.flags.split(),
+                "--etcd-name=run",
+                "--secret-file",
+                secret,
+                "--allow-change=numerics,program,plan",
+            )
+            with train(run_dir, *flags, job=OLD_RUNS / "tokens_job.py", mesh="data=2", steps=8) as run:
+                assert run.result()["committed_step"] == 8
+                assert [event["step"] for event in run.events("resume")] == [6]
+            assert [total_at(step, run_dir) for step in (2, 6, 8)] == [expected_total(step) for step in (2, 6, 8)]
+        finally:
+            member.terminate()
