@@ -76,7 +76,7 @@ So the bucket takes the least time, because it commits least often. A failure th
   3. Workers held up to 9 MB more than `peak_bytes` plus an idle worker that had no client loaded. They stayed within `process_bytes`. The idle worker is now measured on a bucket too.
 
   The three runs then passed. The other 22 were not repeated.
-- **A clock that is a day wrong** blocks commits while it lasts, since the store refuses its signatures. On a bucket, that fault demands progress only afterwards.
+- **A clock that is a day wrong** blocked commits, since the store refused its signatures. The client [now takes the store's time](bugs/k38_wrong_clock_blocks_commits.md).
 - **An independent review found two waits of the wrong length.** A small shard's upload was repeated through an outage with no new check of ownership, and so replaced a committed shard
   of a run that had been started in the emptied URL. Now the whole save is repeated, as for a large shard. A conditional write would also stop a paused worker, but obstore has none for
   uploads in parts. And an export gave up on its pin after 2 s of throttling, so that its commit was collected. It now waits as long as for a read.

@@ -14,4 +14,4 @@ finish another save. The event's time is read before a look at the log that conf
 successor's. That costs one read for each commit and generation, in runs that have a standby.
 
 The simulator's oracle now requires that no commit follows one that has had no event. On a shared disk, a leader that is paused
-between its look at the history and its append can still repeat a line. It has the same `entry`, and an earlier time.
+between its look at the history and its append looks again afterwards, and [erases its line](bugs/k41_paused_leader_repeats_a_commit_line.md) if that is a repeat.

@@ -7,7 +7,7 @@ that deletes or overwrites was read against it.
 |---|---|---|
 | `Shards.collect` | Retired commits, and saves that were left uncommitted | The log has a later commit, whose shards the leader has found. Nothing goes if the log is behind this disk's notes, or the save is pinned |
 | `Shards.discard` | A failed save | No attempt at its commit can have landed. [A first fix forgot that](bugs/base_lost_during_a_save_ends_the_run.md) |
-| `Shards.put` | An earlier try at the same shard, or a bad copy | The new file is synced first, and the name has the generation |
+| `Shards.put` | An earlier try at the same shard, or a bad copy | The new file is synced first, and the name has the generation. **Wrong** in a bucket, where [the earlier try can land last](bugs/late_upload_overwrites_a_retried_save.md) |
 | An abort | The state in the workers' memory | **Wrong** for [a lost base](bugs/base_lost_during_a_save_ends_the_run.md). A last save that fails still aborts, unless the latest commit is known to be damaged |
 | `CommitLog.roll_back` | The commits after `--from-step` | That step has been restored or verified. **Wrong** with [too few steps](bugs/going_back_with_too_few_steps_gives_up_commits.md), and in [an older release](bugs/previous_release_deletes_an_upgraded_runs_commits.md) |
 | `CommitLog.retire_older` | An older commit, on a full disk | The recent ones and those of `--keep-every` stay |
@@ -18,8 +18,28 @@ that deletes or overwrites was read against it.
 | `publish` of `etcd.json`, an address or the note of `submit --hosts` | The previous settings | It is atomic, and holds no state |
 | `Ownership.claim`, `check_creation`, `refuse_if_expiring` | A label or a trial object | The same call has just made it |
 | `formats/export.py`, `huggingface.py`, `orbax.py` | An earlier export | The new one is verified and synced first |
-| `formats/uploads.py` | An earlier export at a URL | **Wrong**: it went before a byte was read. It now goes last |
+| `formats/uploads.py` | An earlier export at a URL | **Wrong**: it went before a byte was read. It now goes last. Two exports at once [overwrote each other's shards](bugs/two_exports_to_one_url_mix_their_shards.md) |
 | `drafts.py`, `deploy/etcd/proxy.py` | The folders of killed processes | Their locks are free |
 | `cloud/cache.py` | Cached ranges | They can be fetched again |
 | `deploy/etcd/data_dir.py`, `wal.py` | A member's replaced data, and unused space | Another log has been compared entry by entry. Otherwise the data is kept for the operator |
 | `deploy/etcd/snapshots.py` | The copy of the database for the previous snapshot | It goes before the new one is written, but is of no use once etcd has a newer snapshot |
+| `snapshots.restore_database`, `DataDir.set_database_aside` | A member's database | The copy has a checksum, and the write-ahead log has the rest. The old one is kept until the member has caught up |
+| `deploy/etcd/members.py` | The former identity of a member that rejoins | Most members serve the log without it |
+| `Shards.write`, `disk.publish` | A probe, or the draft of a failed write | The same call has just made it |
+| `FileLog.reserve`, and the disk that writes into a reserve | Random bytes | They only hold room |
+| `last_seen.remember` | This machine's note of the latest commit | It only warns. A torn one is ignored |
+| `etcd/certificates.py` | Nothing | It writes into a new directory |
+| `deploy/mandate.py`, `slurm/allocation.py`, `submitted.py`, `queueing.py` | The previous submission's notes, script and code | They hold no state, and a new submission is meant to replace them |
+| `deploy/kubernetes/kubectl.py` | The run's own Job and the objects beside it | The run is in a bucket, a claim or a volume, none of which is deleted |
+
+## Leads from the test of saved state
+
+| Lead | Outcome |
+|---|---|
+| A base gives `EIO` just before the commit | The save is made again: `test_a_base_that_gives_read_errors_just_before_a_commit_does_not_hold_it_up_for_ever` |
+| A base gives `EIO` to a worker | Its pieces are written afresh, so nothing is lost |
+| A pin's first write is refused | It is tried again: `test_a_pin_that_is_refused_at_first_is_taken_later` |
+| A resume that cannot describe its model replaces the description | Each description has its own name |
+| A user's copy in an export's folder is deleted | The export is refused: `test_a_users_copy_of_exported_weights_is_not_deleted` |
+| A fork of an early step takes the latest plan | It takes that commit's own record |
+| 897 shards stayed | [Collection was cut short](bugs/retired_commits_stay_in_a_bucket.md) |

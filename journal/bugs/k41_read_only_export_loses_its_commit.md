@@ -6,9 +6,9 @@
 
 **Cause.** Such a reader can take no pin.
 
-**Fix.** An export of the latest commit begins again, up to twice. The other half of this limit stays: a leader that is paused between its look at the history and its append can repeat a
-`commit` line. Only a lock that a paused process could hold for ever would end that. The line has the same `entry`, by which readers count commits.
+**Fix.** It opens all the commit's files at once, and reads on in them if their names go. That does not work on NFS or in a bucket, where a reader who cannot write has no way to keep anything.
+There, an export of the latest commit begins again, up to twice. That alone was the first fix, and fails whenever an export takes longer than two commits.
 
-**Test.** `test_an_export_that_cannot_pin_the_latest_commit_takes_the_next` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_reader_that_cannot_pin_its_commit_keeps_the_files_open` and `test_an_export_that_cannot_pin_the_latest_commit_takes_the_next`, in `tests/checkpoint/test_losses.py`.
 
-**Cost.** None.
+**Cost.** A descriptor for each file.

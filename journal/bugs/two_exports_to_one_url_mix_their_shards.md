@@ -1,0 +1,13 @@
+# Two exports to one URL could mix their shards
+
+**Found by** an independent review of exports, from reading.
+
+**How it showed.** A second `export --huggingface` went ahead while a first was under way.
+
+**Cause.** Both choose their shards' names, and what to delete, from one look at the folder.
+
+**Fix.** An export holds a lease beside the folder, and looks only then. A second is refused. If the store refuses the lease, the export goes on without one.
+
+**Test.** `test_a_second_export_to_a_url_is_refused_while_one_is_under_way` in `tests/weights/test_replacing_exports.py`.
+
+**Cost.** Four small requests.
