@@ -47,8 +47,9 @@ EDGES = {
     "max": lambda limits: limits.max,
     "min": lambda limits: limits.min,
     "zero": lambda _: 0,
+    "whole": lambda _: 1,
 }
-"""What `--edge` puts in place of one element of each sample."""
+"""What `--edge` puts in place of one element of each sample. "whole" also rounds all others, to meet kinks and ties."""
 
 
 @cache
@@ -96,6 +97,8 @@ def as_function(info, sample, dtype, edge=None):
     if edge:
         if not (inputs and inputs[0].is_floating_point() and inputs[0].numel() > 2):
             return None
+        if edge == "whole":
+            inputs = [each.round() if each.is_floating_point() else each for each in inputs]
         inputs[0].view(-1)[inputs[0].numel() // 2] = EDGES[edge](torch.finfo(inputs[0].dtype))
     if info.name in ANY_TIE and not sample.kwargs.get("stable") and inputs[0].numel():
         if inputs[0].numel() > (2 if dtype == torch.bool else 127 if dtype.itemsize < 4 else 1 << 20):

@@ -1,5 +1,6 @@
 """Translates the negative log-likelihood, which ends every cross-entropy, other losses, and distances."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -112,13 +113,46 @@ def pairwise_distances_backward(gradient: Array, x: Array, p: float, distance: A
     return distances_backward(square(gradient), x, x, p, square(distance))
 
 
-def _margin_loss_backward(op: Any, kept: slice, gradient: Array, x: Array, *rest: Any) -> Array:
-    return jax.vjp(lambda x: decomposed(op, x, *rest[kept])[0], x)[1](gradient)[0]  # type: ignore[no-any-return]
+def _hinge(x: Array, counts: Array) -> Array:
+    """As in PyTorch's kernels, only a positive term counts. So a NaN is left out, and a zero has no gradient."""
+    return jnp.where(counts & (x > 0), x, 0)
 
 
-for _name, _op, _kept in (
-    ("multi_margin_loss_backward", torch.ops.aten.multi_margin_loss.default, slice(None)),
-    ("multilabel_margin_loss_backward", torch.ops.aten.multilabel_margin_loss_forward.default, slice(2)),
-):
-    translation(_name)(partial(_margin_loss_backward, _op, _kept))
+def _reduced(losses: Array, reduction: int) -> Array:
+    return losses if reduction == _NONE else losses.mean() if reduction == _MEAN else losses.sum()
+
+
+@translation("multi_margin_loss")
+def multi_margin_loss(
+    x: Array, target: Array, p: int = 1, margin: float = 1, weight: Array | None = None, reduction: int = _MEAN
+) -> Array:
+    x = jnp.atleast_2d(widened(x))
+    labels = positions(target.reshape(-1, 1), x.shape[1])
+    is_label = iota(x.shape, 1) == labels
+    excess = _hinge(margin - jnp.where(is_label, x, 0).sum(1, keepdims=True) + x, ~is_label) ** int(p)
+    return _reduced((excess if weight is None else excess * widened(weight).ravel()[labels]).mean(1), reduction)
+
+
+@translation("multilabel_margin_loss_forward")
+def multilabel_margin_loss(x: Array, target: Array, reduction: int) -> tuple[Array, Array]:
+    """Returns the loss, and which classes are labels. A row's labels end at its first negative one, and may repeat."""
+    x, target = jnp.atleast_2d(widened(x)), jnp.atleast_2d(target)
+    is_listed = jnp.cumsum(target < 0, 1, np.int32) == 0
+    labels = positions(jnp.where(is_listed, target, 0), x.shape[1])
+    repeats = (is_listed[..., None] & (labels[..., None] == iota(x.shape[1:], 0))).sum(1, x.dtype)
+    excess = _hinge(1 - x[..., None] + x[:, None], (repeats[..., None] > 0) & (repeats[:, None] == 0))
+    return _reduced((excess.sum(2) * repeats).mean(1), reduction), repeats > 0
+
+
+def _margin_loss_backward(loss: Callable[..., Array], gradient: Array, x: Array, *rest: Any) -> Any:
+    losses, pull_back = jax.vjp(lambda x: loss(x, *rest), x)
+    return pull_back(widened(gradient).reshape(losses.shape))[0]
+
+
+_MARGIN_LOSSES: dict[str, Callable[..., Array]] = {
+    "multi_margin_loss_backward": multi_margin_loss,
+    "multilabel_margin_loss_backward": lambda *args: multilabel_margin_loss(*args[:3])[0],
+}
+for _name, _loss in _MARGIN_LOSSES.items():
+    translation(_name)(partial(_margin_loss_backward, _loss))
     entry(SHAPE_RULES, _name)(lambda gradient, x, *_: x.new_empty(x.shape))

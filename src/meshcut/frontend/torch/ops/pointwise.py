@@ -239,6 +239,18 @@ def shrink_backward(gradient: Array, x: Array, threshold: float) -> Array:
     return jnp.where(jnp.abs(x) <= threshold, 0, gradient)
 
 
+@pointwise("smooth_l1_loss_backward", 3)
+def smooth_l1_backward(gradient: Array, x: Array, target: Array, reduction: int, beta: float) -> Array:
+    error = x - target
+    slope = jnp.where(jnp.abs(error) < beta, error / beta, jnp.sign(error))
+    return gradient * slope / (x.size if reduction == 1 else 1)
+
+
+@pointwise("soft_margin_loss_backward", 3)
+def soft_margin_backward(gradient: Array, x: Array, target: Array, reduction: int) -> Array:
+    return -gradient * target * lax.logistic(-target * x) / (x.size if reduction == 1 else 1)
+
+
 @pointwise("silu_backward", 2)
 def silu_backward(gradient: Array, x: Array) -> Array:
     sigmoid = lax.logistic(x)

@@ -11,7 +11,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.frontend.torch.dtypes import is_inexact, widened
+from meshcut.frontend.torch.dtypes import is_inexact, widened, working
 from meshcut.frontend.torch.ops.helpers import Array, iota, per_dimension, transposed, unsupported_if
 from meshcut.frontend.torch.ops.resampling import resampled
 from meshcut.frontend.torch.registry import expected, translation
@@ -75,7 +75,16 @@ def _max_pool_backward(rank: int, gradient: Array, x: Array, *rest: Any) -> Any:
     windows = _Windows.of(rank, x.shape, gradient.shape, *how)
     if set(windows.dilations) != {1} or not x.size:
         return _add_at(rank, gradient, x, places)
-    return jax.vjp(lambda x: windows.reduce(x, -np.inf, lax.max), x)[1](gradient)[0]
+
+    def to_greatest(keys: Array, gradient: Array) -> Any:
+        return jax.vjp(lambda keys: windows.reduce(keys, -np.inf, lax.max), keys)[1](gradient)[0]
+
+    # XLA's comparisons pass over a NaN, where PyTorch gives a window's gradient to its last one.
+    numbers = iota([math.prod(x.shape[-rank:])], 0).reshape(x.shape[-rank:]).astype(working(x.dtype))
+    nans = jnp.where(jnp.isnan(x), numbers, -1)
+    has_nan = windows.reduce(nans, -np.inf, lax.max) >= 0
+    to_nans = to_greatest(nans, jnp.where(has_nan, widened(gradient), 0))
+    return to_greatest(x, jnp.where(has_nan, 0, gradient)) + to_nans
 
 
 def _add_at(rank: int, gradient: Array, x: Array, places: Array) -> Any:

@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-import jax
 import jax.numpy as jnp
 import numpy as np
 import torch
@@ -17,7 +16,7 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.dtypes import is_inexact, to_torch, widened
 from meshcut.frontend.torch.ops.helpers import Array, transposed, unsupported_if
-from meshcut.frontend.torch.registry import SHAPE_RULES, decomposed, translation
+from meshcut.frontend.torch.registry import SHAPE_RULES, translation
 
 _MOST_WEIGHTS = 1 << 24
 _MODES = {
@@ -88,11 +87,3 @@ for _pattern, _ranks in _MODES.items():
         translation(f"{_name}.default {_name}.out")(partial(_interpolate, _name, _rank))
         translation(f"{_name}_backward")(partial(_backward, partial(_interpolate, _name, _rank)))
         SHAPE_RULES[f"aten::{_name}_backward"] = lambda gradient, shape, original, *_: gradient.new_empty(original)
-
-
-@translation("grid_sampler_2d_backward")
-def grid_sample_backward(gradient: Array, x: Array, grid: Array, *how: Any) -> Any:
-    def sample(x: Array, grid: Array) -> Any:
-        return decomposed(torch.ops.aten.grid_sampler_2d.default, x, grid, *how[:3])[0]
-
-    return jax.vjp(sample, x, grid)[1](gradient)
