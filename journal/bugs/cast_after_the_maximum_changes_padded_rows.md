@@ -18,5 +18,12 @@ The first part now also tries saturated scores on the gradients, and keys with a
 
 **Cost.** Fusing one attention took 41 to 88 ms, against 46 to 57 ms, on a busy core. A few spellings that [the manual](../../docs/attention.md#what-is-left-alone) lists are no longer fused.
 
-**A campaign.** `python -m tests.fuzz.exactness` ran 485 new programs of the 1,000 that we had aimed at, from seeds 1000 to 1371 and 1631 to 1743, and none failed. 120 ran as written, and 295 agreed with the code to a few roundings.
+**A campaign.** `python -m tests.fuzz.exactness` ran 485 new programs, from seeds 1000 to 1371 and 1631 to 1743, and none failed. 120 ran as written, and 295 agreed with the code to a few roundings.
 68 fused attentions differed by more, but were within three times the code's own distance from float64. Two had a leaf that is zero but for rounding.
+
+**A second campaign** ran seeds 5000 to 5599, which makes 1,085 programs. 154 ran as written, 371 agreed, 69 were as near to float64, and 1 had a leaf of noise. The judge failed five, and we left it as it is.
+
+| Seeds | The judge says | Explanation |
+|---|---|---|
+| 5005, 5525, 5536 | Copies of a row differ | They are no copies. One row averages one padding key and the other three, which as written round alike by chance. They differ by 1e-7 to 5e-7. |
+| 5340, 5526 | The queries' gradient is up to 2e-6, where it is 0 as written | Three keys tie, so float32 leaves noise. As written, float16 rounds that to 0 on the way. The same code in float32 has as much noise, up to 4e-6. |

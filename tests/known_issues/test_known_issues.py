@@ -35,16 +35,16 @@ def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]
     return "env", f"PYTHONPATH={os.pathsep.join([str(folder), *sys.path])}", *PREFIX
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False)
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_a_long_operation_on_a_gpu_is_not_taken_for_a_hang(tmp_path):
-    slow = "lambda self, name, x, call=Runner.call: time.sleep(12 * (name == 'step')) or call(self, name, x)"
+    slow = "lambda self, name, x, call=Runner.call: time.sleep(60 * (name == 'step')) or call(self, name, x)"
     prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")
     with train(tmp_path / "run", "--target", "h100", "--stand-in", prefix=prefix, steps=1) as run:
         eventually(lambda: run.events("failure") or run.events("commit"))
         assert not run.events("failure")
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False)
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_a_gpu_that_computes_slowly_is_named(tmp_path):
     slow = "lambda self, name, x, call=Runner.call: time.sleep(0.3 * (name == 'step')) or call(self, name, x)"
     prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")

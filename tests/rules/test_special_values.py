@@ -3,6 +3,9 @@
 Each test is one row of the audit in journal/special-values.md.
 """
 
+import subprocess
+import sys
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -206,3 +209,15 @@ def test_a_slice_folded_into_a_product_clamps_a_huge_unsigned_index():
         program = partitioned.propagated_program(partitioned.problem_of(function, arguments, {"a": 2}))
         got = native.run_on_workers(program, arguments, Target(), native.shared_workers("native"))
         partitioned.assert_all_close(got, partitioned.run_on_one_device(function, arguments), 0, "")
+
+
+def test_the_singular_vectors_of_an_infinity_are_nan_and_take_no_time():
+    """LAPACK would never return, so this runs in a process of its own."""
+    script = """
+import jax, numpy as np, meshcut
+x = np.random.default_rng(0).normal(size=(2, 5, 5)).astype(np.float32)
+x[0, 0, 0] = np.inf
+u, s, v = map(np.asarray, meshcut.jit(jax.numpy.linalg.svd, mesh=jax.make_mesh((1,), ("a",)))(x))
+assert np.isnan(s[0]).all() and np.allclose(u[1] * s[1] @ v[1], x[1], atol=1e-5)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=600)

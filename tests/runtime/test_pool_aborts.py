@@ -377,7 +377,7 @@ def test_on_gpus_damage_is_found_in_time_in_a_step_that_is_far_slower_than_predi
         workers.call([x])
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False)
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_without_gloos_frames_as_on_gpus_damage_is_found_in_time(in_workers):
     """GPUs have only the program's own checksums. The message takes at least 12 s."""
     in_workers(AS_NCCL_ON_A_SLOW_LINK)

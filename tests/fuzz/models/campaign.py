@@ -12,7 +12,7 @@ import typing
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict, replace
-from itertools import chain, takewhile
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -27,7 +27,7 @@ from tests.support.campaigns import Log, Result, run_in_processes
 FAILURES = {Kind.WRONG, Kind.OVER_THE_CAP, Kind.ERROR, Kind.FALSELY_REFUSED, Kind.RUNAWAY}
 RUNAWAY_S = 200
 """The core-seconds after which a compilation is a runaway."""
-RUNAWAY_OPERATIONS = allowance.MOST_OPERATIONS
+RUNAWAY_OPERATIONS = 800_000
 """The counted work after which it is one. That stands for about 120 core-seconds, and no load changes it."""
 SEEDS_PER_PROCESS = 25
 MOST_ILL_CONDITIONED = 0.01
@@ -48,17 +48,28 @@ def run_part_of_seed(positions: Iterable[int], probes_refusals: bool, seed: int)
     return takewhile(lambda each: probes_refusals or not each.case.suggested_share, outcomes)
 
 
+class _TooMuchWork(BaseException):
+    """Ends a compilation. The search would pass over an ordinary exception."""
+
+
 def counting_work(task: Callable[[int], Iterator[Outcome]], seed: int) -> Iterator[Outcome]:
-    """Runs a seed, and adds a runaway for each compilation whose passes, solves and builds come to too much."""
-    with mock.patch.object(allowance, "charge", wraps=allowance.charge) as charge:
-        compiling = None
-        for outcome in chain(task(seed), [None]):
-            if compiling and (work := sum(each.args[0] for each in charge.call_args_list)) > RUNAWAY_OPERATIONS:
-                yield replace(compiling, kind=Kind.RUNAWAY, detail=f"It took {work:,.0f} operations.")
-            charge.reset_mock()
-            if outcome:
-                compiling = outcome if outcome.kind == Kind.COMPILING else None
+    """Runs a seed, and ends with a runaway once a compilation's passes, solves and builds come to too much."""
+    compiling, work, charge = None, 0.0, allowance.charge
+
+    def count(operations: float) -> None:
+        nonlocal work
+        work += operations
+        if compiling and work > RUNAWAY_OPERATIONS:
+            raise _TooMuchWork
+        charge(operations)
+
+    with mock.patch.object(allowance, "charge", count):
+        try:
+            for outcome in task(seed):
+                compiling, work = outcome if outcome.kind == Kind.COMPILING else None, 0.0
                 yield outcome
+        except _TooMuchWork:
+            yield replace(compiling, kind=Kind.RUNAWAY, detail=f"It took over {RUNAWAY_OPERATIONS:,} operations.")
 
 
 def record_of(result: Result) -> Record:

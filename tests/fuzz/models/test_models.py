@@ -1,5 +1,6 @@
 """Runs a fixed share of the model fuzzer's work, and checks the fuzzer itself."""
 
+import time
 import typing
 from dataclasses import replace
 from functools import partial
@@ -107,11 +108,18 @@ STILL_FALSELY_REFUSED |= {2200024: range(8), 2200063: range(6)}
 STILL_RUNAWAY |= {2200000: range(8), 2200013: range(8), 2200054: range(8)}
 
 
+def slowness():
+    """Returns how many times slower this core is, up to three, than one that sums 40 million squares a second."""
+    began_s = time.thread_time()
+    sum(n * n for n in range(40_000_000))
+    return min(max(time.thread_time() - began_s, 1), 3)
+
+
 def failures_of(seed, falsely_refused, runaway):
     task = partial(run_part_of_seed, (falsely_refused | runaway)[seed], seed in falsely_refused)
     limit_s = RUNAWAY_S
-    if seed in (310023, 315001):  # These take that long on a slow core, so their work is counted instead.
-        task, limit_s = partial(counting_work, task), 3 * RUNAWAY_S
+    if seed in (310023, 315001, 1200009):  # These take that long on a slow core, so their work is counted too.
+        task, limit_s = partial(counting_work, task), slowness() * RUNAWAY_S
     (result,) = run_in_processes(task, [seed], 1, limit_s, 1)
     return [each for each in record_of(result)["outcomes"] if each["kind"] in FAILURES]
 
@@ -120,8 +128,8 @@ def failures_of(seed, falsely_refused, runaway):
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("seed", ONCE_FALSELY_REFUSED | ONCE_RUNAWAY)
 def test_a_small_model_is_planned_soon_and_is_not_refused_if_it_fits(seed, request):
-    if seed == 1200009 or (seed == 315001 and jax.__version_info__ >= (0, 11)):
-        request.applymarker(pytest.mark.xfail(reason="a known issue", strict=False))
+    if seed == 1200009:
+        request.applymarker(pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError))
     assert failures_of(seed, ONCE_FALSELY_REFUSED, ONCE_RUNAWAY) == []
 
 

@@ -196,3 +196,51 @@ def test_safetensors_can_find_the_tensors_that_share_a_storage():
         return x
 
     assert_same(shared, draw(4))
+
+
+@pytest.mark.parametrize("align_corners", [True, False])
+@pytest.mark.parametrize("padding", ["zeros", "border", "reflection"])
+@pytest.mark.parametrize("mode", ["bilinear", "nearest", "bicubic"])
+def test_a_warp_by_whole_pixels_has_eagers_gradient_at_the_border(mode, padding, align_corners):
+    size = 5 if align_corners else 4  # Every coordinate is then exact.
+    steps = torch.arange(-2, 2.1, 0.5) + (0 if align_corners else 0.25)
+    grid = torch.stack(torch.meshgrid(steps, steps, indexing="xy"), -1)[None]
+    sample = with_gradients(lambda x, grid: F.grid_sample(x, grid, mode, padding, align_corners))
+    assert_same(sample, draw(1, 2, size, size), grid, rtol=1e-4, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        lambda x: F.multi_margin_loss(x, torch.tensor([0, 1])),
+        lambda x: F.multilabel_margin_loss(x, torch.tensor([[0, -1, 2], [1, 1, -1]])),
+    ],
+)
+def test_a_margin_that_is_just_met_has_no_gradient(loss):
+    assert_same(with_gradients(loss), torch.tensor([[2.0, 1, 1.5], [0, 1, 3]]))
+
+
+def test_the_end_of_a_rows_labels_is_no_label():
+    labels = torch.tensor([[2, -1, 0, 0], [1, 3, -1, 0]])
+    assert_same(with_gradients(lambda x: F.multilabel_margin_loss(x, labels)), draw(2, 4))
+
+
+@pytest.mark.parametrize("function", [F.hardswish, F.softshrink, F.hardshrink, F.hardtanh, F.relu6])
+def test_a_clipped_nan_has_the_gradient_that_eager_pytorch_gives_a_single_element(function):
+    many = torch.full((65,), torch.nan, requires_grad=True)
+    function(many).sum().backward()
+    assert many.grad[0] != many.grad[-1], "Eager PyTorch's vectorized kernel no longer differs from its scalar one."
+    assert_same(with_gradients(function), torch.tensor([torch.nan]))
+
+
+def test_singular_values_of_a_nan_fail_the_step():
+    assert replayed(torch.linalg.svdvals, torch.full((3, 3), torch.nan))[1]
+
+
+@pytest.mark.parametrize("labels", [[[1, 2], [2, 1]], [[1, 2], [3, 1]]])
+def test_ctc_loss_takes_a_class_that_is_masked_out(labels):
+    def loss(x):
+        logits = x.masked_fill(torch.arange(4) == 3, -torch.inf).log_softmax(-1)
+        return F.ctc_loss(logits, torch.tensor(labels), [5, 4], [2, 2], reduction="none")
+
+    assert_same(loss, draw(5, 2, 4))

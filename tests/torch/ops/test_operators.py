@@ -126,23 +126,20 @@ def test_a_draw_has_eagers_distribution(name):
     assert math.isfinite(ours.double().sum())
 
 
-SPREAD_A_NAN_OTHERWISE = r"conv_transpose|hard|relu6|shrink|margin_loss|max_pool|smooth_l1|grid_s|pdist"
+DEPEND_ON_THE_KERNEL = {
+    "nan": r"conv_transpose|hardswish|hardtanh|relu6|hardshrink|softshrink",
+    "inf": r"conv_transpose|\.soft_margin_loss|ctc_loss",
+    "-inf": r"conv_transpose",
+    "whole": r"$^",
+}
+"""The layers that docs/pytorch-operators.md lets differ at each edge. test_edges.py covers the clipped activations."""
+ONCE_WRONG = r"grid_sampler?(_2d)?$|multi.*margin|max_pool[12]d$|smooth_l1|ctc_loss|gamma|^linalg.(inv|solve|slogdet)$"
 
 
-def wrong_with_a_nan(names):
-    verdicts = [(name, *verdict) for name in names for verdict in opinfo.run(name, torch.float32, 1, "nan")[0]]
-    assert verdicts
-    return [verdict for verdict in verdicts if verdict[1] in ("wrong", "crashed")]
-
-
-def test_the_layers_of_networks_treat_a_nan_as_eager_pytorch_does():
-    names = [
-        name for name in opinfo.database() if name.startswith("nn.") and not re.search(SPREAD_A_NAN_OTHERWISE, name)
-    ]
-    assert not wrong_with_a_nan(names[::2])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A NaN reaches other results than in eager PyTorch.")
-@pytest.mark.parametrize("name", ["nn.functional.max_pool2d", "nn.functional.multi_margin_loss"])
-def test_every_operator_spreads_a_nan_as_eager_pytorch_does(name):
-    assert not wrong_with_a_nan([name])
+@pytest.mark.parametrize("edge", DEPEND_ON_THE_KERNEL)
+def test_the_layers_of_networks_treat_an_edge_as_eager_pytorch_does(edge):
+    layers = [name for name in opinfo.database() if name.startswith("nn.")][:: 2 if edge == "nan" else 5]
+    names = {*layers, *(name for name in opinfo.database() if re.search(ONCE_WRONG, name))}
+    names = sorted(name for name in names if not re.search(DEPEND_ON_THE_KERNEL[edge], name))
+    verdicts = [(name, *verdict) for name in names for verdict in opinfo.run(name, torch.float32, 1, edge)[0]]
+    assert len(verdicts) > 20 and [verdict for verdict in verdicts if verdict[1] in ("wrong", "crashed")] == []

@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 import jax
+import jax.numpy as jnp
 
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
@@ -38,6 +39,8 @@ def _batched(op: Op, core_rank: int, flops: float) -> Rule:
     batch = parallel(op.operands[0].shape[:-core_rank])
 
     def lower(context: ShardContext, *blocks: jax.Array) -> Any:
+        if op.name == "svd":  # LAPACK gives up at once on a NaN here, but iterates for ever on an infinity.
+            blocks = tuple(jnp.where(jnp.isfinite(block), block, jnp.nan) for block in blocks)
         # LAPACK may iterate for ever on NaN, or follow a wild pivot out of its array. It also skips
         # right-hand sides that are zero, which changes how it rounds the others.
         return context.apply(*context.with_zero_padding(blocks))

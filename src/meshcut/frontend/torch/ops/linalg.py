@@ -33,6 +33,7 @@ def matrix_exp(x: Array) -> Any:
 
 @translation("_linalg_svd")
 def svd(x: Array, full_matrices: bool = False, compute_uv: bool = True, driver: Any = None) -> Any:
+    require(~jnp.isnan(x), "linalg.svd is given a matrix that holds a NaN")
     found = lax.linalg.svd(x, full_matrices=full_matrices, compute_uv=compute_uv)
     return found if compute_uv else (None, found, None)
 
@@ -118,7 +119,8 @@ def lu_solve(factors: Array, pivots: Array, b: Array, left: bool = True, adjoint
     if not left:
         return lu_solve(factors, pivots, b.mT.conj(), True, not adjoint).mT.conj()
     batch = jnp.broadcast_shapes(factors.shape[:-2], b.shape[:-2])
-    b = jnp.broadcast_to(b, batch + b.shape[-2:])
+    # XLA's factorization may confine a NaN to a few entries, and the solution would then seem to be partly sound.
+    b = jnp.where(jnp.isnan(factors).any((-2, -1), keepdims=True), jnp.nan, jnp.broadcast_to(b, batch + b.shape[-2:]))
     order = jnp.broadcast_to(lax.linalg.lu_pivots_to_permutation(pivots - 1, b.shape[-2]), b.shape[:-1])
     if adjoint:
         factors = factors.mT.conj()
@@ -146,8 +148,9 @@ def log_determinant(x: Array) -> tuple[Array, ...]:
     """The gradient uses the factors, and expects those of the transpose if the matrix is real and contiguous."""
     factors, pivots, _ = lu_factor(x.mT if is_contiguous() and not jnp.iscomplexobj(x) else x)
     flips = jnp.where(pivots - 1 != lax.iota(np.int32, x.shape[-1]), -1, 1).astype(x.dtype)
+    sign = (jnp.sign(_diagonal(factors)) * flips).prod(-1)
     return (
-        (jnp.sign(_diagonal(factors)) * flips).prod(-1),
+        sign if jnp.iscomplexobj(x) else jnp.where(jnp.isnan(sign), 0, sign),
         jnp.log(jnp.abs(_diagonal(factors))).sum(-1),
         factors,
         pivots,

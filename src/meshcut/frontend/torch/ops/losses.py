@@ -17,6 +17,8 @@ from meshcut.frontend.torch.registry import SHAPE_RULES, decomposed, entry, tran
 
 _NONE, _MEAN = 0, 1
 """PyTorch's numbers for the ways to reduce a loss. The third is a sum."""
+_NEVER = -1e30
+"""Stands for the logarithm of 0 in Optax's CTC loss, which would make a NaN of an infinity."""
 
 
 def _labels(x: Array, target: Array, weight: Array | None, ignore_index: int) -> tuple[int, Array, Array]:
@@ -64,18 +66,21 @@ def ctc_loss(
     lengths, counts = (jnp.asarray(each).astype(np.int32).reshape(-1, 1) for each in (lengths, counts))
     if labels.ndim == 1:  # The examples' labels are concatenated.
         labels = jnp.take(labels, counts.cumsum(0) - counts + iota([1, len(labels)], 1), mode="clip")
-    x, is_label = widened(x).swapaxes(0, 1), iota(labels.shape, 1) < counts
+    has_gradient = x.swapaxes(0, 1) != -np.inf
+    x, is_label = jnp.maximum(widened(x), _NEVER).swapaxes(0, 1), iota(labels.shape, 1) < counts
     is_frame = iota(x.shape[:2], 1) < lengths
     labels = positions(jnp.where(is_label, labels, blank), x.shape[2])
     repeats = (is_label[:, 1:] & (labels[:, 1:] == labels[:, :-1])).sum(1, keepdims=True)
     is_possible = (counts + repeats <= lengths)[:, 0]
 
     def normalized(x: Array) -> Any:
-        return optax.ctc_loss(x, (~is_frame).astype(x.dtype), labels, (~is_label).astype(x.dtype), blank_id=blank)
+        no_frame, no_label = (~is_frame).astype(x.dtype), (~is_label).astype(x.dtype)
+        return optax.ctc_loss(x, no_frame, labels, no_label, blank_id=blank, log_epsilon=_NEVER)
 
     losses, pull_back = jax.vjp(normalized, x)
+    is_possible &= ~(losses > -_NEVER / 2)
     totals = jnp.where(is_frame, jax.nn.logsumexp(x, 2), 0)  # They are 0, if `x` is a log-softmax as it should be.
-    gradient = pull_back(jnp.ones_like(losses))[0] + jnp.exp(x) - jax.nn.softmax(x)
+    gradient = jnp.where(has_gradient, pull_back(jnp.ones_like(losses))[0] + jnp.exp(x) - jax.nn.softmax(x), jnp.nan)
     gradient = jnp.where(is_possible[:, None, None], gradient, 0 if zero_infinity else jnp.nan)
     gradient = jnp.where(is_frame[..., None], gradient, 0).swapaxes(0, 1)
     return jnp.where(is_possible, losses - totals.sum(1), jnp.inf), gradient

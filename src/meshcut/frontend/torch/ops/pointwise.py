@@ -90,8 +90,8 @@ _BINARY_OF_FLOATS = {
     **{name: getattr(jnp, name) for name in ("atan2", "copysign", "hypot")},
     "logaddexp": lambda x, y: jnp.logaddexp(real_only(x), y),
     "logaddexp2": lambda x, y: jnp.logaddexp2(real_only(x), y),
-    "igamma": special.gammainc,
-    "igammac": special.gammaincc,
+    "igamma": lambda a, x: jnp.where((a == np.inf) & (x >= 0) & (x < a), 0, special.gammainc(a, x)),
+    "igammac": lambda a, x: jnp.where((a == np.inf) & (x >= 0) & (x < a), 1, special.gammaincc(a, x)),
 }
 for _table, _arity, _is_float in (
     (_OF_FLOATS, 1, True),
@@ -246,11 +246,6 @@ def smooth_l1_backward(gradient: Array, x: Array, target: Array, reduction: int,
     return gradient * slope / (x.size if reduction == 1 else 1)
 
 
-@pointwise("soft_margin_loss_backward", 3)
-def soft_margin_backward(gradient: Array, x: Array, target: Array, reduction: int) -> Array:
-    return -gradient * target * lax.logistic(-target * x) / (x.size if reduction == 1 else 1)
-
-
 @pointwise("silu_backward", 2)
 def silu_backward(gradient: Array, x: Array) -> Array:
     sigmoid = lax.logistic(x)
@@ -272,7 +267,8 @@ def polygamma(order: int, x: Array) -> Array:
     if not order:
         return _OF_FLOATS["digamma"](x)  # type: ignore[no-any-return]
     trigamma = partial(lax.polygamma, jnp.ones_like(x))
-    return jnp.where(x < 0.5, (np.pi / jnp.sin(np.pi * x)) ** 2 - trigamma(1 - x), trigamma(x))
+    reflected = (np.pi / jnp.sin(np.pi * x)) ** 2 - trigamma(1 - x)
+    return jnp.where(x < 0.5, reflected, jnp.where(x == np.inf, 0, trigamma(x)))
 
 
 @translation("fake_quantize_per_tensor_affine_cachemask")
