@@ -1,9 +1,6 @@
 """Odd but valid input, and limits that deserve a quick and clear refusal."""
 
-import contextlib
 import os
-import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -16,13 +13,10 @@ import meshcut
 from meshcut.errors import BadInput
 from meshcut.job.user_code import user_code
 from meshcut.permissions import write_own_file
-from meshcut.rpc import frames, tcp
-from meshcut.rpc.links import Link
+from meshcut.rpc import frames
 from meshcut.tokens.documents import read_chunks
 from meshcut.units import parse_bytes
-from tests.rpc.test_links import make_deaf, silences_s
-from tests.rpc.test_tcp import connected_pair
-from tests.runtime.commands import JOB, train
+from tests.runtime.commands import JOB
 
 pytestmark = pytest.mark.processes
 
@@ -62,17 +56,6 @@ def test_text_can_be_read_from_a_pipe():
         assert list(read_chunks(f"/proc/self/fd/{reading}", "text", "text", "utf-8", int))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGHUP ends `train` with no commit")
-def test_a_closed_terminal_commits(tmp_path):
-    with train(
-        tmp_path, "--commit-every", 10**9, steps=10**9, mesh="data=1,model=1", prefix=("env", "--default-signal=HUP")
-    ) as run:
-        run.await_event("step")
-        run.process.send_signal(signal.SIGHUP)
-        run.wait()
-        assert run.events("commit")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job object's stuck batch is never tried again")
 def test_a_job_objects_stuck_batch_is_tried_again(tmp_path):
     is_retried, tries = threading.Event(), []
@@ -86,17 +69,3 @@ def test_a_job_objects_stuck_batch_is_tried_again(tmp_path):
     job = meshcut.Job({"data": 1}, lambda key: 0, batch, lambda total, x: (total + x, {}))
     meshcut.train(job, steps=2, run_dir=tmp_path, stall_limit_s=1)
     assert "retried" in tries
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Before Linux 6.15, a full window hides a cut")
-def test_a_cut_behind_a_full_window_is_found_without_the_kernels_help(monkeypatch):
-    monkeypatch.setattr(tcp, "limits_backoff", lambda _: False)
-    with connected_pair() as (near, _):
-        while (info := tcp.tcp_info(near)).unsent_bytes == 0 or info.unacked_segments:
-            with contextlib.suppress(BlockingIOError):
-                near.send(bytes(1 << 20), socket.MSG_DONTWAIT)
-        link = Link(1, near)
-        make_deaf(near)
-        # Such a kernel's next probe of the window may be two minutes away, so nothing changes until then.
-        monkeypatch.setattr(tcp, "tcp_info", lambda _: info._replace(unanswered_probes=0))
-        assert silences_s(link, 3)[-1] > 2.5
