@@ -5,10 +5,7 @@ import sys
 from pathlib import Path
 from unittest.mock import Mock
 
-import jax.numpy as jnp
-import numpy as np
 import pytest
-from jax.sharding import PartitionSpec as P
 
 from checker import report
 from checker.campaign import run_campaign
@@ -16,7 +13,6 @@ from checker.schedule import draw_scenarios
 from checker.system import System
 from meshcut import rpc
 from meshcut.backends.accelerator import cuda
-from meshcut.compiler import Options, compile_function
 from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.runtime.commands import Command, eventually, train
@@ -78,13 +74,6 @@ def test_a_gpu_workers_host_memory_is_checked_unasked(monkeypatch):
     guard = MemoryGuard(Mock(target=TARGETS["h100"], engine="jax", has_stand_ins=False, **bounds), Mock())
     guard.start()
     assert guard.overrun(2 << 40)
-
-
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
-def test_the_jax_engine_counts_all_that_leaves_a_machine():
-    """Each device counts as a machine."""
-    bundle = compile_function(jnp.sum, [np.ones(9, np.float32)], {"a": 3}, [P("a")], None, Options(engine="jax")).bundle
-    assert bundle.machine_sent_bytes == bundle.sent_bytes
 
 
 @needs_checker

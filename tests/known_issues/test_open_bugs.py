@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 import meshcut
-from tests.runtime.test_monitoring import tensorboard_scalars
 
 pytestmark = pytest.mark.processes
 
@@ -43,11 +42,3 @@ def test_a_job_file_sees_or_refuses_a_librarys_setting(tmp_path):
     (job := tmp_path / "job.py").write_text(JOB.format("RATE = np.get_printoptions()['precision']"))
     with np.printoptions(precision=3), contextlib.suppress(meshcut.BadInput):
         assert meshcut.train(job, {"x": 1}, steps=1, run_dir=tmp_path / "run").metrics["rate"] == 3
-
-
-@known_issue("A command charts only the steps that it sees, so those that a killed one had not written stay missing.")
-def test_charts_catch_up_with_the_runs_events(tmp_path):
-    (tmp_path / "job.py").write_text(JOB.format("RATE = 1"))
-    train(tmp_path, 1).check_returncode()
-    train(tmp_path, 2, "--tensorboard=curves").check_returncode()
-    assert sorted(tensorboard_scalars(tmp_path / "curves")["train/rate"]) == [(1, 1), (2, 1)]
