@@ -78,7 +78,8 @@ def test_a_pod_does_not_see_an_edit_on_its_volume(mount_point, cluster):
 
 
 @needs_cluster
-def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(mount_point, cluster, slowly):
+@pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(end, mount_point, cluster, slowly):
     """The submitting machine has another directory of that name, and the bare mount point is not even empty."""
     (nodes := cluster.folder / "nodes").joinpath("data").mkdir(parents=True)
     flags = "--spares", 0, "--workers-per-machine", 4, "--kubernetes", "--image", "x", "--volume", mount_point
@@ -88,7 +89,7 @@ def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(mount_point
     eventually(lambda: run.events("commit"))
     nodes.rename(cluster.folder / "unmounted")
     (nodes / "data").mkdir(parents=True)
-    (first := cluster.running()[0]).send(signal.SIGKILL)
+    (first := cluster.running()[0]).send(end)
     second = eventually(lambda: next((one for one in list(cluster.containers.values()) if one is not first), None))
     eventually(lambda: "Check that the node has mounted" in second.log.read_text() or (nodes / "run").exists())
     assert os.listdir(nodes) == ["data"]
@@ -110,6 +111,23 @@ def test_a_new_run_begins_on_an_empty_file_server(tmp_path, monkeypatch):
     monkeypatch.setattr(volume, "say", pytest.fail)
     volume.await_run_directory(str(tmp_path / "run"), str(tmp_path), lambda: True)
     assert (tmp_path / "run").is_dir()
+
+
+@needs_cluster
+def test_a_job_fails_if_it_needs_a_pod_that_keeps_failing_but_not_for_evictions(cluster, tmp_path):
+    """The patch spares the test Kubernetes' pauses between twenty failures."""
+    pod = {"containers": [{"name": "meshcut", "command": ["sh", "-c", "trap 'exit 1' TERM; sleep 9999 & wait"]}]}
+    (tmp_path / "patch").write_text(yaml.safe_dump({"spec": {"backoffLimitPerIndex": 0, "template": {"spec": pod}}}))
+    with submit(tmp_path / "run", "--spares", 0, "--kubernetes", "--image", "x", "--patch", tmp_path / "patch") as run:
+        job = run.result()["job"]
+    evicted = eventually(lambda: cluster.running().get(1))
+    eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": evicted.name}}
+    cluster.ask(f"{CORE}/pods/{evicted.name}/eviction", "POST", eviction)
+    eventually(lambda: cluster.running().get(1, evicted) is not evicted or cluster.conditions(job))
+    assert not cluster.conditions(job)
+    failing = cluster.running()[1]
+    eventually(lambda: failing.send(signal.SIGTERM) or "Failed" in cluster.conditions(job))
+    assert Workload(Submission("gs://lab/7", [], "native", 4, 2, 1), "x").job()["spec"]["backoffLimitPerIndex"] == 20
 
 
 @needs_cluster

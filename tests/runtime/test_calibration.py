@@ -10,6 +10,7 @@ from meshcut.calibration import fit, probes
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Link, Target
+from tests.support.ports import free_ports
 
 
 def test_the_fit_recovers_the_links_behind_the_times():
@@ -37,3 +38,13 @@ def test_the_command_measures_this_machine(tmp_path):
     assert links.inside != guess.inside
     # No core comes near these. A probe that had been optimised away would.
     assert 0 < links.flops_per_s < 1e13 and 0 < links.inside.bytes_per_s < 1e12 and 0 < links.memory_bytes_per_s < 1e13
+
+
+@pytest.mark.processes
+def test_the_command_gives_up_on_a_machine_that_never_comes(tmp_path):
+    impatient = "import runpy, meshcut.calibration.deadline as d; d.PATIENCE_S = 15; runpy.run_module('meshcut.cli')"
+    flags = f"--machines 2 --workers-per-machine 1 --run-dir run --secret-file key --listen 127.0.0.1:{free_ports(1)}"
+    command = [sys.executable, "-c", impatient, "calibrate", "links.json", *flags.split()]
+    ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+    assert ended.returncode == 1 and "Nothing has been measured" in ended.stderr, ended.stderr
+    assert not (tmp_path / "links.json").exists()

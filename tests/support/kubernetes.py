@@ -197,7 +197,7 @@ class Container:
                 return base64.b64decode(self._stored[name][key]).decode()
             case {"valueFrom": {"fieldRef": {"fieldPath": path}}}:
                 part, field, key = re.fullmatch(r"(\w+)\.(\w+)(?:\['(.*)'\])?", path).groups()
-                return self._pod[part][field][key] if key else self._pod[part][field]
+                return self._pod[part][field].get(key, "") if key else self._pod[part][field]
         return _expand(variable.get("value", ""), {})
 
     def _mount(self, volume: dict, path: Path) -> list[str]:

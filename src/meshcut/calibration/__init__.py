@@ -6,15 +6,15 @@ It trains the job in `probes`, whose steps each do one kind of work, and reads t
 import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from pathlib import Path
 
 from meshcut.calibration import probes
+from meshcut.calibration.deadline import train_in_time
 from meshcut.errors import BadInput
 from meshcut.planner.cost import transfer_seconds
 from meshcut.runtime.launch.request import Cluster, Training
-from meshcut.runtime.launch.train import train
 from meshcut.runtime.telemetry.events import Event
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Link, Target
@@ -26,7 +26,9 @@ LEAST_S = 1e-7
 """The floor on a measured time, which noise could otherwise make zero or negative."""
 
 
-def calibrate(machines: int, workers_per_machine: int, run_dir: Path, cluster: Cluster) -> Target:
+def calibrate(
+    machines: int, workers_per_machine: int, run_dir: Path, cluster: Cluster, say: Callable[[str], None]
+) -> Target:
     """Runs the probes on this many machines and workers, in a new `run_dir`, and returns the target that fits them."""
     mesh = Mesh.of({probes.BETWEEN: machines, probes.INSIDE: workers_per_machine})
     chosen = probes.probes(mesh.sizes)
@@ -36,10 +38,12 @@ def calibrate(machines: int, workers_per_machine: int, run_dir: Path, cluster: C
     def note(event: Event) -> None:
         if event["event"] == "step":
             ends_s[event["step"]] = event["time"]
+        elif event["event"] in ("waiting", "save_failed"):
+            say(str(event.get("reason")))
 
     options = {"target": guess, "memory": None}
     training = Training(probes.__file__, mesh.sizes, steps, run_dir, compiler_options=options, commit_every=steps)
-    if train(training, cluster, [note]).stopped_by:
+    if train_in_time(training, cluster, note).stopped_by:
         raise KeyboardInterrupt
     if len(ends_s) < steps:
         raise BadInput(f"{run_dir} holds an earlier calibration. Give --run-dir a new directory.")

@@ -9,6 +9,7 @@ import typer
 from meshcut.cli import agent as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.trial_flags import NEW_RUN_DIR, TrialFlags
+from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
 from meshcut.permissions import write_own_file
 
@@ -28,7 +29,7 @@ def calibrate(
     if out.is_dir() or not out.parent.is_dir():
         raise BadInput(f"{out} cannot be written. Name a file in a folder that exists.")
     with where.place("calibrate", run_dir, workers_per_machine) as (directory, cluster):
-        links = calibration.calibrate(machines, workers_per_machine, Path(directory), cluster)
+        links = calibration.calibrate(machines, workers_per_machine, Path(directory), cluster, say)
     text = msgspec.json.format(msgspec.json.encode(links)).decode()
     write_own_file(out, f"{text}\n".encode())
     print(text)

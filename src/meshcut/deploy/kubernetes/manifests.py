@@ -9,6 +9,7 @@ import functools
 import gzip
 import os
 import re
+import signal
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -30,8 +31,8 @@ MOST_SOURCE_BYTES = 1_000_000
 """A Secret holds 1 MiB, and the variables need some of that."""
 SHARED_MEMORY_BYTES = 1 << 30
 """The size of /dev/shm for each GPU, or for a pod that has none. NCCL needs far more than the usual 64 MiB."""
-ENDLESS = 1_000_000
-"""The limit on an index's failures. A long run loses any number of pods, and pod.py says when the run has failed."""
+MOST_FAILURES = 20
+"""An index is given up after this many failures, which takes Kubernetes 90 minutes. Evictions do not count."""
 
 
 class Volume(NamedTuple):
@@ -121,13 +122,20 @@ class Workload:
     def job(self) -> Manifest:
         """Returns the Job. It succeeds with the first coordinator, since a pod that starts after the end never does."""
         has_failed = {"containerName": CONTAINER, "operator": "In", "values": [pod.RUN_FAILED]}
+        was_stopped = {"containerName": CONTAINER, "operator": "In", "values": [128 + signal.SIGTERM]}
+        rules = [
+            {"action": "FailJob", "onExitCodes": has_failed},
+            {"action": "Ignore", "onExitCodes": was_stopped},
+            {"action": "Ignore", "onPodConditions": [{"type": "DisruptionTarget", "status": "True"}]},
+        ]
         leaders = ",".join(map(str, range(len(self._coordinators()))))
         spec = {
             "completionMode": "Indexed",
             "completions": self.pods,
             "parallelism": self.pods,
-            "backoffLimitPerIndex": ENDLESS,
-            "podFailurePolicy": {"rules": [{"action": "FailJob", "onExitCodes": has_failed}]},
+            "backoffLimitPerIndex": MOST_FAILURES,
+            "maxFailedIndexes": min(self.pods - self.run.fewest_machines, COORDINATORS - 1),
+            "podFailurePolicy": {"rules": rules},
             "successPolicy": {"rules": [{"succeededIndexes": leaders, "succeededCount": 1}]},
             "template": {"metadata": {"labels": self._labels()}, "spec": self._pod()},
         }
@@ -227,7 +235,8 @@ class Workload:
 
     def _environment(self) -> list[Manifest]:
         fields = {pod.ADDRESS_VARIABLE: "status.podIP", pod.NODE_VARIABLE: "spec.nodeName"}
-        fields[pod.FAILURES_VARIABLE] = "metadata.annotations['batch.kubernetes.io/job-index-failure-count']"
+        for name, count in pod.PREDECESSOR_VARIABLES.items():
+            fields[name] = f"metadata.annotations['batch.kubernetes.io/job-index-{count}']"
         sources = {name: {"fieldRef": {"fieldPath": path}} for name, path in fields.items()}
         sources |= {name: {"secretKeyRef": {"name": self.name, "key": name}} for name in self.private_names}
         plain = {name: value for name, value in self.variables.items() if name not in sources}

@@ -27,8 +27,8 @@ RUN_FAILED = 70
 INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
 ADDRESS_VARIABLE = "POD_IP"
 NODE_VARIABLE = "NODE_NAME"
-FAILURES_VARIABLE = "INDEX_FAILURES"
-"""How many pods have had this one's index before it."""
+PREDECESSOR_VARIABLES = {"FAILED_PODS": "failure-count", "EVICTED_PODS": "ignored-failure-count"}
+"""The variables that hold Kubernetes' counts of the pods which have had this one's index before it."""
 
 
 def source_key(number: int) -> str:
@@ -74,7 +74,8 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _may_be_new(args: argparse.Namespace) -> bool:
-    return not (args.run_id or int(os.environ.get(FAILURES_VARIABLE) or 0) or any(map(is_listening, args.coordinators)))
+    is_replacement = any(int(os.environ.get(name) or 0) for name in PREDECESSOR_VARIABLES)
+    return not (args.run_id or is_replacement or any(map(is_listening, args.coordinators)))
 
 
 def _mark(args: argparse.Namespace) -> str:
