@@ -14,7 +14,10 @@ import meshcut
 def build(
     mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0", pace_s="0.2", slower_from="inf"
 ):
-    """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs."""
+    """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs.
+
+    While there is a file `hurry`.held, none comes from 100 after `slower_from` on.
+    """
 
     def init(key):
         up, down, rest = jax.random.split(key, 3)
@@ -24,6 +27,8 @@ def build(
     def batch(step):
         if hurry and not os.path.exists(hurry):
             time.sleep(float(pace_s) * (5 if step >= float(slower_from) else 1))
+        while step >= float(slower_from) + 100 and os.path.exists(f"{hurry}.held"):
+            time.sleep(0.05)
         if str(step) == fails_at:
             raise KeyError("no such shard")
         x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))

@@ -161,7 +161,9 @@ def test_a_strangers_job_of_the_same_name_does_not_pass_for_the_runs(tmp_path, m
 
 def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, slowly, hurry, digest):
     # On a busy machine the short jobs take minutes, and the large one must not end before its faults.
-    large = Submitted(slurm, tmp_path / "large", *MESH, "--spares", 1, *slowly, "--set", "slower_from=400")
+    (held := hurry.with_name(f"{hurry.name}.held")).touch()
+    pace = *slowly, "--set", "slower_from=400", "--stall-limit", 3600
+    large = Submitted(slurm, tmp_path / "large", *MESH, "--spares", 1, *pace)
     large.await_event("commit")
     assert "in use" in meshcut(*large.arguments, exit_code=2, environment=slurm.environment)
     short = [Submitted(slurm, tmp_path / f"short{n}", "--mesh", "data=2,model=1", steps=20) for n in range(4)]
@@ -170,6 +172,7 @@ def test_a_large_job_loses_nodes_beside_a_stream_of_short_ones(slurm, tmp_path, 
     assert (status["live"], status["failures"], status["slurm_jobs"][0].split()[1]) == (True, 0, "RUNNING")
     assert status["step"] >= 10 and status["committed_step"] >= 10 and 0 < status["goodput_kept"] <= 1
     assert status["slowest"]["host"] in slurm.nodes
+    held.unlink()
 
     # The first loss is made good by the spare, and the second only by a new allocation.
     for losses in (1, 2):
