@@ -7,12 +7,13 @@ One message from a caller who knew its 64-bit magic number killed the process wi
 
 **Fix.** None was kept, so a run on several GPUs is still refused without `--trust-network`.
 
-**What failed.** Two fixes were tried on that library, without a GPU.
+**What failed.** Three fixes were tried on that library, without a GPU.
 
 | Attempt | Result |
 |---|---|
 | Gloo's wrapper of `listen`, `getsockname`, `accept` and `connect`, extended to several listeners | It holds for the bootstrap's TCP. The same message never reached NCCL, and NCCL's own `ncclSocketConnect` passed the gate and delivered one. |
 | `ncclSetEncryption` with a pre-shared key | The published wheel is "built without TLS support". The call succeeds, and the first connection then ends the listener. |
+| A user and network namespace of its own | `ncclGetUniqueId` succeeded, and its listener was in that namespace's table and not in the machine's. But nothing inside can reach another machine or the coordinator's port, so every connection would need a relay. Without GPUs, nothing shows that NCCL's transports work there. |
 
 The wrapper is not enough. NCCL passes descriptors of GPU memory over a datagram socket in the abstract Unix namespace, which has no permissions and no `accept`, and whose name
 every user can read in `/proc/net/unix`. With the wrapper in place, `ncclIpcSocketRecvFd` returned a descriptor that uid 65534 had sent. InfiniBand and network plugins do not
