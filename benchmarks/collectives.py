@@ -133,7 +133,7 @@ def main() -> None:
     pipes = []
     for rank in range(args.mesh.size):
         ours, theirs = context.Pipe()
-        context.Process(destination=work, args=(rank, args, cases, theirs), daemon=True).start()
+        context.Process(target=work, args=(rank, args, cases, theirs), daemon=True).start()
         pipes.append(ours)
     peers = {name: [pipe.recv() for pipe in pipes] for name in args.variants}
     print(f"{args.mesh}, {args.per_machine} workers a machine, load {os.getloadavg()[0]:.1f} at the start")

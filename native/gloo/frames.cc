@@ -12,7 +12,6 @@
 #include <shared_mutex>
 #include <unordered_map>
 
-#include "../common/checksum.h"
 #include "../common/imports.h"
 
 namespace meshcut::frames {
@@ -23,13 +22,16 @@ constexpr size_t kMostParts = 4;
 constexpr size_t kMostFrameBytes = 256 * 1024;
 
 struct Header {
-  uint32_t bytes, inverted_bytes;
+  // The size has a MAC of its own, since a false one could put the frame's check off until after its message was used.
+  uint32_t bytes, checksum_of_size;
   // This covers the frame, and all those before it.
   uint64_t checksum;
 };
 
 // The current frame of one direction. Gloo holds a lock of its own while it uses a connection.
 struct Direction {
+  explicit Direction(const MacKey& key) : checksum(key) {}
+
   // Moves what is left of the header with a function like recv(). The result is positive if it is all through.
   template <typename Move>
   ssize_t move_header(Move move) {
@@ -41,13 +43,17 @@ struct Direction {
     return 1;
   }
   void add(const void* data, size_t bytes) { checksum.add({static_cast<const std::byte*>(data), bytes}); }
+  uint32_t add_size(uint32_t bytes) { return add(&bytes, sizeof bytes), checksum.value(); }
 
-  Checksum checksum;
+  Mac checksum;
   Header header{};
   size_t header_left = 0, bytes_left = 0;
 };
 struct Connection {
+  explicit Connection(const LinkKeys& keys) : out(keys.sending), in(keys.receiving) {}
+
   Direction out, in;
+  bool is_damaged = false;
   // What Gloo has yet to write of its current message.
   size_t message_left = 0;
 };
@@ -85,8 +91,9 @@ ssize_t framed_writev(int socket, const iovec* parts, int count) {
     bytes += part.iov_len = std::min(part.iov_len, limit - bytes);
   }
   if (out.bytes_left == 0 && bytes > 0) {
+    const uint32_t checksum_of_size = out.add_size(bytes);
     for (const iovec& part : frame) out.add(part.iov_base, part.iov_len);
-    out.header = {bytes, ~bytes, out.checksum.value()};
+    out.header = {bytes, checksum_of_size, out.checksum.value()};
     out.header_left = sizeof(Header);
     out.bytes_left = bytes;
   }
@@ -103,22 +110,28 @@ ssize_t framed_recv(int socket, void* room, size_t room_bytes, int flags) {
   auto receive = [&](void* data, size_t bytes) { return recv(socket, data, bytes, flags); };
   const auto connection = find(socket);
   if (!connection) return receive(room, room_bytes);
+  // The connection stays open, so that the worker reports the damage before any peer can report a closed connection.
+  auto withhold = [&] {
+    is_damaged = connection->is_damaged = true;
+    errno = EAGAIN;
+    return -1;
+  };
+  if (connection->is_damaged) {
+    const ssize_t result = receive(room, room_bytes);
+    return result <= 0 ? result : withhold();
+  }
   Direction& in = connection->in;
   if (in.bytes_left == 0) {
     if (in.header_left == 0) in.header_left = sizeof(Header);
     if (const ssize_t result = in.move_header(receive); result <= 0) return result;
-    if (in.header.bytes != ~in.header.inverted_bytes) {
-      is_damaged = true;
-      errno = EBADMSG;
-      return -1;
-    }
+    if (in.add_size(in.header.bytes) != in.header.checksum_of_size) return withhold();
     in.bytes_left = in.header.bytes;
   }
   const ssize_t result = receive(room, std::min(room_bytes, in.bytes_left));
   if (result <= 0) return result;
   in.add(room, result);
   in.bytes_left -= result;
-  if (in.bytes_left == 0 && in.checksum.value() != in.header.checksum) is_damaged = true;
+  if (in.bytes_left == 0 && in.checksum.value() != in.header.checksum) return withhold();
   return result;
 }
 
@@ -138,9 +151,9 @@ void install(const char* library) {
   redirect_import(library, "recv", reinterpret_cast<void*>(framed_recv));
 }
 
-void begin(int socket) {
+void begin(int socket, const LinkKeys& keys) {
   std::lock_guard lock(connections.mutex);
-  connections.by_socket[socket] = std::make_shared<Connection>();
+  connections.by_socket[socket] = std::make_shared<Connection>(keys);
 }
 
 bool found_damage() { return is_damaged; }

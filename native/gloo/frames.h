@@ -1,4 +1,4 @@
-// Cuts what Gloo sends into frames with checksums, so that damage shows as it arrives, even inside a long message.
+// Cuts what Gloo sends into frames with MACs, so that damage shows as it arrives, even inside a long message.
 //
 // The program's own checksums keep damage out of every result, but it compares them only now and then, between
 // collectives. Gloo moves its messages with writev() and recv(), which are rebound. It copes with short counts from
@@ -7,13 +7,15 @@
 
 #include <cstdint>
 
+#include "../common/mac.h"
+
 namespace meshcut::frames {
 
 // Rebinds the imports of the library that holds Gloo.
 void install(const char* library);
 // Starts framing both directions of a new connection, until the library closes it.
-void begin(int socket);
-// Returns whether any frame has failed to match its checksum.
+void begin(int socket, const LinkKeys& keys);
+// Returns whether any frame has failed to match its MAC. Its connection then delivers nothing more.
 bool found_damage();
 // Returns the size of all the messages that Gloo has begun to send, without its headers or ours.
 uint64_t payload_bytes();

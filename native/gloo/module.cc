@@ -5,7 +5,7 @@
 //
 //   listen       gives Gloo's port to Python, and leaves a Unix socket under its number, which Gloo goes on to poll
 //   getsockname  still names the port
-//   accept       takes from that Unix socket the next connection that Python has admitted
+//   accept       takes from that Unix socket the next connection that Python has admitted, and its keys
 //   connect      is made by Python, which returns when both ends have given their proofs
 //
 // jaxlib's other sockets are gRPC's, which Meshcut keeps to the Unix domain. Those pass through.
@@ -64,8 +64,8 @@ int guarded_getsockname(int socket, sockaddr* address, socklen_t* size) {
 int guarded_accept(int socket, sockaddr* address, socklen_t* size) {
   if (socket != gloo_listener) return accept(socket, address, size);
   int connection = -1;
-  char byte;
-  iovec data{&byte, 1};
+  meshcut::LinkKeys keys;
+  iovec data{&keys, sizeof keys};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(connection))];
   msghdr message{};
   message.msg_iov = &data;
@@ -77,7 +77,7 @@ int guarded_accept(int socket, sockaddr* address, socklen_t* size) {
   if (!header) return fail(EMFILE);
   std::memcpy(&connection, CMSG_DATA(header), sizeof(connection));
   if (address) getpeername(connection, address, size);
-  meshcut::frames::begin(connection);
+  meshcut::frames::begin(connection, keys);
   return connection;
 }
 
@@ -91,14 +91,17 @@ int guarded_connect(int socket, const sockaddr* address, socklen_t size) {
   {
     nb::gil_scoped_acquire gil;
     try {
-      error = nb::cast<int>(dial(socket, host, service));
+      const nb::object outcome = dial(socket, host, service);
+      if (nb::isinstance<nb::bytes>(outcome)) {
+        meshcut::frames::begin(socket, meshcut::to_link_keys(outcome));
+        return 0;
+      }
+      error = nb::cast<int>(outcome);
     } catch (nb::python_error& raised) {
       raised.discard_as_unraisable("connecting Gloo");
     }
   }
-  if (error) return fail(error);
-  meshcut::frames::begin(socket);
-  return 0;
+  return fail(error);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "../common/mac.h"
 #include "fault.h"
 #include "regions.h"
 
@@ -42,10 +43,10 @@ class Channel {
     return bytes;
   }
 
-  // These return the checksums of all the bytes that have been written, and that have been consumed or read. They are
+  // These return the MACs of all the bytes that have been written, and that have been consumed or read. They are
   // always zero on a channel that does not leave the machine.
-  virtual uint64_t sent_checksum() const { return 0; }
-  virtual uint64_t received_checksum() const { return 0; }
+  virtual uint64_t sent_checksum() { return 0; }
+  virtual uint64_t received_checksum() { return 0; }
   // Returns whether what has been consumed or read has matched every mark so far (tcp_channel.cc).
   virtual bool is_intact() const { return true; }
 
@@ -64,7 +65,7 @@ class Channel {
 };
 
 // Makes a channel over a connected TCP socket. Its buffers take at most `budget_bytes`.
-std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes);
+std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes, const LinkKeys& keys);
 
 // Returns how much of a shared-memory channel's budget is the memory that both ends map.
 size_t shared_bytes(size_t budget_bytes);

@@ -78,7 +78,7 @@ Channels to_channels(nb::list connections, bool background, int rank, bool zero_
     File socket = duplicate(connection.attr("socket"));
     nb::object memory = connection.attr("memory");
     if (memory.is_none()) {
-      channels[peer] = tcp_channel(peer, std::move(socket), budget_bytes);
+      channels[peer] = tcp_channel(peer, std::move(socket), budget_bytes, to_link_keys(connection.attr("keys")));
     } else {
       auto mapping = std::make_shared<Mapping>(duplicate(memory), shared_bytes(budget_bytes));
       channels[peer] = shared_channel(peer, std::move(socket), mapping, {budget_bytes, rank < peer, zero_copy});

@@ -1,12 +1,11 @@
 // The channel between workers on different machines. It buffers short runs, sends long ones straight from their arrays,
-// and keeps a checksum of each direction. The socket's options are set in Python, by meshcut/rpc/tcp.py.
+// and keeps a MAC of each direction. The socket's options are set in Python, by meshcut/rpc/tcp.py.
 #include <sys/socket.h>
 
 #include <cstring>
 #include <utility>
 #include <vector>
 
-#include "../common/checksum.h"
 #include "channel.h"
 
 namespace meshcut {
@@ -53,8 +52,13 @@ struct Buffer {
 
 class TcpChannel final : public Channel {
  public:
-  TcpChannel(int peer, File socket, size_t buffer_bytes)
-      : Channel(peer), socket_(std::move(socket)), out_(buffer_bytes), in_(buffer_bytes) {}
+  TcpChannel(int peer, File socket, size_t buffer_bytes, const LinkKeys& keys)
+      : Channel(peer),
+        socket_(std::move(socket)),
+        out_(buffer_bytes),
+        in_(buffer_bytes),
+        sent_(keys.sending),
+        received_(keys.receiving) {}
 
   // The buffer may be far smaller than a packet, so the kernel is told that there is more to come.
   // There always is, because every message ends with a trailer and a flush().
@@ -97,8 +101,8 @@ class TcpChannel final : public Channel {
     return bytes;
   }
 
-  uint64_t sent_checksum() const override { return sent_.value(); }
-  uint64_t received_checksum() const override { return received_.value(); }
+  uint64_t sent_checksum() override { return sent_.value(); }
+  uint64_t received_checksum() override { return received_.value(); }
   bool is_intact() const override { return is_intact_; }
 
   pollfd prepare_wait(Need need) override {
@@ -176,7 +180,7 @@ class TcpChannel final : public Channel {
 
   File socket_;
   Buffer out_, in_;
-  Checksum sent_, received_;
+  Mac sent_, received_;
   NextMark out_mark_, in_mark_;
   size_t bytes_before_check_ = kMarkEveryBytes;
   bool is_intact_ = true;
@@ -184,8 +188,8 @@ class TcpChannel final : public Channel {
 
 }  // namespace
 
-std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes) {
-  return std::make_unique<TcpChannel>(peer, std::move(socket), std::min(budget_bytes / 2, kMaxBufferBytes));
+std::unique_ptr<Channel> tcp_channel(int peer, File socket, size_t budget_bytes, const LinkKeys& keys) {
+  return std::make_unique<TcpChannel>(peer, std::move(socket), std::min(budget_bytes / 2, kMaxBufferBytes), keys);
 }
 
 }  // namespace meshcut

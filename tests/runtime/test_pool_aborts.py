@@ -314,7 +314,7 @@ def through_a_proxy(*arguments, pass_gate=gloo_client.pass_gate):
     far.setblocking(True)
     for ends in ((near, far), (far, near)):
         threading.Thread(target=forward, args=ends, daemon=True).start()
-    return gloos
+    return gloo_client.Proven(gloos, far.keys)
 
 gloo_client.pass_gate = through_a_proxy
 """
@@ -323,6 +323,28 @@ gloo_client.pass_gate = through_a_proxy
 def test_on_gloo_damage_is_found_before_the_end_of_its_message(in_workers):
     in_workers(DAMAGE_AND_THEN_STALL)
     x = np.zeros((2, 1 << 20), np.int32)
+    swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
+    with loaded("jax", swap) as workers, pytest.raises(MeshcutError, match="damaged on the way"):
+        workers.call([x])
+
+
+FORGE_FRAMES = f"""{DAMAGE_AND_THEN_STALL}
+import xxhash
+
+def forward(source, target):
+    if isinstance(target, gloo_client.Proven):  # The dialer's first bytes are in no frame.
+        target.sendall(source.recv(gloo_client.SEQUENCE_NUMBER_BYTES, socket.MSG_WAITALL))
+    checksum = xxhash.xxh3_64()
+    while header := source.recv(16, socket.MSG_WAITALL):
+        checksum.update(frame := source.recv(int.from_bytes(header[:4], "little"), socket.MSG_WAITALL))
+        target.sendall(header[:8] + (checksum.digest()[::-1] if len(frame) > 4000 else header[8:]) + frame)
+"""
+
+
+def test_on_gloo_no_call_returns_a_frame_whose_checksum_was_made_without_the_secret(in_workers):
+    """The payload is intact, so the program's own checksums match, as they could be made to for another payload."""
+    in_workers(FORGE_FRAMES)
+    x = np.zeros((2, 1 << 10), np.int32)
     swap = bundle_of("jax", lambda x: lax.with_sharding_constraint(x[::-1], P("a")), x)
     with loaded("jax", swap) as workers, pytest.raises(MeshcutError, match="damaged on the way"):
         workers.call([x])
@@ -349,7 +371,7 @@ def test_gloo_connects_although_a_connections_first_bytes_arrive_one_by_one(in_w
 
 AS_NCCL_ON_A_SLOW_LINK = f"""{DAMAGE_AND_THEN_STALL}
 import time
-gloo_client._gloo.found_damage = lambda: False
+gloo_client._gloo.frame_connections = lambda library: None
 
 def forward(source, target, passed=0):
     while data := bytearray(source.recv(1 << 16)):

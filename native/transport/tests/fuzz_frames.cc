@@ -19,12 +19,15 @@ using Stream = std::vector<std::byte>;
 
 Stream intact_stream() {
   Stream stream(2 * kMessageBytes);
+  Mac mac(MacKey{});
   for (uint32_t round : {0, 1}) {
     const size_t start = round * kMessageBytes, trailer_start = start + sizeof(Header) + kPayloadBytes;
     Header header = Header{0, 1, kIdentity, 1, 0, kCall.key, kCall.site, round, kPayloadBytes}.sealed();
     std::memcpy(&stream[start], &header, sizeof header);
-    uint64_t checksum = hash_functions.hash(stream.data(), trailer_start);
+    mac.add({&stream[start], trailer_start - start});
+    uint64_t checksum = mac.value();
     std::memcpy(&stream[trailer_start], &checksum, sizeof checksum);
+    mac.add({&stream[trailer_start], trailer_bytes(kPayloadBytes)});
   }
   return stream;
 }
@@ -71,7 +74,7 @@ std::string receive(const Stream& stream, unsigned seed) {
     shutdown(fd, SHUT_WR);
   });
   Channels channels;
-  channels[1] = tcp_channel(1, std::move(ours), 8 << 10);
+  channels[1] = tcp_channel(1, std::move(ours), 8 << 10, {});
   AbortFlag abort_flag;
   Status status;
   CollectiveQueue queue({kIdentity, 0, false, 0}, std::move(channels), abort_flag, status);

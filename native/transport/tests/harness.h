@@ -19,7 +19,7 @@ inline void expect(bool condition, std::source_location where = std::source_loca
   std::abort();
 }
 
-// FNV-1a stands in for xxHash, which only a Python process can load.
+// FNV-1a stands in for xxHash and OpenSSL, which only a Python process can load.
 struct Fnv {
   uint64_t value = 0xcbf29ce484222325;
 
@@ -38,6 +38,17 @@ inline void install_test_hash() {
       .update = [](void* state, const void* data,
                    size_t bytes) { return static_cast<Fnv*>(state)->add(data, bytes), 0; },
       .digest = [](const void* state) { return static_cast<const Fnv*>(state)->value; },
+  };
+  cipher_functions = {
+      .aes_gcm = []() -> const void* { return nullptr; },
+      .create_context = hash_functions.create_state,
+      .free_context = [](void* state) { hash_functions.free_state(state); },
+      .begin = [](void* state, const void*, void*, const void*, const void*) { return hash_functions.reset(state), 1; },
+      .update = [](void* state, void*, int*, const void* data,
+                   int bytes) { return hash_functions.update(state, data, bytes), 1; },
+      .finish = [](void*, void*, int*) { return 1; },
+      .control = [](void* state, int, int,
+                    void* tag) { return *static_cast<uint64_t*>(tag) = hash_functions.digest(state), 1; },
   };
 }
 
@@ -71,8 +82,8 @@ inline std::vector<Channels> wire(Wiring wiring) {
     for (int high = low + 1; high < wiring.ranks; ++high) {
       if (low / wiring.per_machine != high / wiring.per_machine) {
         auto [one, other] = tcp_pair();
-        channels[low][high] = tcp_channel(high, std::move(one), wiring.budget_bytes);
-        channels[high][low] = tcp_channel(low, std::move(other), wiring.budget_bytes);
+        channels[low][high] = tcp_channel(high, std::move(one), wiring.budget_bytes, {});
+        channels[high][low] = tcp_channel(low, std::move(other), wiring.budget_bytes, {});
         continue;
       }
       auto [one, other] = unix_pair();

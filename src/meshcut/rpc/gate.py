@@ -26,8 +26,28 @@ PART_BYTES = UNPROVEN_LOW_WATER // 2
 MAX_UNPROVEN = 256
 """The most connections that may be waiting. One more drops the oldest. None times out, since `ProbeLink`s are idle."""
 RETRY_S = 0.02
+KEY_BYTES = 16
 
-Admit = Callable[[socket.socket], Coroutine[None, None, None]]
+
+class Proven(socket.socket):
+    """A connection on which both ends have given their proofs, with its `link_keys`."""
+
+    def __init__(self, connection: socket.socket, keys: bytes) -> None:
+        """Takes the connection's descriptor over."""
+        super().__init__(fileno=connection.detach())
+        self.keys = keys
+
+
+Admit = Callable[[Proven], Coroutine[None, None, None]]
+
+
+def link_keys(secret: bytes, challenges: bytes, is_dialer: bool) -> bytes:
+    """Returns one end's keys for the MACs of a connection (native/common/mac.h): for sending, and then for receiving.
+
+    They follow from the dialer's challenge and then the listener's, so no other connection has them.
+    """
+    both = _proof(secret, b"keys", challenges)
+    return both if is_dialer else both[KEY_BYTES:] + both[:KEY_BYTES]
 
 
 def queue_callers(bound: socket.socket) -> None:
@@ -45,7 +65,7 @@ def start_gate(bound: socket.socket, key: bytes, admit: Admit) -> None:
     start_helper("gate", gate.loop.run_forever)
 
 
-def pass_gate(address: Address, key: bytes) -> socket.socket:
+def pass_gate(address: Address, key: bytes) -> Proven:
     """Returns a connection on which both ends have proved the key. If a flood pushes it out, it dials again.
 
     It raises ConnectionRefusedError if nothing listens, and another OSError if an impostor does or none can be reached.
@@ -58,7 +78,7 @@ def pass_gate(address: Address, key: bytes) -> socket.socket:
             sock.sendall(_proof(key, b"dial", challenges), socket.MSG_NOSIGNAL)
             if not hmac.compare_digest(_read_part(sock), _proof(key, b"answer", challenges)):
                 raise ConnectionError(f"{address} does not know the job's secret")
-            return socket.socket(fileno=sock.detach())
+            return Proven(sock, link_keys(key, challenges, is_dialer=True))
         time.sleep(RETRY_S)
 
 
@@ -98,7 +118,9 @@ class _Gate:
             if hmac.compare_digest(answer[PART_BYTES:], _proof(self._key, b"dial", challenges)):
                 sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
                 sock.sendall(_proof(self._key, b"answer", challenges), socket.MSG_NOSIGNAL)
-                self._admitted.add(task := self.loop.create_task(self._admit(sock.dup())))
+                proven = Proven(sock, link_keys(self._key, challenges, is_dialer=False))
+                proven.setblocking(False)
+                self._admitted.add(task := self.loop.create_task(self._admit(proven)))
                 task.add_done_callback(self._admitted.discard)
 
     def _drop_oldest(self) -> None:
@@ -112,7 +134,7 @@ class _Gate:
 
 
 def _proof(key: bytes, role: bytes, challenges: bytes) -> bytes:
-    return hmac.digest(key, b"meshcut gate 1 " + role + challenges, "sha256")
+    return hmac.digest(key, b"meshcut gate 2 " + role + challenges, "sha256")
 
 
 def _read_part(sock: socket.socket) -> bytes:

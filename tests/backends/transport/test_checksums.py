@@ -8,8 +8,12 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 import pytest
+import xxhash
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from meshcut.backends.cpu.transport import connect
 from meshcut.backends.executable import Bucket, Move
+from meshcut.rpc.gate import KEY_BYTES, link_keys
 from meshcut.sharding import Sharding, Transfer
 from tests.backends.transport.test_faults import PAIR, PROMISE_S, add_ones, fault_of, summing
 from tests.support.ranks import Ranks
@@ -25,6 +29,7 @@ class DamagingLink:
     def __init__(self, listener: socket.socket, target: tuple[str, int]) -> None:
         self._position, self._flips = 0, {}
         self.stalls_after = float("inf")
+        self.rewrite = lambda data: None
         threading.Thread(target=self._accept, args=(listener, target), daemon=True).start()
 
     def flip(self, masks: dict[int, int]) -> None:
@@ -48,6 +53,7 @@ class DamagingLink:
                         if 0 <= position - self._position < len(data):
                             data[position - self._position] ^= mask
                     self._position += len(data)
+                    self.rewrite(data)
                 target.sendall(data)
 
 
@@ -106,3 +112,51 @@ def test_terms_of_a_sum_are_checked_even_if_the_errors_cancel_in_tcps_checksum()
         link.flip({})
         ranks.connect()
         assert all((total == 2).all() for total in ranks.each(add_ones(bucket)))
+
+
+def test_a_message_is_refused_if_it_was_altered_together_with_its_checksum():
+    """Whoever sees the traffic can compute any checksum that takes no key."""
+    bucket, block = gathering(2), np.ones(2, np.int32)
+
+    def forge(message: bytearray) -> None:
+        assert len(message) == HEADER_BYTES + 16
+        message[HEADER_BYTES] = 7
+        message[-8:] = xxhash.xxh3_64_digest(bytes(message[:-8]))[::-1]
+
+    with over_a_damaging_link(bucket) as (ranks, link):
+        ranks.connect()
+        link.rewrite = forge
+        receiver, _ = (ranks.start(rank, lambda _, end: end.transfer(bucket, [block])) for rank in (0, 1))
+        assert fault_of(receiver).kind == "corrupt"
+
+
+def test_trailers_are_chained_gmacs_under_a_key_of_their_own_connection_and_direction(monkeypatch):
+    bucket, block, keys, seen = gathering(2), np.ones(2, np.int32), [], bytearray()
+
+    def noting_keys(*arguments, is_dialer):
+        made = link_keys(*arguments, is_dialer)
+        keys.extend([made[:KEY_BYTES], made[KEY_BYTES:]] * is_dialer)
+        return made
+
+    monkeypatch.setattr(connect, "link_keys", noting_keys)
+    with over_a_damaging_link(bucket) as (ranks, link):
+        ranks.connect()
+        ranks.connect()
+        link.rewrite = seen.extend
+        ranks.each(lambda _, end: [end.transfer(bucket, [block]) for _ in range(2)])
+    assert len(set(keys)) == len(keys) >= 4
+    tag, size = bytes(16), HEADER_BYTES + 16
+    for number, (start, end) in enumerate([(0, size - 8), (size - 8, 2 * size - 8)]):
+        tag = AESGCM(keys[-2]).encrypt(number.to_bytes(12, "little"), b"", tag + seen[start:end])
+        assert seen[end : end + 8] == tag[:8]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Arrays are not encrypted.")
+def test_arrays_cannot_be_read_on_the_wire():
+    bucket, block, seen = gathering(8), np.full(8, 0x12345678, np.int32), bytearray()
+    with over_a_damaging_link(bucket) as (ranks, link):
+        ranks.connect()
+        link.rewrite = seen.extend
+        ranks.each(lambda _, end: end.transfer(bucket, [block]))
+    if block.tobytes() in seen:
+        pytest.fail("the block has crossed the link in the clear")

@@ -10,14 +10,14 @@ from typing import Any
 import numpy as np
 
 from meshcut import _gloo
-from meshcut.backends.checksum import install_xxhash
+from meshcut.backends.checksum import install_checksums
 from meshcut.backends.host.client import CpuClient
 from meshcut.backends.xla.coordination import NEVER_S, Group
 from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
 from meshcut.errors import BadInput
 from meshcut.jax_compat import XLA_LIBRARY, jaxlib_core, xla_client
 from meshcut.rpc import Address
-from meshcut.rpc.gate import pass_gate, start_gate
+from meshcut.rpc.gate import Proven, pass_gate, start_gate
 from meshcut.rpc.tcp import readable
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
 from meshcut.threads import thread_named
@@ -53,7 +53,7 @@ class GlooClient(CpuClient):
 def _guarded_collectives(group: Group) -> Any:
     """Starts Gloo with a gate at its port, and makes it pass its peers' gates (native/gloo/module.cc)."""
     to_gloo, admitted = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    install_xxhash(_gloo.set_hash_functions)
+    install_checksums(_gloo.set_hash_functions)
     with contextlib.suppress(RuntimeError):  # Another jaxlib may have renamed its library. That shows below.
         _gloo.guard(XLA_LIBRARY, admitted.detach(), partial(_dial, group.key))
         _gloo.frame_connections(XLA_LIBRARY)
@@ -63,13 +63,13 @@ def _guarded_collectives(group: Group) -> Any:
     except RuntimeError as error:  # The machine has lost its address, or cannot look up its name.
         raise ConnectionError(f"Gloo cannot use the address {group.own_host}: {error}") from None
 
-    async def hand_over(connection: socket.socket) -> None:
+    async def hand_over(connection: Proven) -> None:
         with connection:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, SEQUENCE_NUMBER_BYTES)
             await readable(connection)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             connection.setblocking(True)  # As `accept` would return it.
-            socket.send_fds(to_gloo, [b"c"], [connection.fileno()])
+            socket.send_fds(to_gloo, [connection.keys], [connection.fileno()])
 
     if _gloo.port() >= 0:
         port = socket.socket(fileno=_gloo.port())
@@ -82,8 +82,8 @@ def _guarded_collectives(group: Group) -> Any:
     return gloo
 
 
-def _dial(key: bytes, descriptor: int, host: str, port: str) -> int:
-    """Puts a proven connection in the place of Gloo's socket, and returns 0 or an error number."""
+def _dial(key: bytes, descriptor: int, host: str, port: str) -> bytes | int:
+    """Puts a proven connection in the place of Gloo's socket, and returns its keys or an error number."""
     address = Address(host, int(port))
     try:
         with pass_gate(address, _key_of(address, key)) as connection:
@@ -91,7 +91,7 @@ def _dial(key: bytes, descriptor: int, host: str, port: str) -> int:
             os.dup2(connection.fileno(), descriptor, inheritable=False)
     except OSError as error:
         return error.errno or errno.EACCES
-    return 0
+    return connection.keys
 
 
 def _key_of(address: tuple, key: bytes) -> bytes:

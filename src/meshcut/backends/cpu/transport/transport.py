@@ -19,7 +19,7 @@ import numpy as np
 import xxhash
 
 from meshcut import _transport
-from meshcut.backends.checksum import install_xxhash
+from meshcut.backends.checksum import install_checksums
 from meshcut.backends.cpu.transport.connect import ChannelId, Connection, Dialer, Identity, Listener, WorkerAddress
 from meshcut.backends.cpu.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
 from meshcut.backends.executable import Bucket, Bundle
@@ -124,7 +124,7 @@ class Transport:
         tuning: Tuning = Tuning(),
     ):
         """Listens on the first of `ports` that is free, or on any. A link counts as cut after `silence_s`."""
-        install_xxhash(_transport.set_hash_functions)
+        install_checksums(_transport.set_hash_functions)
         self._secret, self._silence_s, self._tuning = secret, silence_s, tuning
         self._listener = Listener(machine, host, advertise, ports)
         self._status = _transport.Status()
