@@ -318,7 +318,7 @@ class Transport:
             self._monitor = None
             monitor.stop()
         while self._links:
-            self._links.pop().socket.close()
+            self._links.pop().close()
         with self._lock:
             self._generation = None
             _transport.unbind(int(self.token[0]))
@@ -375,6 +375,7 @@ class Transport:
         self._links = links = list(dialed)
         for link in links:
             link.socket = link.socket.dup()
+            link.probe_port = peers[link.peer].port
         if not links:
             return None
         neighbours, planned = sum(peer.machine == self.address.machine for peer in peers), self._loaded().target.between
