@@ -1,5 +1,6 @@
 """Runs a fixed share of the model fuzzer's work, and checks the fuzzer itself."""
 
+import os
 import time
 import typing
 from dataclasses import replace
@@ -139,9 +140,13 @@ def test_a_compilation_that_does_too_much_work_is_a_runaway(monkeypatch):
     assert [each.kind for each in outcomes if each.kind in FAILURES] == [Kind.RUNAWAY]
 
 
-@pytest.mark.xfail(reason="a known issue, which takes minutes to show, so it runs only with --runxfail", run=False)
-@pytest.mark.parametrize("seed", STILL_FALSELY_REFUSED | STILL_RUNAWAY)
-def test_a_small_model_of_a_later_campaign_is_planned_soon_and_is_not_refused_if_it_fits(seed):
+@pytest.mark.processes
+@pytest.mark.timeout(1800)
+@pytest.mark.skipif(jax.__version_info__ >= (0, 11), reason="Other releases give these seeds other sizes.")
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_a_small_model_of_a_later_campaign_is_planned_soon_and_is_not_refused_if_it_fits():
+    """Each open seed takes minutes, so this shows one. MODEL_SEED chooses another."""
+    seed = int(os.environ.get("MODEL_SEED", 1800124))
     assert failures_of(seed, STILL_FALSELY_REFUSED, STILL_RUNAWAY) == []
 
 
