@@ -1,14 +1,14 @@
 """A source's calls are moved only where that is known to be right, and rows that belong together stay together."""
 
 import functools
+import types
 
 import numpy as np
 import pytest
 
 import meshcut
-from meshcut.data import Examples, Schedule, Stream
+from meshcut.data import Examples, Schedule, Stream, TokenFiles
 from meshcut.errors import BadInput
-from meshcut.places import Offset, record_of
 from tests.support.places import PaperRun
 
 
@@ -69,14 +69,44 @@ def test_calls_that_go_back_are_not_moved(change, calls, at):
     assert change(epochs(corpus(0, 4, 5000), calls), at, after, 12) == plainly(after, at, 12)
 
 
-def test_a_stage_that_was_moved_may_not_go_back():
-    with pytest.raises(BadInput, match="goes back to call 0"):
-        schedule(epochs(corpus(0, 2, 999), 400), 10, epochs(corpus(0, 4, 999), 200), 200)
+@pytest.mark.parametrize("change", [fork, schedule])
+@pytest.mark.parametrize("kind", ["examples", "stream", "tokens"])
+@pytest.mark.parametrize(("old", "new"), [(4, 2), (2, 4), (6, 4)])
+def test_a_change_in_a_long_first_epoch_goes_on_within_the_epochs_rows(tmp_path, change, kind, old, new):
+    def batch(size):
+        np.save(tokens := tmp_path / f"{size}.npy", np.arange(1200))
+        files = TokenFiles(tokens, size, 1, seed=None)
+        kinds = {"examples": corpus(0, size, 1200), "stream": Stream(list(np.arange(1200).reshape(-1, size)))}
+        return epochs(kinds.get(kind) or (lambda n: np.ravel(files(n)["inputs"])), 600 // size)
+
+    assert change(batch(old), 11, batch(new), 1400 // new) == [(11 * old + n) % 600 for n in range(1400)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A long first epoch looks like calls that count up.")
-def test_a_fork_in_a_long_first_epoch_stays_within_the_epochs_rows():
-    assert max(fork(epochs(corpus(0, 4, 999), 100), 10, epochs(corpus(0, 2, 999), 200), 200)) < 400
+@pytest.mark.parametrize("change", [fork, schedule])
+def test_each_source_of_a_mixture_keeps_to_its_own_epoch(change):
+    def batch(size):
+        sources = epochs(corpus(0, size, 999), 400 // size), epochs(corpus(1000, size, 998), 600 // size)
+        return lambda n: sources[n % 2](n // 2)
+
+    seen = change(batch(4), 10, batch(2), 1000)
+    assert [each for each in seen if each < 1000] == [(20 + n) % 400 for n in range(1000)]
+    assert [each for each in seen if each >= 1000] == [1000 + (20 + n) % 600 for n in range(1000)]
+
+
+@pytest.mark.parametrize("first", [185, 195, 205, 395])
+def test_a_stage_that_was_moved_gives_the_same_wherever_a_process_begins(first):
+    batch = Schedule({0: corpus(0, 4, 999), 10: epochs(corpus(0, 2, 999), 200)})
+    assert plainly(batch, first, 20) == [(20 + 2 * first + n) % 400 for n in range(40)]
+
+
+def test_a_batch_that_takes_ever_longer_is_not_made_far_ahead(monkeypatch):
+    def batch(n):
+        clock.append(clock[-1] + n / 1000)
+        return source(n)
+
+    clock, source = [0.0], corpus(0, 2)
+    monkeypatch.setattr("meshcut.epochs.time", types.SimpleNamespace(monotonic=lambda: clock[-1]))
+    assert fork(corpus(0, 4), 5, batch, 1) == [20, 21] and clock[-1] < 5
 
 
 LABELLED = {
@@ -104,11 +134,21 @@ def test_new_data_may_begin_with_the_same_label():
     assert fork(before, 5, after, 1) == [2000, 2001, 0, 1]
 
 
-def test_a_stage_may_not_cache_a_stream():
-    batch = Schedule({0: corpus(0, 4), 3: functools.lru_cache(stream(1000))})
-    for _ in range(2):
-        with pytest.raises(BadInput, match="keeps the batches of a Stream"):
-            batch(4)
+@pytest.mark.parametrize("resumed_at", [1, 4, 11, 14])
+@pytest.mark.parametrize("begins", [0, 3])
+@pytest.mark.parametrize("shift", [0, 3, -3])
+def test_a_stage_may_cache_a_stream(resumed_at, begins, shift):
+    def batch():
+        cached = functools.lru_cache(stream(1000))
+        return Schedule({0: corpus(0, 4)} | {begins: lambda n: cached(max(n + shift, 0)), 12: corpus(500, 4)})
+
+    made = (run := PaperRun()).train(batch(), resumed_at) + run.train(batch(), 16 - resumed_at, may_change=False)
+    cached = [1000 + 4 * max(n + shift, 0) for n in range(begins, 12)]
+    assert [each[0] for each in made] == [*range(0, 4 * begins, 4), *cached, 500, 504, 508, 512]
+
+
+def test_an_unchanged_fork_may_cache_a_stream():
+    assert fork(functools.cache(stream(0)), 5, functools.cache(stream(0)), 3) == list(range(20, 32))
 
 
 def test_telling_a_dataset_from_others_draws_none_of_the_jobs_random_numbers():
@@ -137,22 +177,3 @@ def test_a_fork_after_given_batches_goes_on_as_a_resume_does(tmp_path):
             run.step(np.asarray(source(n)))
     with meshcut.open(job, run_dir=tmp_path / "fork", fork_from=tmp_path / "run") as run:
         assert run.step()["first"] == 16
-
-
-@pytest.mark.processes
-def test_a_dataset_that_has_grown_since_format_2_is_not_begun_again(tmp_path, monkeypatch):
-    def train(count, steps):
-        job = meshcut.Job({"data": 1}, lambda key: 0, corpus(0, 2, count), lambda total, x: (total + x.sum(), {}))
-        meshcut.train(job, steps=steps, run_dir=tmp_path / "run", allow_changes={"data"})
-
-    train(100, 3)
-    stored = record_of((Offset(*corpus(0, 2).key_in_format_2(), calls=3),))
-    monkeypatch.setattr("meshcut.runtime.launch.data_check.record_of", lambda places: stored)
-    with pytest.raises(BadInput, match="does not record the place"):
-        train(120, 4)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All datasets over one Grain source count as one corpus.")
-def test_another_slice_of_a_grain_source_begins_at_its_start():
-    records = pytest.importorskip("grain").MapDataset.source(np.arange(200))
-    assert fork(Examples(records[:150], 2), 5, Examples(records[150:], 2), 1) == [150, 151]

@@ -6,12 +6,14 @@ A machine loads only its own rows of a batch, so nobody else could tell that the
 import abc
 import contextlib
 import dataclasses
+import hashlib
 import os
 import random
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+import types
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -33,6 +35,8 @@ SETTLED_AFTER_S = 2.0
 """The hash of a younger file is not kept, since another write in the same tick of the clock would not show."""
 SAMPLED_RECORDS = 16
 """A dataset that is not in memory is identified by its length, and this many evenly spaced records."""
+_SHUFFLE_ROUNDS = 4
+_MOST_LENGTHS, _MOST_HASHED_BYTES = 1 << 22, 1 << 34
 
 Stamp = tuple[int, int, int, int]
 
@@ -54,8 +58,8 @@ class Source(Placed):
         """Returns a source like this whose order can be shared by all those of a schedule that have its corpus."""
         return self
 
-    def _first_example(self, step: int) -> int:
-        """Returns the number of the example with which a call begins."""
+    def _positions(self, step: int) -> Sequence[int]:
+        """Returns the numbers of a call's examples."""
         self._note_call()
         return self.place_call(step)
 
@@ -147,7 +151,7 @@ def remembered(path: str, kind: str, compute: Callable[[str], str]) -> str:
 def hash_dataset(dataset: Any) -> int:
     """Returns a hash of the records at the roots of a dataset, which for Grain lie behind its transformations."""
     hasher = xxhash.xxh3_64()
-    for root in _roots(dataset):
+    for root in roots_of(dataset):
         if isinstance(root, np.memmap) and root.filename and os.path.isfile(root.filename):
             hasher.update(f"{root.shape} {hash_file(str(root.filename))}".encode())
         elif isinstance(root, jax.Array) or (isinstance(root, np.ndarray) and not root.dtype.hasobject):
@@ -160,11 +164,32 @@ def hash_dataset(dataset: Any) -> int:
     return hasher.intdigest()
 
 
-def hash_roots(dataset: Any) -> tuple[int, ...]:
-    """Returns, for a Grain dataset, a quick hash of what lies behind its transformations."""
-    roots = [root for root in _roots(dataset) if root is not dataset and hasattr(root, "__len__") and len(root)]
-    samples = [[len(root), root[0], root[len(root) // 2], root[len(root) - 1]] for root in roots]
-    return (hash_dataset(samples),) if samples else ()
+def hashes_at_other_lengths(length: int, *rest: Any) -> Iterator[int]:
+    """Yields `hash_dataset([other, *rest])` for lengths up to twice this, the nearest first, for some seconds' work."""
+    parts: list[bytes] = []
+    for record in rest:
+        _add_record(types.SimpleNamespace(update=lambda part: parts.append(bytes(part))), record)
+    head, tail = b"%d" % (1 + len(rest)), b"".join(parts)
+    for distance in range(1, min(length, _MOST_LENGTHS, _MOST_HASHED_BYTES // len(tail)) + 1):
+        for other in (length - distance, length + distance):
+            yield xxhash.xxh3_64_intdigest(b"%b%d,;%b" % (head, other, tail))
+
+
+def shuffled(index: int, count: int, key: str) -> int:
+    """Returns one element of a permutation of range(count), in constant memory and whatever the NumPy version.
+
+    A Feistel network permutes a power of four. Applying it until the value is in range (cycle walking) does the rest.
+    """
+    half_bits = ((count - 1).bit_length() + 1) // 2
+    mask = (1 << half_bits) - 1
+    while True:
+        left, right = index >> half_bits, index & mask
+        for turn in range(_SHUFFLE_ROUNDS):
+            noise = hashlib.blake2b(f"{key} {turn} {right}".encode(), digest_size=8).digest()
+            left, right = right, left ^ (int.from_bytes(noise, "little") & mask)
+        index = left << half_bits | right
+        if index < count:
+            return index
 
 
 def is_from_grain(dataset: Any) -> bool:
@@ -172,17 +197,18 @@ def is_from_grain(dataset: Any) -> bool:
     return any(kind.__module__.startswith("grain.") for kind in type(dataset).__mro__)
 
 
-def _roots(dataset: Any) -> Iterator[Any]:
+def roots_of(dataset: Any) -> Iterator[Any]:
+    """Yields the sources behind a Grain dataset, or any other dataset itself."""
     if not is_from_grain(dataset):
         yield dataset
     elif parents := getattr(dataset, "parents", None):
         for parent in parents:
-            yield from _roots(parent)
+            yield from roots_of(parent)
     else:
         yield getattr(dataset, "_source", dataset)
 
 
-def _add_record(hasher: xxhash.xxh3_64, record: Any) -> None:
+def _add_record(hasher: Any, record: Any) -> None:
     """Hashes a record's arrays, numbers and text. Absolute paths are left out, since machines may differ in those."""
     for leaf in _leaves(record):
         if isinstance(leaf, jax.Array):

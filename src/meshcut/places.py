@@ -9,10 +9,10 @@ force until the next change, and every batch is made under it.
 import contextlib
 import functools
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -21,6 +21,9 @@ MOST_PLACES = 4096
 
 Key = tuple[int, int]
 """Tells a source from the job's others: a hash of its order and its stage in a schedule, and its batch size."""
+
+Streams = Literal["sample", "read", "fail"]
+"""What a sequential source does in a probe: give its first batch, read on to the true one, or end the batch."""
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
@@ -56,6 +59,8 @@ class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
     offset: int = 0
     offset_from: int = 0
     """The first call to which the offset applies."""
+    epoch: int = 0
+    """If the calls go back once they reach this number, as in `source(n % 100)`, the offset wraps around there too."""
 
     @staticmethod
     def of(key: Key, call: int, example: int) -> "Offset":
@@ -68,7 +73,17 @@ class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def position(self, call: int) -> int:
         """Returns the number of the first example of a call."""
+        if self.epoch:
+            unmoved = call * self.batch_size
+            return (unmoved + self.offset) % (self.epoch * self.batch_size) if call <= self.epoch else unmoved
         return call * self.batch_size + (self.offset if call >= self.offset_from else 0)
+
+    def examples(self, call: int) -> Sequence[int]:
+        """Returns the numbers of a call's examples."""
+        call, size = int(call), int(self.batch_size)
+        first = call * size if 0 < self.epoch <= call else int(self.position(call))
+        numbers = range(first, first + size)
+        return [each % (self.epoch * size) for each in numbers] if first < self.epoch * size < numbers.stop else numbers
 
 
 class HandOver(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
@@ -136,6 +151,7 @@ class Placing:
     reached: list[Place] = field(default_factory=list)
     samples: dict[object, Any] = field(default_factory=dict)
     """What sequential sources then give, in place of reading on."""
+    streams: Streams = "sample"
     thread: int = field(default_factory=threading.get_ident)
 
 

@@ -1,6 +1,7 @@
 """Defines `Schedule`, which users import from meshcut.data."""
 
 import bisect
+import contextlib
 import dataclasses
 import math
 from collections.abc import Callable, Iterator, Mapping
@@ -10,6 +11,7 @@ import numpy as np
 
 from meshcut import turns
 from meshcut.corpus import Source
+from meshcut.epochs import Epochs
 from meshcut.errors import BadInput
 from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Name, Placed, Turn
 
@@ -22,7 +24,7 @@ class Schedule:
     sources that it calls.
     """
 
-    _working_state = ("_turns", "_ends", "_is_spoilt")
+    _working_state = ("_turns", "_ends", "_epochs", "_is_spoilt")
 
     def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
         is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
@@ -37,11 +39,13 @@ class Schedule:
             self._sources[at] = source.among(list(own.values()))
         self._turns: dict[int, dict[Name, Turn]] = {0: {}}
         self._ends: dict[int, list[Calls]] = {}
+        self._epochs: dict[int, Epochs] = {}
         self._is_spoilt = False
         """Whether a stage has kept what a Stream gave to a probe, which is not the batch of that number."""
 
     def __call__(self, step: int) -> Any:
         at = bisect.bisect_right(self._firsts, step) - 1
+        self._look_ahead(max(at, 0), step)
         with turns.stage(self._turns_of(max(at, 0))):
             if self._is_spoilt:
                 raise BadInput(
@@ -49,6 +53,13 @@ class Schedule:
                     "not known. Call the Stream each time that its batch is asked for."
                 )
             return self._sources[at](step)
+
+    def _look_ahead(self, at: int, step: int) -> None:
+        """Finds the end of each epoch that a source of this stage has passed by this batch, or has been moved past."""
+        for name, turn in self._turns_of(at).items():
+            with contextlib.suppress(BadInput):  # The source's call raises it again.
+                if at in self._epochs and (offset := turn.offset(turns.hand_over_in_force())).offset:
+                    self._epochs[at].look_past(name, step, max(offset.offset // offset.batch_size + 2, 0))
 
     def _turns_of(self, at: int) -> dict[Name, Turn]:
         if at not in self._turns:
@@ -65,8 +76,10 @@ class Schedule:
             own = turns.with_own_positions(function)
             own |= {order for _, order in turns.going_back(function, begins + LEAST_PROBED)} if called else set()
             called = [each for each in called if each.turn.source.order.hash not in own]
+            self._epochs[at] = Epochs(function, begins, len(called))
+        epochs = self._epochs[at].found if at in self._epochs else None
         found = {
-            calls: Turn(calls.turn.source, begins, calls.first, self._last_before(at, calls.turn.source))
+            calls: Turn(calls.turn.source, begins, calls.first, self._last_before(at, calls.turn.source), None, epochs)
             for calls in called
             if not calls.turn.begins
         }
@@ -102,6 +115,7 @@ class Schedule:
                 called = [Calls(Turn(function), numbers.start, numbers.stop)]
             else:
                 called = self._calls(function, numbers[::-1])
+            self._look_ahead(at, numbers[-1])
             self._ends[at] = [
                 each if each.turn.begins else each._replace(turn=own.get(each.turn.source.own_name, each.turn))
                 for each in called
@@ -113,6 +127,7 @@ class Schedule:
 
         Only calls that repeat count. Others come from a function that keeps its batches, or from an unrelated thread.
         """
+        turns.find_kept_streams(function, numbers[: len(turns.FIRST_BATCHES)])
         if not (opening := turns.probe(function, numbers[: len(turns.FIRST_BATCHES)])):
             return []
         first, second = turns.survey(function, numbers), turns.survey(function, numbers)

@@ -6,10 +6,12 @@ import functools
 import mmap
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from meshcut import places
 from meshcut.errors import BadInput
@@ -40,6 +42,8 @@ class Placed(abc.ABC):
     """Whether it can reach a batch only by making those before it."""
     has_given_samples = False
     """Whether it has answered a probe with its first batch, in place of reading on."""
+    is_kept = False
+    """Whether the job keeps its batches, as a cache does, so that even a probe must be given true ones."""
     _hand_over = HandOver()
     """The last that it was called under. It counts for a thread of the job's that goes on between two batches."""
 
@@ -75,6 +79,18 @@ class Placed(abc.ABC):
     def key_in_format_2(self) -> Key:
         return self.key()
 
+    def former_kin(self) -> tuple[int, ...]:
+        """Returns what older commits have in place of its `Order.kin`."""
+        return ()
+
+    @functools.cached_property
+    def kin(self) -> frozenset[int]:
+        return frozenset(self.order.kin + self.former_kin())
+
+    def hashes_before_growing(self) -> Iterable[int]:
+        """Yields what `hash_order` was if the corpus had another length, since format 2 stores nothing else."""
+        return ()
+
     def follows(self, order: Order) -> bool:
         """Returns whether it is to go on from an earlier stage of a schedule that had this order."""
         return order.hash == self.order.hash
@@ -83,8 +99,8 @@ class Placed(abc.ABC):
         """Returns the example that comes next at a place in its order, or raises BadInput if there is none."""
         return -(-place.position // self.example_size)
 
-    def place_call(self, call: int) -> int:
-        """Returns the number of the example with which a call begins, and notes the call if a run is making it."""
+    def place_call(self, call: int) -> Sequence[int]:
+        """Returns the numbers of a call's examples, and notes the call if a run is making it."""
         own, shared, own_stage = places.current(), places.open_to_this_thread(), _stage.get()
         stages = list(_open_stages.values()) if own_stage is None and shared is not None else [own_stage or {}]
         turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
@@ -93,7 +109,7 @@ class Placed(abc.ABC):
         if not blocks:
             hand_over = HandOver() if shared is None else self._hand_over
             is_moved = turn.begins or hand_over != HandOver()
-            return turn.offset(hand_over).position(call) if is_moved else call * self.batch_size
+            return (turn.offset(hand_over) if is_moved else Offset(0, self.batch_size)).examples(call)
         if any(block.hand_over != blocks[0].hand_over for block in blocks[1:]):
             raise BadInput(
                 "A thread calls a source while this process makes batches for two runs, so its place is not known. "
@@ -103,7 +119,7 @@ class Placed(abc.ABC):
         offset = Offset(*turn.key)
         with contextlib.nullcontext() if blocks[0].calls is None else contextlib.suppress(BadInput):
             offset = turn.offset(self._hand_over)
-            if is_back and offset.offset:
+            if is_back and offset.offset and not (offset.epoch or offset.calls):
                 raise BadInput(
                     f"The stage from batch {turn.begins} was moved to go on from its place in the data, and now goes "
                     f"back to call {call}, so it would not take the rows that it names. Give the source only the rows "
@@ -113,7 +129,7 @@ class Placed(abc.ABC):
             block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident()))
             if block.calls is not None:
                 block.calls.append((turn, int(call)))
-        return offset.position(call)
+        return offset.examples(call)
 
 
 @dataclass(frozen=True, eq=False)
@@ -128,6 +144,8 @@ class Turn:
     """The calls of the last turn that had the same order, and the batch before which that ended."""
     beside: "Turn | None" = None
     """The turn that it stays level with, because their rows may belong together."""
+    epochs: Mapping[Name, int] | None = None
+    """The `Offset.epoch` of its stage's sources, by their own names. One is added before it makes any difference."""
 
     @property
     def key(self) -> Key:
@@ -135,6 +153,11 @@ class Turn:
 
     def offset(self, hand_over: HandOver) -> Offset:
         """Returns where its calls begin."""
+        offset = self._offset(hand_over)
+        epoch = self.epochs.get(self.source.own_name) if self.epochs else None
+        return replace(offset, epoch=epoch) if epoch and offset.offset and not offset.calls else offset
+
+    def _offset(self, hand_over: HandOver) -> Offset:
         if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
             return found
         if self.beside:
@@ -176,7 +199,7 @@ def left_for(source: Placed, hand_over: HandOver) -> Place | None:
     found = found or [Turn(source).place(each, each.calls) for each in stored_in_format_2(source, hand_over)]
     if found:
         return max(found, key=lambda place: place.position)
-    kin = [each for each in hand_over.left if set(each.order.kin) & set(order.kin)]
+    kin = [each for each in hand_over.left if not source.kin.isdisjoint(each.order.kin)]
     if len({each.position for each in kin}) > 1:
         raise BadInput(
             f"The job's {type(source).__name__} resembles several of the run's corpora and is none of them, so its "
@@ -217,19 +240,45 @@ Probed = dict[Name, Calls]
 """The calls of each turn."""
 
 
-def probe(batch: Callable[[int], object], numbers: Iterable[int], hand_over: HandOver | None = None) -> Probed:
+def hand_over_in_force() -> HandOver:
+    """Returns that of the batch which this thread is working for."""
+    outer = places.current() or next(iter(places.open_to_this_thread() or ()), None)
+    return outer.hand_over if outer else HandOver()
+
+
+def probe(
+    batch: Callable[[int], object],
+    numbers: Iterable[int],
+    hand_over: HandOver | None = None,
+    streams: places.Streams = "sample",
+) -> Probed:
     """Makes some batches only to learn what they call, by default under the hand-over that is in force.
 
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
     found, calls = list[Calls](), list[tuple[Turn, int]]()
-    outer = places.current() or next(iter(places.open_to_this_thread() or ()), None)
-    with places.placing(Placing(hand_over or (outer.hand_over if outer else HandOver()), calls)), stage({}):
+    with places.placing(Placing(hand_over or hand_over_in_force(), calls, streams=streams)), stage({}):
         for number in numbers:
             with contextlib.suppress(Exception):
                 batch(number)
             found += [Calls(turn, call, call + 1, number) for turn, call in calls[len(found) :]]
     return _merged(found)
+
+
+def find_kept_streams(
+    batch: Callable[[int], object], numbers: Sequence[int], hand_over: HandOver | None = None
+) -> None:
+    """Sets `is_kept` for each sequential source that these batches call, if a batch that is made again does not.
+
+    It uses true batches, and so prefers the first ones, which cost the least.
+    """
+    called = {calls.turn.source for calls in probe(batch, numbers, hand_over, "fail").values()}
+    for tried in (FIRST_BATCHES, numbers):
+        if any(source.is_sequential and not source.is_kept for source in called):
+            first, again = (probe(batch, tried, hand_over, "read") for _ in range(2))
+            for name, calls in first.items():
+                calls.turn.source.is_kept |= name not in again
+            called -= {calls.turn.source for calls in first.values()}
 
 
 def survey(

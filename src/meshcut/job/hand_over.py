@@ -15,16 +15,22 @@ from msgspec.structs import replace
 
 from meshcut import turns
 from meshcut.data import Rows
+from meshcut.epochs import Epochs
 from meshcut.errors import BadInput
 from meshcut.job.definition import Job
 from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Record
-from meshcut.turns import Calls, Name, Probed, Turn, probe
+from meshcut.turns import Calls, Name, Placed, Probed, Turn, probe
 
 MOST_NOTES = 8
 NOT_RECORDED = (
     "The commit of step {step} does not record the place of the job's {source}, so it cannot go on with the next "
-    "example. An earlier release wrote the commit, or the job has thousands of sources. First take one step with the "
-    "data as it was. For a corpus that is new, number its calls yourself: source(n - {step})."
+    "example. An earlier release wrote the commit. First take one step with the data as it was. For a corpus that "
+    "is new, number its calls yourself: source(n - {step})."
+)
+DROPPED = (
+    f"The run has used over {MOST_PLACES:,} sources, and a commit holds the places of only that many, so some could "
+    "not go on with their next examples. Keep the batch size and the mixture as they were, or number the calls "
+    "yourself, as in source(n - first). A single TokenFiles or Grain dataset can stand for any number of sources."
 )
 OUT_OF_SIGHT = (
     "The job's `batch` {does}, so the examples that the run has trained on are not known, and other data cannot go on "
@@ -51,6 +57,7 @@ class Commit(NamedTuple):
     """Whether its release recorded none."""
     was_given: Callable[[int], bool] = lambda step: False
     """Whether a caller gave the batch of a step, so that no place was recorded for it."""
+    has_same_corpus: Callable[[], bool] = lambda: False
 
 
 class HandedOver(NamedTuple):
@@ -91,6 +98,7 @@ class _Survey:
             for leaf in jax.tree.leaves(job.batch(number)):
                 _ = leaf[:1] if isinstance(leaf, Rows) else None
 
+        turns.find_kept_streams(job.batch, [step], old)
         self._past = turns.survey(
             job.batch, range(step)[::-1], old, [each.order.hash for each in commit.record.reached]
         )
@@ -139,6 +147,8 @@ class _Survey:
         base = self._places_left()
         offsets: dict[Key, Offset] = {}
         new: list[Calls] = []
+        is_edited = False
+        epochs = Epochs(self._job.batch, commit.step, len(self._all), old)
         for name, call in self._next_call.items():
             turn, place = self._all[name].turn, self._place_for(name, base)
             if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
@@ -147,24 +157,30 @@ class _Survey:
                 raise BadInput(AHEAD)
             if name in self._going_back:
                 is_in_use = any(each.key == turn.key for each in commit.record.reached)
-                offsets[turn.key] = replace(turn.offset(old), calls=0) if is_in_use else Offset(*turn.key)
+                kept = replace(turn.offset(old), calls=0) if is_in_use else Offset(*turn.key)
+                offsets[turn.key] = replace(kept, epoch=epochs.look_far(name)) if kept.epoch else kept
                 continue
             self._require_recorded(turn, call, place, base)
+            is_edited |= place is not None and place.order.hash != name[1]
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
+            if offset.offset:
+                offset = replace(offset, epoch=epochs.look_far(name))
             if offsets.setdefault(turn.key, offset).offset != offset.offset:
                 raise BadInput(
                     "Two of the job's sources have the same length, batch size and first example, and have come to "
                     "different places. Give one of them another batch size."
                 )
             offsets[turn.key] = min(offset, offsets[turn.key], key=lambda each: each.offset_from)
-        offsets |= self._beginning_with(new, base)
+        offsets |= self._beginning_with(new, base, offsets)
         handed = replace(base, offsets=(*(each for each in base.offsets if each.key not in offsets), *offsets.values()))
         starts = self._starts(handed)
         with contextlib.suppress(BadInput):
-            if starts and starts == self._starts(old):
+            if starts and not is_edited and (starts, self._epochs(handed)) == (self._starts(old), self._epochs(old)):
                 return self.unchanged()
         is_whole = commit.record.is_whole and len(base.left) <= MOST_PLACES
+        if not is_whole and self._returns_to_sources() and any(each.offset for each in offsets.values()):
+            raise BadInput(DROPPED)
         return Record((), replace(handed, left=base.left[-MOST_PLACES:]), is_whole)
 
     def describe(self, hand_over: HandOver) -> Iterator[str]:
@@ -176,7 +192,7 @@ class _Survey:
             source = f"Source {number} of the data" if len(in_use) > 1 else "The data"
             yield f"{source} {f'goes on with example {starts[name]:,}' if starts[name] else 'begins at its start'}."
 
-    def _beginning_with(self, new: list[Calls], base: HandOver) -> dict[Key, Offset]:
+    def _beginning_with(self, new: list[Calls], base: HandOver, given: dict[Key, Offset]) -> dict[Key, Offset]:
         """Keeps new sources level with those that their rows may belong to, or raises BadInput.
 
         A source that only resembles one of the run's, as labels with the same first class do, begins with them.
@@ -186,7 +202,8 @@ class _Survey:
             source = calls.turn.source
             for each in new if (place := self._place_for(name, base)) else ():
                 if place and place.order.hash != name[1] and turns.may_belong_together(each, calls, False):
-                    offsets[name[0]] = Offset.of(name[0], self._next_call.get(name, calls.first), 0)
+                    start = Offset.of(name[0], self._next_call.get(name, calls.first), 0)
+                    offsets[name[0]] = replace(start, epoch=given[each.turn.key].epoch)
                 elif turns.may_belong_together(each, calls, source.batch_size == each.turn.source.batch_size):
                     raise BadInput(PARTED.format(source=type(each.turn.source).__name__, step=self._commit.step))
         return offsets
@@ -196,6 +213,13 @@ class _Survey:
         numbers = {name: calls.first for name, calls in self._all.items()}
         numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next}
         return {name: calls.turn.offset(hand_over).position(numbers[name]) for name, calls in self._all.items()}
+
+    def _epochs(self, hand_over: HandOver) -> list[int]:
+        return [self._all[name].turn.offset(hand_over).epoch for name in self._next_call]
+
+    def _returns_to_sources(self) -> bool:
+        """Returns whether the job goes on with a source that it has not called lately, whose place may be dropped."""
+        return any(calls.first and name not in self._past for name, calls in self._coming.items())
 
     def _require_plain_calls(self) -> None:
         def numbers(probed: Probed) -> object:
@@ -213,14 +237,33 @@ class _Survey:
         sources = dict.fromkeys(turn.source for calls in self._all.values() for turn in _with_earlier(calls.turn))
         converted = {each: source for source in sources for each in turns.stored_in_format_2(source, stored)}
         old = [Turn(source).place(each, each.calls) for each, source in converted.items()]
-        left = _by_order(old) | _by_order(record.hand_over.left) | _by_order(record.reached)
+        left = _by_order(old) | _by_order(_not_taken_over(record)) | _by_order(record.reached)
+        unclaimed = [each for each in stored.offsets if each not in converted]
+        edited = self._edited_since_format_2([each for each in sources if each.order.hash not in left], unclaimed)
+        left = _by_order(edited.values()) | left
         for name, place in list(left.items()):
             # Only an order that has gone can be the earlier form of another, and only of one that has no place yet.
-            kin = {each.order.hash for each in sources if _are_kin(each.order, place.order)}
+            kin = {each.order.hash for each in sources if _are_kin(each, place.order)}
             if kin - {name} and kin & left.keys():
                 left[name] = replace(place, order=replace(place.order, kin=()))
-        others = tuple(each for each in stored.offsets if each not in converted)
+        others = tuple(each for each in unclaimed if each not in edited)
         return replace(stored, left=tuple(left.values()), offsets=others)
+
+    def _edited_since_format_2(self, sources: list[Placed], unclaimed: list[Offset]) -> dict[Offset, Place]:
+        """Returns the places of datasets that have another length now, or whose records Grain now maps otherwise."""
+        record, found = self._commit.record, {}
+        known = [each.order for each in (*record.reached, *record.hand_over.left)]
+        for source in {each.order.hash: each for each in sources}.values() if unclaimed else ():
+            if any(_are_kin(source, each) for each in known):
+                continue
+            own = _stored_under(source.hashes_before_growing(), unclaimed, self._commit.step)
+            if len(sources) == len(unclaimed) == 1 and not known and source.former_kin():
+                own = unclaimed if self._commit.has_same_corpus() else own
+            for each in own:
+                found[each] = replace(
+                    Turn(source).place(each, each.calls), order=replace(source.order, hash=own[0].order)
+                )
+        return found
 
     def _place_for(self, name: Name, base: HandOver) -> Place | None:
         """Returns the place of a turn's order, or its own if all that go through that order do so as before."""
@@ -233,15 +276,38 @@ class _Survey:
         commit, record = self._commit, self._commit.record
         is_known = place in (*record.reached, *record.hand_over.left)
         may_be_hidden = commit.lacks_places or (base.offsets and not record.reached and not record.hand_over.left)
-        is_dropped = call and not place and not record.is_whole
+        if call and not place and not record.is_whole:
+            raise BadInput(DROPPED)
         stored = turn.source.key_in_format_2()[0]
         was_uncounted = not place and any((each.order - stored) % 2**64 <= commit.step for each in base.offsets)
-        if is_dropped or was_uncounted or (not is_known and may_be_hidden and commit.may_have_same_corpus()):
+        if was_uncounted or (not is_known and may_be_hidden and commit.may_have_same_corpus()):
             raise BadInput(NOT_RECORDED.format(step=commit.step, source=type(turn.source).__name__.strip("_")))
 
 
-def _are_kin(one: Order, other: Order) -> bool:
-    return one.block == other.block and not set(one.kin).isdisjoint(other.kin)
+def _are_kin(source: Placed, other: Order) -> bool:
+    return source.order.block == other.block and not source.kin.isdisjoint(other.kin)
+
+
+def _stored_under(hashes: Iterable[int], stored: list[Offset], step: int) -> list[Offset]:
+    """Returns the offsets of format 2 for the first of these hashes that has any, in any stage of a schedule."""
+    shift = step.bit_length()
+    near = {(each.order - back) % 2**64 >> shift for each in stored for back in (0, step)}
+    hits = ([each for each in stored if (each.order - x) % 2**64 <= step] for x in hashes if x >> shift in near)
+    return next(filter(None, hits), [])
+
+
+def _not_taken_over(record: Record) -> Iterator[Place]:
+    """Yields the places that the last hand-over left, but for those from which an edited dataset has gone on."""
+    left = {each.order.hash for each in record.hand_over.left}
+    reached = {each.order.hash for each in record.reached}
+    heirs = [each for each in record.reached if each.order.hash not in left]
+    by_kin = {kin: each for each in heirs for kin in each.order.kin}
+    for place in record.hand_over.left:
+        heir = next((by_kin[kin] for kin in place.order.kin if kin in by_kin), None)
+        if not heir or place.order.hash in reached:
+            yield place
+        elif (start := record.hand_over.by_key.get(heir.key)) and not start.position(start.offset_from):
+            yield replace(place, order=replace(place.order, kin=()))  # That one only resembled it, and began anew.
 
 
 def _with_earlier(turn: Turn) -> Iterator[Turn]:

@@ -113,7 +113,7 @@ class DataCheck:
         if not self._start or not self._start.commit.step or (record == Record() and not self._sources):
             return
         lacks_places = self.places == () and (data is None or data.corpus is not None)
-        facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given
+        facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given, self._has_same_corpus
         with user_code("reading the corpus", remedy=""):
             commit = hand_over.Commit(self._start.commit.step, record, *facts)
             self.places, self.notes = hand_over.hand_over(self._job, commit, self._has_file)
@@ -134,15 +134,27 @@ class DataCheck:
         if not (self._start and (record := self._start.commit.data)):
             return True
         is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
-        return is_mixture or record.corpus == self._identity.get(CORPUS) or self._has_same_start(record)
+        return is_mixture or self._has_same_corpus() or self._has_same_start(record)
+
+    def _has_same_corpus(self) -> bool:
+        record = self._start.commit.data if self._start else None
+        return record is not None and record.corpus == self._identity.get(CORPUS)
 
     def _has_same_start(self, record: DataRecord) -> bool:
         if record.first_row:
             return record.first_row == leaves_in(self._identity, "first_row")
-        # A job object's rows reach the loader as whole arrays.
-        arrays = {name: np.asarray(each) for name, each in hashing.arrays_of(self._job.batch(0)).items()}
-        totals = totals_of(hashing.hash_plain_arrays("first_batch", arrays))
-        return record.first_batch == leaves_in(totals, "first_batch")
+        sizes = {each.batch_size for each in record_of(self.places).hand_over.offsets}
+        return any(record.first_batch == self._hash_whole_first_batch(size) for size in (None, *sizes))
+
+    def _hash_whole_first_batch(self, size: int | None) -> dict[str, int] | None:
+        """Hashes batch(0) as plain arrays, which is how a job object's rows reach the loader, at some batch size."""
+        with contextlib.ExitStack() as stack, contextlib.suppress(Exception):  # The job may need its own size.
+            for source in (each for each in self._sources if size and not each.is_sequential):
+                stack.callback(setattr, source, "batch_size", source.batch_size)
+                source.batch_size = size or source.batch_size
+            arrays = {name: np.asarray(each) for name, each in hashing.arrays_of(self._job.batch(0)).items()}
+            return leaves_in(totals_of(hashing.hash_plain_arrays("first_batch", arrays)), "first_batch")
+        return None
 
     @functools.cached_property
     def _identity(self) -> Totals:
