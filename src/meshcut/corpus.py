@@ -91,7 +91,7 @@ def aside_from_random_numbers() -> Iterator[None]:
         stack.callback(random.setstate, random.getstate())
         stack.callback(np.random.set_state, np.random.get_state(legacy=False))
         random.seed(0)
-        np.random.seed(0)
+        np.random.set_state(np.random.RandomState(0).get_state())  # `seed` would pass for the user's setting.
         if generator := getattr(sys.modules.get("torch"), "default_generator", None):
             stack.callback(generator.set_state, generator.get_state())
             generator.manual_seed(0)

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import pickle
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -60,13 +61,17 @@ class JobFile:
         """Has the child call a function that loads the job. It refuses if the caller has assigned to its modules."""
         return child.call(functools.partial(_vetted, self.path, function), {**callbacks, "vet": self._vet})
 
-    def _vet(self, files: dict[str, str], bindings: dict[str, int] | None) -> list[str] | BadInput:
+    def _vet(self, files: dict[str, str], bindings: dict[str, int] | None, build: bytes | None) -> list[str] | BadInput:
         """Returns a refusal for the child to raise, so that it cleans up as after any other."""
-        from meshcut.job.assignments import refuse_assignments, refuse_bindings
+        from meshcut.api.library_settings import refuse_unseen_settings
+        from meshcut.job.assignments import refuse_assignments, refuse_bindings, unsteady_globals
 
         try:
             refuse_bindings(bindings)
-            return refuse_assignments(files, self.surroundings)
+            unread = refuse_assignments(files, self.surroundings)
+            if build:
+                refuse_unseen_settings(build, self.surroundings, unsteady_globals(files))
+            return unread
         except BadInput as refusal:
             return refusal
 
@@ -75,14 +80,17 @@ class Vetting:
     """Has the caller compare its own copies of the job's modules, once the child knows which those are."""
 
     def __init__(self) -> None:
-        self.is_done = False
+        self.is_done = self.has_failed = False
 
     def __call__(self, code: JobCode) -> JobCode:
         from meshcut.job.assignments import gin_bindings
+        from meshcut.job.load import last_loaded
 
         files = {name: file.path for name, file in {"": code.job_file, **code.modules}.items()}
         self.is_done = True
-        if isinstance(answer := ask_caller("vet", files, gin_bindings()), BadInput):
+        # As a pickle, the caller need not import JAX to pass it on.
+        build = pickle.dumps(last_loaded[0]) if last_loaded and not self.has_failed else None
+        if isinstance(answer := ask_caller("vet", files, gin_bindings(), build), BadInput):
             raise answer
         return msgspec.structs.replace(code, withheld=tuple(answer))
 
@@ -100,6 +108,7 @@ def _vetted(path: str, function: Callable[[Vetting], T]) -> T:
         try:
             result = function(vetting)
         except (BadInput, DoesNotFit):
+            vetting.has_failed = True
             vet_unless_done()
             raise
         vet_unless_done()

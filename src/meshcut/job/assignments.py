@@ -36,6 +36,8 @@ Globals = dict[str, int]
 
 _accepted: weakref.WeakKeyDictionary[ModuleType, Globals] = weakref.WeakKeyDictionary()
 """Each module's values at the last call that they passed. One that still has them may have been edited since."""
+_unsteady: weakref.WeakKeyDictionary[ModuleType, list[str]] = weakref.WeakKeyDictionary()
+"""The names of each module's globals that differ at every import."""
 _SCALARS = (type(None), bool, int, float, complex, str, bytes)
 
 
@@ -64,6 +66,7 @@ def refuse_assignments(job_files: Mapping[str, str], surroundings: Surroundings)
             for name, key in changed:
                 if fresh[name].get(key) == again[name].get(key) or before[name]:
                     raise _refusal(name, key, is_new=key not in fresh[name])
+                _unsteady.setdefault(sys.modules[name], []).append(f"{name}.{key}")
             warnings.warn(
                 f"{', '.join(f'{name}.{key}' for name, key in changed)}: each import gives another value, so the job "
                 "has its own and not this process's. To choose one, give it in `settings`.",
@@ -71,6 +74,13 @@ def refuse_assignments(job_files: Mapping[str, str], surroundings: Surroundings)
             )
     _accepted.update({sys.modules[name]: values for name, values in own.items()})
     return sorted(set(loaded.values()) - wanted)
+
+
+def unsteady_globals(job_files: Mapping[str, str]) -> list[str]:
+    """Returns the globals of these modules that `refuse_assignments` could not compare, since no two imports agree."""
+    wanted = set(map(os.path.realpath, job_files.values()))
+    modules = [sys.modules[name] for name, file in _users_modules().items() if file in wanted]
+    return [name for module in modules for name in _unsteady.get(module, ())]
 
 
 def gin_bindings() -> Globals | None:

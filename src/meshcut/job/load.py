@@ -4,7 +4,7 @@ import importlib.util
 import inspect
 import sys
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -34,6 +34,10 @@ class JobSpec:
     """The device that the file and its `build` see when they ask JAX about the platform."""
 
 
+last_loaded: list[tuple[JobSpec, dict[str, int]]] = []
+"""The arguments with which `load_job` last succeeded, if it has."""
+
+
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way."""
     path = Path(spec.path).resolve()
@@ -44,7 +48,14 @@ def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
         build = _build_function(path, source, spec.accelerator)
         _check_settings(build, spec)
         with user_code(f"running build() of {path.name}"):
-            return Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
+            job = Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
+    last_loaded[:] = [(replace(spec, source=source), dict(mesh))]
+    return job
+
+
+def forget_files() -> None:
+    """Has `load_job` run each file again."""
+    _build_function.cache_clear()
 
 
 def read_job_file(path: str) -> bytes:

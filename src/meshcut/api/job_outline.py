@@ -1,0 +1,78 @@
+"""Builds a job in a process that is thrown away afterwards, and says what it computes (see library_settings.py)."""
+
+import hashlib
+import pickle
+import random
+import sys
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+
+from meshcut.data import Rows
+from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
+from meshcut.frontend.jax.placement import ConstraintPolicy
+from meshcut.ir.keys import to_stored
+from meshcut.ir.printer import describe_params
+from meshcut.job import Job, load
+from meshcut.job.data_sample import sample_of
+from meshcut.job.jax_settings import JaxSettings, set_jax_settings
+from meshcut.own_code import is_users_code, loaded_namespaces
+from meshcut.rules import decomposition_for
+
+_SEED = 0x6D657368
+
+
+def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tuple[str, list[bytes]]:
+    """Returns a hash of the operations in the job's functions, and samples of their constants and first batches."""
+    _start_afresh(settings)
+    spec, mesh = pickle.loads(build)
+    built = None if builds_in_trace else load.load_job(spec, mesh)
+    arrays: list[Any] = []
+
+    def batch_like(batch: Any) -> Any:
+        for leaf in jax.tree.leaves(batch):
+            arrays.extend([] if isinstance(leaf, jax.core.Tracer) else [leaf[:1] if isinstance(leaf, Rows) else leaf])
+        return jax.tree.map(lambda x: x if isinstance(x, jax.Array) else jnp.zeros_like(shape_of(x)), batch)
+
+    def everything() -> list[Any]:
+        job: Job = built or load.load_job(spec, mesh)
+        state = jax.jit(job.init)(jax.random.key(0))
+        calls = [(job.step, job.batch), *((each.evaluate, each.batches[0]) for each in job.evaluations.values())]
+        calls += [(job.evaluate, job.eval_batch)] if job.evaluate and job.eval_batch else []
+        return jax.tree.leaves([state, *(jax.jit(function)(state, batch_like(make(0))) for function, make in calls)])
+
+    jaxpr = make_jaxpr(everything, [], mesh, "the job").jaxpr
+    graph = import_jaxpr(jaxpr, decomposition_for, "cpu", constraints=ConstraintPolicy(ignore_all=True))
+    operations = [(op.name, describe_params(op), [str(each.type) for each in op.results]) for op in graph.walk()]
+    used = [*(operand for op in graph.walk() for operand in op.operands), *graph.results]
+    arrays += [value.constant for value in used if value.constant is not None]
+    # All is sorted, since a job that iterates over a set has another order in each process.
+    hosted = (np.asarray(to_stored(each)) for each in arrays)
+    samples = sorted((str(each.dtype), each.shape, sorted(np.frombuffer(sample_of(each)))) for each in hosted)
+    text = repr([sorted(operations), [each[:2] for each in samples]])
+    return hashlib.sha256(text.encode()).hexdigest(), [np.array(each[2]).tobytes() for each in samples]
+
+
+def _start_afresh(settings: JaxSettings) -> None:
+    """Takes away what a fork has of its caller, other than the state of its libraries."""
+    set_jax_settings(settings | {"jax_platforms": "cpu"})
+    for name in ("devices", "local_devices", "device_count", "local_device_count"):
+        setattr(jax, name, partial(_on_the_host, getattr(jax, name)))
+    jax.default_backend = lambda: "cpu"
+    for name, namespace in loaded_namespaces().items():
+        if name != "__main__" and isinstance(file := namespace.get("__file__"), str) and is_users_code(name, file):
+            del sys.modules[name]
+    load.forget_files()
+    if torch := sys.modules.get("torch"):  # A fork lacks the threads of its pool.
+        torch.set_num_threads(1)
+    random.seed(_SEED)
+    if np.random.get_bit_generator().seed_seq is not None:  # Otherwise the caller has seeded it, which is a setting.
+        np.random.seed(_SEED)
+
+
+def _on_the_host(question: Any, *_: Any, **__: Any) -> Any:
+    return question(backend="cpu")

@@ -1,0 +1,108 @@
+"""Refuses a call with a job file if the job depends on something that the caller has told a library.
+
+    flags.FLAGS.rate = 0.05
+    meshcut.train("job.py", ...)        # job.py runs in a fresh process, where the flag is 0.01
+
+A library may keep a setting anywhere, and its other globals differ between any two processes. So the effect is compared
+instead: a fork of the caller and a fresh process each build the job, and trace it (see job_outline.py).
+"""
+
+import contextlib
+import contextvars
+import os
+import signal
+import sys
+import time
+import warnings
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.job.child import Child, Surroundings
+from meshcut.runtime.os import orphans
+
+IDLE_LIMIT_S = 10
+"""A process that computes nothing for this long is given up. A fork may wait for a thread that it does not have."""
+_POLL_S, _LEAST_WORK_S = 0.5, 0.005
+CONFIRMATIONS = 2
+"""So many more fresh processes must agree with the first, since a job may be random in any process."""
+TOLERANCE = 1e-5
+"""The two may round differently, since their libraries have other numbers of threads."""
+
+
+class Outline(NamedTuple):
+    """What a job computes: a hash of its operations, and samples of its constants and its first batch."""
+
+    operations: str
+    samples: list[bytes]
+
+    def is_like(self, other: "Outline | None") -> bool:
+        return other is not None and self.operations == other.operations and all(map(_close, self[1], other[1]))
+
+
+def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: Sequence[str]) -> None:
+    """Raises BadInput if the job is another one here than in a fresh process. If either fails, nothing is known.
+
+    `build` is a pickle of the arguments of `load_job`. `unsteady` names the globals that differ at every import.
+    """
+    # JAX cannot compile in a fork once it has started its threads. Inside a trace, it does not need to.
+    bridge = sys.modules.get("jax._src.xla_bridge")
+    outline = partial(_outline_here, build, surroundings, bool(bridge and bridge.backends_are_initialized()))
+
+    def ask(child: Child) -> Outline | None:
+        with contextlib.closing(child), contextlib.suppress(MeshcutError):
+            return child.call(outline)
+        return None
+
+    with contextlib.ExitStack() as stack:
+        try:
+            fork = stack.enter_context(contextlib.closing(Child(surroundings, is_fork=True)))
+        except (OSError, AssertionError):  # There is no memory for it, or this is a daemon of `multiprocessing`.
+            return
+        starting = stack.enter_context(contextlib.closing(Child(surroundings)))
+        if not (own := ask(fork)) or not (fresh := ask(starting)) or own.is_like(fresh):
+            return
+    if all(fresh.is_like(ask(Child(surroundings))) for _ in range(CONFIRMATIONS)):
+        raise BadInput(
+            "The job depends on something that this process has told a library, such as a flag, a default or a seed. "
+            "A job file runs in a fresh process, and would not see that.\nMake the setting in the job's file, from "
+            "`settings`, or build the job here and pass the meshcut.Job."
+        )
+    if unsteady:
+        raise BadInput(
+            f"Each import gives {', '.join(unsteady)} another value, and gives another job. A job file runs in a fresh "
+            "process, and would not have this process's.\nSeed it, give it in `settings`, or pass a meshcut.Job."
+        )
+
+
+def _close(one: bytes, other: bytes) -> bool:
+    first, second = np.frombuffer(one), np.frombuffer(other)
+    margin = TOLERANCE * np.abs(first[np.isfinite(first)]).max(initial=0.0) * bool((first != np.round(first)).any())
+    return first.shape == second.shape and np.allclose(first, second, rtol=0, atol=margin, equal_nan=True)
+
+
+def _outline_here(build: bytes, surroundings: Surroundings, builds_in_trace: bool) -> Outline | None:
+    """Runs in the child. A thread of its own leaves out the blocks that the caller is in, such as `torch.no_grad`."""
+
+    def outline() -> Outline:
+        from meshcut.api.job_outline import outline_of
+
+        return Outline(*outline_of(build, surroundings.jax_settings, builds_in_trace))
+
+    sys.stdout = sys.stderr = open(os.devnull, "w")  # noqa: SIM115  (the job's own process shows what it prints)
+    for descriptor in (1, 2):
+        os.dup2(sys.stdout.fileno(), descriptor)
+    warnings.simplefilter("ignore")
+    os.environ["JAX_PLATFORMS"] = "cpu"
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    with orphans.ended_with_this_command():
+        result, worked_s = ThreadPoolExecutor(1).submit(contextvars.copy_context().run, outline), -1.0
+        while not wait([result], _POLL_S).done:
+            if time.process_time() > worked_s + _LEAST_WORK_S:
+                signal.alarm(IDLE_LIMIT_S)
+            worked_s = time.process_time()
+    return None if result.exception() else result.result()
