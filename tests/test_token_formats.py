@@ -88,6 +88,26 @@ def test_a_file_beside_the_tokens_is_not_taken_for_more_of_them(write, name, wri
     assert sequences(name, dtype=np.uint16) == cut(NARROW)
 
 
+@pytest.mark.parametrize("kind", ["starts", "documents", "positions", "keep", "order", "counts"])
+def test_a_file_is_told_from_the_tokens_by_its_numbers_if_its_name_and_format_do_not_tell(kind):
+    draws = np.random.default_rng(0)
+    counts = draws.integers(20, 80, 200)
+    for name in ("books", "web"):
+        np.save(name, draws.zipf(1.3, counts.sum()) % 50_000)
+    assert sequences("*.npy") == sequences(["books.npy", "web.npy"])
+    others = {
+        "starts": np.cumsum(counts),
+        "documents": np.repeat(np.arange(200), counts),
+        "positions": np.concatenate(list(map(np.arange, counts))),
+        "keep": draws.integers(0, 2, counts.sum()),
+        "order": draws.permutation(5000),
+        "counts": counts,
+    }
+    np.save(kind, others[kind])
+    with pytest.raises(BadInput, match=f"{kind}.npy looks like"):
+        sequences("*.npy")
+
+
 def test_shards_may_be_numbered_in_their_suffix_and_lie_beside_an_empty_mark():
     NARROW[:50].tofile("train.000")
     NARROW[50:].tofile("train.001")

@@ -52,6 +52,8 @@ class TokenFile(NamedTuple):
     order: Literal["C", "F"] = "C"
     remote: "ObjectPath | None" = None
     """The object, if the path is a URL."""
+    likeness: str = ""
+    """What its first numbers look like, if not like the tokens of a text."""
 
     def count_sequences(self, length: int) -> int:
         """Returns how many sequences of `length` inputs the file holds."""
@@ -104,7 +106,7 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
         with (source := listed or any_path(path)).open("rb") as file:
             head, size = file.read(_HEAD_BYTES), size_of(source)
             if head.startswith(np.lib.format.MAGIC_PREFIX):
-                return _numpy(path, file, size)
+                return _with_likeness(_numpy(path, file, size), head)
         sniffing.refuse_placeholder(head)
         if int.from_bytes(head[:4], "little") in _LLMC_MAGICS:
             return _llmc(path, head, size)
@@ -112,9 +114,15 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
             found = _megatron(path, index, size, dtype) if path.endswith(".bin") else _dolma(path, index, size)
             if found:
                 return found
-        return _raw(path, head, size, dtype)
+        return _with_likeness(_raw(path, head, size, dtype), head)
     except (OSError, ValueError) as error:
         raise BadInput(f"Cannot read tokens from {path}: {error}.") from None
+
+
+def _with_likeness(file: TokenFile, head: bytes) -> TokenFile:
+    data = head[file.offset :]
+    first = np.frombuffer(data, file.dtype, len(data) // file.dtype.itemsize)
+    return file._replace(likeness=sniffing.likeness(first, math.prod(file.shape)) if file.order == "C" else "")
 
 
 def _numpy(path: str, file: BinaryIO, size: int) -> TokenFile:

@@ -7,6 +7,8 @@ import codecs
 import os
 import re
 
+import numpy as np
+
 _DECOMPRESS = "Decompress it"
 _CONVERT = "Save its tokens with numpy.save"
 _SIGNATURES = {
@@ -30,6 +32,7 @@ _SIGNATURES = {
 _OTHER_SUFFIXES = {".pkl", ".pickle", ".pt", ".pth", ".tfrecord", ".tfrecords", ".array_record", ".arrayrecord", ".mds"}
 """Formats whose first bytes do not always tell."""
 _CONTROL_CHARACTERS = re.compile("[\0-\x08\x0e-\x1f\x7f]")
+_LEAST_NUMBERS = 16
 _LEAST_TEXT_BYTES = 32
 """A few tokens may look like letters by chance."""
 
@@ -49,6 +52,17 @@ def refuse_other_formats(path: str, head: bytes, may_be_text: bool, advice: str 
         raise ValueError(f"it is a {suffix} file. {advice or _CONVERT}, or leave it out of the pattern")
     if not may_be_text and _is_text(head):
         raise ValueError("it is text. Turn it into tokens with `meshcut tokenize`, or leave it out of the pattern")
+
+
+def likeness(first: np.ndarray, count: int) -> str:
+    """Returns what a file of `count` numbers looks like, going by its first ones, if those of no text do so."""
+    if len(first) < _LEAST_NUMBERS:
+        return "offsets" if len(first) > 4 and first[0] == 0 and (first[1:] > first[:-1]).all() else ""
+    if (distinct := len(np.unique(first))) <= 2:
+        return "a mask"
+    if np.mean(first[1:] >= first[:-1]) > 0.9 and np.mean(first == first[-1]) < 0.5:  # Padding does not rise.
+        return "offsets"
+    return "a shuffle" if distinct == len(first) and first.max() < count < 1.05 * (int(first.max()) + 1) else ""
 
 
 def _is_text(head: bytes) -> bool:
