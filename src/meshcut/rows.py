@@ -37,7 +37,7 @@ class Rows:
         first, *rest = index if isinstance(index, tuple) and index else (index,)
         if not isinstance(first, slice):
             return np.asarray(self)[index]
-        return self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)]
+        return np.asarray(self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)])
 
     def _load(self, numbers: range) -> np.ndarray:
         rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)

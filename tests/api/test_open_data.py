@@ -3,6 +3,7 @@
 import secrets
 import threading
 import time
+import time
 
 import jax.numpy as jnp
 import numpy as np
@@ -58,18 +59,35 @@ def test_the_audit_never_runs_the_jobs_code_beside_the_loop(tmp_path):
     assert not any(overlaps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Observers do not wait for the job's batch")
-def test_an_observer_never_runs_beside_a_job_objects_batch(tmp_path):
-    is_observing, overlaps = threading.Event(), []
+@pytest.mark.parametrize("observer_s", [0.02, 3])
+def test_an_observer_never_draws_a_job_objects_random_numbers(tmp_path, observer_s):
+    def batch(n):
+        np.random.seed(n)
+        time.sleep(0.02)
+        return np.int32([np.random.randint(1000)])
+
+    def observe(event):
+        until = time.monotonic() + (observer_s if event.get("step") == 3 else 0.001)
+        while event["event"] == "step" and time.monotonic() < until:
+            np.random.random()
+
+    job = meshcut.Job({"data": 1}, lambda key: 0, batch, lambda total, x: (total + x[0], {"total": total + x[0]}))
+    result = meshcut.train(job, steps=60, run_dir=tmp_path, observers=[observe], commit_every=60)
+    assert result.metrics["total"] == sum(np.random.RandomState(n).randint(1000) for n in range(60))
+
+
+def test_a_job_objects_stuck_batch_is_tried_again_and_does_not_go_on_when_it_wakes(tmp_path):
+    is_retried, tries, made = threading.Event(), [], []
 
     def batch(n):
+        tries.append(n)
         if n == 1:
-            overlaps.append(is_observing.wait(60))
+            is_retried.set() if tries.count(1) > 1 else is_retried.wait(60)
+        made.append(n)
         return np.int32([n])
 
-    observers = [lambda event: event["event"] == "step" and is_observing.set()]
-    meshcut.train(job_of(batch), steps=2, run_dir=tmp_path, observers=observers)
-    assert not any(overlaps)
+    meshcut.train(job_of(batch), steps=3, run_dir=tmp_path, stall_limit_s=1)
+    assert is_retried.is_set() and made.count(1) == tries.count(1) - 1
 
 
 def test_a_given_batch_does_not_hide_a_change_to_the_earlier_ones(tmp_path):

@@ -70,7 +70,8 @@ def _start_afresh(settings: JaxSettings) -> None:
     if torch := sys.modules.get("torch"):  # A fork lacks the threads of its pool.
         torch.set_num_threads(1)
     random.seed(_SEED)
-    if np.random.get_bit_generator().seed_seq is not None:  # Otherwise the caller has seeded it, which is a setting.
+    # It has no `seed_seq` once the caller has seeded it, which is a setting.
+    if np.random.get_bit_generator().seed_seq is not None:  # type: ignore[attr-defined]
         np.random.seed(_SEED)
 
 

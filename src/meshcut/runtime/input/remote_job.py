@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, cast
@@ -26,12 +26,16 @@ from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
+from meshcut.runtime.input.job_thread import JobThread
+from meshcut.runtime.input.observing import of_observers
 from meshcut.runtime.input.pauses import Pauses, of_caller
 
 PART_BYTES = 1 << 24
 """A batch may be larger than a frame, so it is sent in parts of this size."""
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
+STUCK_S, POLL_S = 3.0, 0.25
+"""A batch is given up only if its thread has not run for this long. One that is merely slow is left to finish."""
 
 
 class Request(msgspec.Struct):
@@ -98,39 +102,86 @@ class RemoteJob:
         return cast(Reply, reply)
 
 
-@contextlib.contextmanager
-def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
-    """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
-    started: Future[tuple[rpc.Address, Any]] = Future()
-    job, callers = with_checked_batches(job), of_caller.get()
-    pauses, turn = callers or Pauses(), asyncio.Lock()
+class _Maker:
+    """Answers one request at a time. It gives up a batch that is stuck once its loader has been replaced.
 
-    async def reply_to(request: Request) -> Reply:
+    The new loader first asks for batch(0) and for the one before, and compares them. That shows if this broke the job.
+    """
+
+    def __init__(self, job: Job, pauses: Pauses) -> None:
+        self.thread = JobThread()
+        self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
+        self._turn, self._waiting = asyncio.Lock(), 0
+        self._given_up: list[JobThread] = []
+
+    async def answer(self, channel: rpc.Channel) -> None:
+        """Serves one loader, which sends nothing while it waits for a reply, unless it hangs up."""
+        following = asyncio.ensure_future(anext(channel, None))
+        while request := await following:
+            following = asyncio.ensure_future(anext(channel, None))
+            self._waiting += 1
+            async with self._turn:
+                self._waiting -= 1
+                reply = await self._in_a_pause(request, lambda: not channel.closed)
+            with contextlib.suppress(rpc.ChannelClosed):
+                await _send(channel, reply)
+
+    async def _in_a_pause(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         loop, has_paused = asyncio.get_running_loop(), asyncio.Event()
 
         def wake() -> None:
             with contextlib.suppress(RuntimeError):  # The server has ended.
                 loop.call_soon_threadsafe(has_paused.set)
 
-        pauses.on_pause = wake
+        self._pauses.on_pause = wake
         while True:
             has_paused.clear()
-            with pauses.attempt() as may_run:
+            with self._pauses.attempt() as may_run:
                 if may_run:
-                    pauses.on_pause = lambda: None
-                    return _hash_corpora(job) if request.function == "corpora" else _make(job, request)
+                    self._pauses.on_pause = lambda: None
+                    return await self._undisturbed(request, is_wanted)
             await has_paused.wait()
 
-    async def answer(channel: rpc.Channel) -> None:
-        async for request in channel:
-            async with turn:
-                reply = await reply_to(request)
-            with contextlib.suppress(rpc.ChannelClosed):
-                await _send(channel, reply)
+    async def _undisturbed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
+        """Makes the reply again if a thread that was given up has woken meanwhile, or may be why it failed."""
+        while is_wanted():
+            before = [each.worked_ns() for each in self._given_up]
+            reply = await self._unless_stuck(request, is_wanted)
+            while reply.error and any(before) and is_wanted() and self._have_slept(before):
+                await asyncio.sleep(POLL_S)
+            if self._have_slept(before):
+                return reply
+        return Reply({})
+
+    def _have_slept(self, before: list[int | None]) -> bool:
+        return before == [each.worked_ns() for each in self._given_up]
+
+    async def _unless_stuck(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
+        def make() -> Reply:
+            with self._observing.batch(is_wanted) if self._observing else contextlib.nullcontext():
+                if not is_wanted():
+                    return Reply({})
+                return _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request)
+
+        made = asyncio.wrap_future(self.thread.submit(make))
+        while not (await asyncio.wait([made], timeout=POLL_S))[0]:
+            if self.thread.blocked_s() >= STUCK_S and self._waiting and not is_wanted():
+                self.thread.give_up()
+                self._given_up, self.thread = [*self._given_up, self.thread], JobThread()
+                return Reply({})
+        return made.result()
+
+
+@contextlib.contextmanager
+def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
+    """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
+    started: Future[tuple[rpc.Address, Any]] = Future()
+    pauses = (callers := of_caller.get()) or Pauses()
+    maker = _Maker(job, pauses)
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
-        with contextlib.closing(await rpc.listen(rpc.Address(), secret, Request, answer)) as server:
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, Request, maker.answer)) as server:
             started.set_result((server.address, lambda: loop.call_soon_threadsafe(stop.set)))
             await stop.wait()
 
@@ -141,6 +192,7 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
             yield address
     finally:
         stop_serving()
+        maker.thread.close()
 
 
 async def _send(channel: rpc.Channel, reply: Reply) -> None:

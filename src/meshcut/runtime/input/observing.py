@@ -1,0 +1,83 @@
+"""Has the observers of `train` and the `batch` of a job object take turns, as they would in a loop.
+
+They share a process, and may share anything in it. But an observer may also be slow, or wait for the run, and a batch
+may be stuck. So each waits only briefly for the other, unless the batches use a global generator of random numbers.
+"""
+
+import contextlib
+import math
+import pickle
+import random
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+
+import numpy as np
+
+from meshcut.runtime.input.pauses import PATIENCE_S
+
+LINGER_S = 0.005
+"""Observers that had to wait keep their turn for up to this long, so that not every event waits for a batch."""
+_POLL_S = 0.05
+
+
+class Observing:
+    """Whose turn it is. Observers that wait come before the next batch."""
+
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._observers_until = 0.0
+        self._observer_began_at = 0.0
+        self._batch: tuple[float, Callable[[], bool]] | None = None
+        self._are_batches_random = False
+
+    @contextlib.contextmanager
+    def observer(self) -> Iterator[None]:
+        """Runs a block in which observers are called."""
+        asked_at = time.monotonic()
+        try:
+            with self._changed:
+                self._observers_until = self._observer_began_at = math.inf
+                while self._batch and self._batch[1]() and self._is_waited_for(self._batch[0]):
+                    self._changed.wait(_POLL_S)
+                self._observer_began_at = time.monotonic()
+            yield
+        finally:
+            with self._changed:
+                self._observers_until = time.monotonic() + min(LINGER_S, (self._observer_began_at - asked_at) / 8)
+                self._changed.notify_all()
+
+    @contextlib.contextmanager
+    def batch(self, is_wanted: Callable[[], bool]) -> Iterator[None]:
+        """Runs a block in which the job's code does. Observers wait for it only while somebody wants its result."""
+        with self._changed:
+            while (left_s := self._observers_until - time.monotonic()) > 0 and is_wanted():
+                if not self._is_waited_for(self._observer_began_at):
+                    break
+                self._changed.wait(min(left_s, _POLL_S))
+            own = self._batch = time.monotonic(), is_wanted
+        before = None if left_s > 0 or self._are_batches_random else (self._observer_began_at, _generators())
+        try:
+            yield
+        finally:
+            with self._changed:
+                if before and self._observer_began_at in (before[0], math.inf):
+                    self._are_batches_random |= before[1] != _generators()
+                self._batch = None if self._batch is own else self._batch
+                self._changed.notify_all()
+
+    def _is_waited_for(self, began_at: float) -> bool:
+        return self._are_batches_random or time.monotonic() - began_at < PATIENCE_S
+
+
+def _generators() -> object:
+    """Returns the states of the global generators."""
+    generator = getattr(sys.modules.get("torch"), "default_generator", None)
+    of_numpy = pickle.dumps(np.random.get_state(legacy=False))
+    return random.getstate(), of_numpy, generator and generator.get_state().numpy().tobytes()
+
+
+of_observers: ContextVar[Observing | None] = ContextVar("observing", default=None)
+"""That of a call of `train` which has both observers and a job object."""
