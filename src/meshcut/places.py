@@ -109,11 +109,14 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     hand_over: HandOver = HandOver()
     is_whole: bool = True
     """Whether no place has ever been dropped."""
+    disabled_features: tuple[str, ...] = ()
+    """Those of the processor that NumPy may not use for a batch, since machines have rounded differently by them."""
 
     def after(self, reached: Iterable[Place]) -> "Record":
         """Returns the record after one more batch."""
         places = furthest([*self.reached, *reached])
-        return Record(places[-MOST_PLACES:], self.hand_over, self.is_whole and len(places) <= MOST_PLACES)
+        is_whole = self.is_whole and len(places) <= MOST_PLACES
+        return Record(places[-MOST_PLACES:], self.hand_over, is_whole, self.disabled_features)
 
 
 Places = Record | tuple[Offset, ...]

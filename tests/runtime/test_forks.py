@@ -27,7 +27,7 @@ from meshcut.data import TokenFiles
 folder = pathlib.Path(__file__).parent
 
 def build(mesh, rate="0.1", rows="4", extra="spare", width="6", gate=""):
-    if gate:
+    if gate and "PJRT_NPROC" not in __import__("os").environ:  # A batch loader may get here before the command.
         pathlib.Path(gate + ".reached").touch()
         while not pathlib.Path(gate).exists():
             time.sleep(0.05)

@@ -128,22 +128,16 @@ def test_an_evaluation_does_not_mix_the_machines_files(tmp_path, start):
     assert [event["step"] for event in run.events("commit")] == [2] and not run.events("eval")
 
 
-class RoundsDifferently(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=RoundsDifferently, reason="NumPy's kernels are not the same on all machines")
 def test_machines_whose_numpy_rounds_differently_train_together(tmp_path, start):
     features = np._core._multiarray_umath
     if not features.__cpu_features__.get("AVX2"):
         pytest.skip("NumPy has only one kernel for this processor")
     older = "NPY_DISABLE_CPU_FEATURES=" + " ".join(filter(features.__cpu_features__.get, features.__cpu_dispatch__))
     with second_machine(tmp_path, tmp_path / "data", older) as flags:
-        run = start(*flags, steps=1, kind="exp")
-        eventually(lambda: run.events("failure") or run.events("commit"))
-        if any("round floats" in event["reason"] for event in run.events("failure")):
-            raise RoundsDifferently
-        run.result()
+        (run := start(*flags, steps=3, kind="exp")).result()
+    assert ["only some machines" in event["reason"] for event in run.events("failure")] == [True]
+    (resumed := start(steps=5, kind="exp")).result()  # The newer machine alone, which audits the earlier batches.
+    assert not resumed.events("failure")
 
 
 @pytest.mark.parametrize("kind", ["array", "rows"])

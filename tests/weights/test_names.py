@@ -149,6 +149,12 @@ def test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused(derive)
     assert_same(first_state(holding(lambda key: state), file), state | {"w": A})
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A count looks like a number that was typed.")
+def test_a_round_number_that_numpy_has_derived_from_a_loaded_leaf_is_refused():
+    with pytest.raises(BadInput):
+        start_of(holding(lambda key: {"w": B, "count": np.int32((B > 0).sum())}), saved("w.safetensors", {"w": A}))
+
+
 def test_an_array_of_another_shape_can_be_left_out():
     job, file = random_job("body", "head"), saved("w.safetensors", {"body": A, "head": values(2, 6)})
     with pytest.raises(BadInput, match="--ignore-weights 'head'"):

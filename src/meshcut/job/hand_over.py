@@ -181,7 +181,7 @@ class _Survey:
         is_whole = commit.record.is_whole and len(base.left) <= MOST_PLACES
         if not is_whole and self._returns_to_sources() and any(each.offset for each in offsets.values()):
             raise BadInput(DROPPED)
-        return Record((), replace(handed, left=base.left[-MOST_PLACES:]), is_whole)
+        return Record((), replace(handed, left=base.left[-MOST_PLACES:]), is_whole, commit.record.disabled_features)
 
     def describe(self, hand_over: HandOver) -> Iterator[str]:
         """Says where each source that is in use goes on."""

@@ -16,8 +16,9 @@ from meshcut.corpus import recording_sources
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import as_target, hashing
 from meshcut.job.hashes import find_change, hash_of_batch, totals_of
-from meshcut.rpc import BlockingChannel, ChannelClosed
+from meshcut.rpc import ChannelClosed
 from meshcut.runtime.config import ChildSetup, Program
+from meshcut.runtime.input.cpu_features import RestartingChannel
 from meshcut.runtime.input.loader import build_job, outlive_stop_signals
 from meshcut.runtime.input.program_file import read_program
 from meshcut.runtime.os import orphans
@@ -68,7 +69,7 @@ def main(sock: socket.socket, setup: ChildSetup) -> None:
     os.nice(NICENESS)
     with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    channel = BlockingChannel(sock, Load | MakeAgain)
+    channel = RestartingChannel(sock, Load | MakeAgain, __name__, setup)
     with contextlib.suppress(ChannelClosed):
         load, orders = channel.receive(), RequestQueue[MakeAgain](channel)
         while not (program := read_program(setup, load)):  # The agent is still fetching the leader's.

@@ -29,7 +29,7 @@ from meshcut.job.hashes import CORPUS, DataRecord, Totals, leaves_in, totals_of
 from meshcut.job.user_code import user_code
 from meshcut.places import Places, Record, record_of
 from meshcut.runtime.config import JobSource, Program
-from meshcut.runtime.input import rehash
+from meshcut.runtime.input import cpu_features, rehash
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
@@ -110,7 +110,8 @@ class DataCheck:
         """Lets the run go on with other batches. Each of the job's sources takes over the place in its corpus."""
         self.commit_of_other_data = self._start.commit.save if self._start else None
         record, data = record_of(self.places), self._start.commit.data if self._start else None
-        if not self._start or not self._start.commit.step or (record == Record() and not self._sources):
+        is_empty = replace(record, disabled_features=()) == Record()
+        if not self._start or not self._start.commit.step or (is_empty and not self._sources):
             return
         lacks_places = self.places == () and (data is None or data.corpus is not None)
         facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given, self._has_same_corpus
@@ -196,7 +197,8 @@ def _compare_as_a_loader(request: rehash.Request, is_stopped: Callable[[], objec
     """Returns the change that a process with a batch loader's environment finds."""
     with contextlib.closing(processes.MemoryFile("rehash")) as file, orphans.ended_with_this_command():
         file.replace(msgspec.msgpack.encode(request))
-        with processes.start_module(rehash.__name__, [file.fd], worker_environment()) as child:
+        features = cpu_features.environment_without(record_of(request.record.places).disabled_features)
+        with processes.start_module(rehash.__name__, [file.fd], worker_environment() | features) as child:
             try:
                 while child.poll() is None:
                     if is_stopped():

@@ -15,7 +15,7 @@ Nobody would vouch for row 64 if machine b had a stale copy of the data. So each
 of the next, unless the leaf says that they are the same everywhere.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -51,6 +51,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     """How far the sources that the batch has called have come."""
     is_given: bool = False
     """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
+    features: tuple[str, ...] | None = None
+    """With a loader's first batch of a generation, the features of the processor that its NumPy uses."""
 
     @property
     def totals(self) -> Totals:
@@ -77,14 +79,37 @@ class BatchHistory:
         self._totals: dict[int, Totals] = {}
         self._identity: Totals = {}
         self._chains: dict[int, tuple[Chain, Record]] = {}
+        self._common_features: set[str] | None = None
+        """Those that all machines had when they first agreed on a batch."""
+        self.disabled_features = self._first_places.disabled_features
+        """The `Record.disabled_features` for the next generation."""
 
     def begin_at(self, committed: DataRecord) -> None:
         """Goes on from the commit that a generation starts with, and takes the data's identity unless it is known."""
         self._identity = self._identity or committed.identity
         self._chains[committed.chain.last] = committed.chain, record_of(committed.places)
+        self._disable(record_of(committed.places).disabled_features)
 
     def admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         """Compares every agent's hashes of a step, and remembers them unless it returns a dispute."""
+        features = [set(each.features) for each in by_agent.values() if each.features is not None]
+        common = self._common_features
+        if common is None and len(features) == len(by_agent) > 0:
+            common = set.intersection(*features)
+        if not (dispute := self._admit(step, by_agent, name_of)):
+            self._common_features = common
+        elif common is not None and (self._common_features is not None or not self._identity):
+            uneven = set[str]().union(*features) - common - set(self.disabled_features)
+            if uneven:
+                self._disable(uneven)
+                cause = f"NumPy may round differently with {' or '.join(sorted(uneven))}, which only some machines have"
+                return Dispute(step, f"{dispute.reason.removesuffix(ADVICE)}{cause}. The run goes on without that.")
+        return dispute
+
+    def _disable(self, features: Iterable[str]) -> None:
+        self.disabled_features = tuple(sorted({*self.disabled_features, *features}))
+
+    def _admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         for agent, hashes in by_agent.items():
             if change := find_change(self._identity, hashes.totals, step):
                 return Dispute(step, f"on {name_of(agent)}, {change}. {ADVICE}", agent)
@@ -113,6 +138,7 @@ class BatchHistory:
         if step not in self._totals:
             return None
         chain, places = self._chains[step]
+        places = msgspec.structs.replace(places, disabled_features=self.disabled_features)
         return DataRecord.of(chain, self._totals[step] or self._identity, places)
 
     def forget_until(self, committed: int) -> None:

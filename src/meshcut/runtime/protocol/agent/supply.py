@@ -50,7 +50,8 @@ class Supply:
         if loader and loader.state is State.IDLE and program and self._uplink.assignment:
             checked_ranks = self._uplink.assignment.checked_ranks
             if numbers := progress.sets.request(now):
-                wanted = m.MakeSetBatches(progress.generation, progress.ranks, *numbers, checked_ranks=checked_ranks)
+                rest = checked_ranks, progress.start.disabled_features
+                wanted = m.MakeSetBatches(progress.generation, progress.ranks, *numbers, {}, *rest)
                 self._effects.append(s.ToChild(loader.id, wanted))
             last_step = progress.orders.last_step if program.has_caller else program.last_step
             if request := progress.request_batches(now, program.batches_ahead, last_step, checked_ranks):

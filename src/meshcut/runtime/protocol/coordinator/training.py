@@ -81,6 +81,7 @@ class Training:
         nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
+        start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
         state.ends = PlannedEnds(window, min(self.doubts.last_reported(config), last_step))
         state.pair_machines([member.ranks for member in working])

@@ -107,3 +107,5 @@ class Start(msgspec.Struct, frozen=True):
     """The workers' addresses, indexed by rank."""
     identity: Identity | None = None
     """The log as of this generation's beginning. Workers save only in the directory that has it."""
+    disabled_features: tuple[str, ...] = ()
+    """The `Record.disabled_features` with which its batches are made."""

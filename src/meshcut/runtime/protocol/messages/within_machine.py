@@ -67,6 +67,8 @@ class MakeBatches(Message, frozen=True):
     """What the machine has had before for any of these steps, and for the one before them."""
     checked_ranks: tuple[int, ...] = ()
     """The `Assignment.checked_ranks`."""
+    disabled_features: tuple[str, ...] = ()
+    """The `Start.disabled_features`."""
 
 
 class MakeSetBatches(MakeBatches, frozen=True):
