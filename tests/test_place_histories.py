@@ -65,6 +65,7 @@ def draw_stage(draws: random.Random, folder):
         "weighted": lambda n: one(n - n // 3) if n % 3 < 2 else sources[1](n // 3),
         "joined": lambda n: np.concatenate([rows(each(n)) for each in sources]),
         "on a thread": on_a_thread,
+        "rare": lambda n: sources[1](n // 11) if n % 11 == 10 else one(n - n // 11),
     }
     return forms[draws.choice(["plain", "plain", *forms])]
 

@@ -164,15 +164,15 @@ def hash_dataset(dataset: Any) -> int:
     return hasher.intdigest()
 
 
-def hashes_at_other_lengths(length: int, *rest: Any) -> Iterator[int]:
-    """Yields `hash_dataset([other, *rest])` for lengths up to twice this, the nearest first, for some seconds' work."""
+def hashes_at_other_lengths(length: int, *rest: Any) -> Iterator[tuple[int, int]]:
+    """Yields other lengths with `hash_dataset([other, *rest])`, the nearest first, for some seconds' work."""
     parts: list[bytes] = []
     for record in rest:
         _add_record(types.SimpleNamespace(update=lambda part: parts.append(bytes(part))), record)
     head, tail = b"%d" % (1 + len(rest)), b"".join(parts)
     for distance in range(1, min(length, _MOST_LENGTHS, _MOST_HASHED_BYTES // len(tail)) + 1):
         for other in (length - distance, length + distance):
-            yield xxhash.xxh3_64_intdigest(b"%b%d,;%b" % (head, other, tail))
+            yield other, xxhash.xxh3_64_intdigest(b"%b%d,;%b" % (head, other, tail))
 
 
 def shuffled(index: int, count: int, key: str) -> int:

@@ -5,10 +5,10 @@ goes on at call 10 with 2 rows a call, the calls 10 to 89 take the rows 40 to 19
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from meshcut.places import HandOver
-from meshcut.turns import LEAST_PROBED, Calls, Name, Probed, probe
+from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Name, Probed, probe
 
 LONGEST_EPOCH = 2**32
 SLOW_S = 0.25
@@ -20,12 +20,13 @@ class Epochs:
     """Looks ever further ahead from one batch. Each look goes twice as far as the last, so it passes over no end."""
 
     def __init__(
-        self, batch: Callable[[int], object], first: int, sources: int, hand_over: HandOver | None = None
+        self, batch: Callable[[int], object], first: int, called: Collection[Calls], hand_over: HandOver | None = None
     ) -> None:
         self.found: dict[Name, int] = {}
         """The `Offset.epoch` of each source that has been seen to go back."""
         self._batch, self._hand_over = batch, hand_over
-        self._first, self._longest_gap = first, LEAST_PROBED + 8 * sources
+        rarest = max((each.batch // each.first for each in called if each.first > 0), default=0)
+        self._first, self._longest_gap = first, LEAST_PROBED + max(8 * len(called), min(4 * rarest, MOST_PROBED))
         self._latest: dict[Name, Calls | None] = {}
         self._passed: dict[tuple[Name, int], int] = {}
         """The batch that `look_past` has last looked past."""

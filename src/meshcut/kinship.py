@@ -16,12 +16,20 @@ from meshcut.corpus import SAMPLED_RECORDS, hash_dataset, is_from_grain, roots_o
 WINDOW = 8
 """So many examples in a row, at the same positions, show that two datasets are one."""
 _DEEPEST_WRAPPER = 4
+_MOST_COLUMNS, _COLUMN_START = 3, 8
 
 
 def of_window(first: int, examples: Sequence[Any]) -> tuple[int, ...]:
     """Returns a hash of the examples from a position on, unless they are so alike that labels could match by chance."""
     hashes = [hash_dataset([example]) for example in examples]
     return (hash_dataset([first, hashes]),) if len(set(hashes)) > WINDOW // 2 else ()
+
+
+def of_columns(length: int, examples: Sequence[list[np.ndarray]]) -> list[int]:
+    """Returns a hash for each of a few leaves, which another leaf, another dtype or more padding does not change."""
+    columns = (each for each in zip(*examples, strict=False) if all(x.dtype.kind in "biuf" for x in each))
+    starts = ([leaf.flat[:_COLUMN_START].astype(np.float32) for leaf in column] for column in columns)
+    return [each for column in starts for each in of_window(-length, column)][:_MOST_COLUMNS]
 
 
 def _of_roots(dataset: Any) -> tuple[int, ...]:

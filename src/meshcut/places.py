@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 MOST_PLACES = 4096
 """A commit has room for this many. Only a job that keeps making new sources needs more, and its oldest are dropped."""
@@ -34,9 +35,11 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     """Hashes of which it keeps at least one when it is edited, extended or cut differently."""
     block: int = 1
     """How many tokens stay together."""
+    length: int = 0
+    """How many examples or tokens a pass has, or 0 if that is not known."""
 
 
-class Place(msgspec.Struct, frozen=True, array_like=True):
+class Place(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """How far one source has come."""
 
     key: Key
@@ -47,6 +50,8 @@ class Place(msgspec.Struct, frozen=True, array_like=True):
     """One more than the highest number that training has called it with."""
     is_threaded: bool = False
     """Whether another thread made that call, which may have been for a later batch."""
+    is_unproven: bool = False
+    """Whether a schedule made that call without having seen where earlier stages left the order. No commit has this."""
 
 
 class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -112,9 +117,18 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     disabled_features: tuple[str, ...] = ()
     """Those of the processor that NumPy may not use for a batch, since machines have rounded differently by them."""
 
+    def is_contradicted_by(self, place: Place) -> bool:
+        """Returns whether a stage's first call of a source has missed the place that the run has recorded for it."""
+        if not place.is_unproven or place.key in self.hand_over.by_key:
+            return False
+        known = [each for each in self.reached if each.order.hash == place.order.hash]
+        if not known or any(each.key == place.key for each in known):
+            return False
+        return max(each.position for each in known) * place.calls != place.position * (place.calls - 1)
+
     def after(self, reached: Iterable[Place]) -> "Record":
         """Returns the record after one more batch."""
-        places = furthest([*self.reached, *reached])
+        places = furthest([*self.reached, *(replace(x, is_unproven=False) if x.is_unproven else x for x in reached)])
         is_whole = self.is_whole and len(places) <= MOST_PLACES
         return Record(places[-MOST_PLACES:], self.hand_over, is_whole, self.disabled_features)
 
@@ -155,6 +169,8 @@ class Placing:
     samples: dict[object, Any] = field(default_factory=dict)
     """What sequential sources then give, in place of reading on."""
     streams: Streams = "sample"
+    only_call: int | None = None
+    """The call whose rows every source then gives, whatever it is asked for."""
     thread: int = field(default_factory=threading.get_ident)
 
 

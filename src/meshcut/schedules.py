@@ -1,15 +1,17 @@
 """Defines `Schedule`, which users import from meshcut.data."""
 
 import bisect
+import collections
 import contextlib
 import dataclasses
+import functools
 import math
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
-from meshcut import turns
+from meshcut import moves, turns
 from meshcut.corpus import Source
 from meshcut.epochs import Epochs
 from meshcut.errors import BadInput
@@ -24,7 +26,7 @@ class Schedule:
     sources that it calls.
     """
 
-    _working_state = ("_turns", "_ends", "_epochs", "_is_spoilt")
+    _working_state = ("_turns", "_ends", "_epochs", "_held", "_is_spoilt")
 
     def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
         is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
@@ -45,6 +47,7 @@ class Schedule:
 
     def __call__(self, step: int) -> Any:
         at = bisect.bisect_right(self._firsts, step) - 1
+        _ = self._held  # It is the same in every process only until a stage has run.
         self._look_ahead(max(at, 0), step)
         with turns.stage(self._turns_of(max(at, 0))):
             if self._is_spoilt:
@@ -53,6 +56,10 @@ class Schedule:
                     "not known. Call the Stream each time that its batch is asked for."
                 )
             return self._sources[at](step)
+
+    @functools.cached_property
+    def _held(self) -> list[list[Placed]]:
+        return [moves.sources_in(each) for each in self._sources]
 
     def _look_ahead(self, at: int, step: int) -> None:
         """Finds the end of each epoch that a source of this stage has passed by this batch, or has been moved past."""
@@ -67,28 +74,37 @@ class Schedule:
         return self._turns[at]
 
     def _find_turns(self, at: int) -> dict[Name, Turn]:
-        """Returns the turn of each source that a stage calls, unless the stage chooses that one's positions itself."""
+        """Returns the turn of each source of a stage that may be moved (see moves.py)."""
         function, begins = self._sources[at], self._firsts[at]
-        if isinstance(function, Source):
-            called = [Calls(Turn(function), begins, begins + 1)]
-        else:
-            called = self._calls(function, self._numbers(at))
-            own = turns.with_own_positions(function)
-            own |= {order for _, order in turns.going_back(function, begins + LEAST_PROBED)} if called else set()
-            called = [each for each in called if each.turn.source.order.hash not in own]
-            self._epochs[at] = Epochs(function, begins, len(called))
+        called, own = [Calls(Turn(function), begins, begins + 1)], set[int]()
+        if not isinstance(function, Source):
+            called = self._calls(at, self._numbers(at), self._held[:at])
+            own = moves.with_own_positions(function, [each for each in called if each.first]) if called else own
+            own |= {order for _, order in moves.going_back(function, begins + LEAST_PROBED)} if called else set()
+            self._epochs[at] = Epochs(function, begins, called)
         epochs = self._epochs[at].found if at in self._epochs else None
-        found = {
-            calls: Turn(calls.turn.source, begins, calls.first, self._last_before(at, calls.turn.source), None, epochs)
-            for calls in called
-            if not calls.turn.begins
-        }
-        for calls, turn in found.items():
-            if calls.first and not turn.earlier:
-                found[calls] = dataclasses.replace(turn, beside=self._partner(at, calls, found))
-        return {turn.source.own_name: turn for turn in found.values()}
+        found = {}
+        for calls in called:
+            if not calls.turn.begins and (source := calls.turn.source).order.hash not in own:
+                earlier = self._last_before(at, source)
+                if earlier or not self._is_hidden_before(at, source):
+                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch, not earlier))
+                    found[calls] = Turn(source, begins, calls.first, earlier, None, epochs, why)
+        for calls, turn in list(found.items()):
+            if calls.first and not turn.earlier and (partner := self._partner(at, calls, found)):
+                if (last := found[partner].earlier) and last[0].turn.source.order != partner.turn.source.order:
+                    found[partner] = dataclasses.replace(found[partner], earlier=None)  # It only resembles that one.
+                else:
+                    found[calls] = dataclasses.replace(turn, beside=found[partner])
+        stage = turns.LaterStage({turn.source.own_name: turn for turn in found.values()})
+        orders = collections.Counter(order for _, order in stage)
+        names = (each.turn.source.own_name for each in called)
+        stage.proven = frozenset(
+            x for x in names if x[1] in own or orders[x[1]] > 1 or (x in stage and stage[x].earlier)
+        )
+        return stage
 
-    def _partner(self, at: int, new: Calls, stage: dict[Calls, Turn]) -> Turn | None:
+    def _partner(self, at: int, new: Calls, stage: dict[Calls, Turn]) -> Calls | None:
         """Returns the `Turn.beside` of a new source. One of unknown length has it only if it replaces such a one."""
         present, before = {turn.source.order.hash for turn in stage.values()}, self._last_calls(at - 1)
         gone = [each for each in before if each.turn.source.order.hash not in present]
@@ -97,16 +113,20 @@ class Schedule:
             if turn.earlier:
                 had_one = any(turns.may_belong_together(each, turn.earlier[0], True) for each in replaced)
                 if turns.may_belong_together(new, calls, had_one and turn.source.is_sequential):
-                    return turn
+                    return calls
         return None
 
     def _last_before(self, at: int, source: Placed) -> tuple[Calls, int] | None:
         """Returns the `Turn.earlier` of a source in a stage."""
         for before in reversed(range(at)):
-            for calls in self._last_calls(before):
-                if source.follows(calls.turn.source.order):
-                    return calls, self._firsts[before + 1]
+            if followed := [each for each in self._last_calls(before) if source.follows(each.turn.source.order)]:
+                return max(followed, key=lambda each: each.turn.source.order == source.order), self._firsts[before + 1]
         return None
+
+    def _is_hidden_before(self, at: int, source: Placed) -> bool:
+        """Returns whether an earlier stage has this corpus but shows no calls, as one that keeps its batches does."""
+        hiding = (self._held[before] for before in range(at) if not self._last_calls(before))
+        return any(source.follows(each.order) for held in hiding for each in held)
 
     def _last_calls(self, at: int) -> list[Calls]:
         if at not in self._ends:
@@ -114,7 +134,7 @@ class Schedule:
             if isinstance(function, Source):
                 called = [Calls(Turn(function), numbers.start, numbers.stop)]
             else:
-                called = self._calls(function, numbers[::-1])
+                called = self._calls(at, numbers[::-1], self._held[at + 1 :])
             self._look_ahead(at, numbers[-1])
             self._ends[at] = [
                 each if each.turn.begins else each._replace(turn=own.get(each.turn.source.own_name, each.turn))
@@ -122,15 +142,19 @@ class Schedule:
             ]
         return self._ends[at][::-1]
 
-    def _calls(self, function: Callable[[int], Any], numbers: range) -> list[Calls]:
+    def _calls(self, at: int, numbers: range, others: list[list[Placed]]) -> list[Calls]:
         """Returns the calls that these batches make. A function that begins with none is taken to have no sources.
 
         Only calls that repeat count. Others come from a function that keeps its batches, or from an unrelated thread.
+        It looks further for a source that the stage holds if one of the `others` holds the same corpus.
         """
+        function, shared = self._sources[at], {each.order for held in others for each in held}
+        rare = {each.order.hash for each in self._held[at] if any(map(each.follows, shared))}
         turns.find_kept_streams(function, numbers[: len(turns.FIRST_BATCHES)])
         if not (opening := turns.probe(function, numbers[: len(turns.FIRST_BATCHES)])):
             return []
-        first, second = turns.survey(function, numbers), turns.survey(function, numbers)
+        first = turns.survey(function, numbers, rare=rare)
+        second = turns.survey(function, numbers, rare=rare & {order for _, order in first})
         kept = [calls for name, calls in (opening | first).items() if name not in second]
         self._is_spoilt |= any(calls.turn.source.has_given_samples for calls in kept)
         return [calls for name, calls in second.items() if name in first]

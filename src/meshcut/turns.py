@@ -79,6 +79,10 @@ class Placed(abc.ABC):
     def key_in_format_2(self) -> Key:
         return self.key()
 
+    def order_at(self, position: int) -> Order:
+        """Returns the order to record with a place."""
+        return self.order
+
     def former_kin(self) -> tuple[int, ...]:
         """Returns what older commits have in place of its `Order.kin`."""
         return ()
@@ -87,17 +91,25 @@ class Placed(abc.ABC):
     def kin(self) -> frozenset[int]:
         return frozenset(self.order.kin + self.former_kin())
 
-    def hashes_before_growing(self) -> Iterable[int]:
-        """Yields what `hash_order` was if the corpus had another length, since format 2 stores nothing else."""
+    def hashes_before_growing(self) -> Iterable[tuple[int, int]]:
+        """Yields other lengths of the corpus, each with its `hash_order`, since format 2 stores nothing else."""
         return ()
 
     def follows(self, order: Order) -> bool:
         """Returns whether it is to go on from an earlier stage of a schedule that had this order."""
-        return order.hash == self.order.hash
+        return order.hash == self.order.hash or not self.kin.isdisjoint(order.kin)
 
     def take_over(self, place: Place) -> int:
         """Returns the example that comes next at a place in its order, or raises BadInput if there is none."""
-        return -(-place.position // self.example_size)
+        passes, within = self._passes_at(place)
+        return -(-(passes * self.order.length + min(within, self.order.length or within)) // self.example_size)
+
+    def _passes_at(self, place: Place, length: int = 0) -> tuple[int, int]:
+        """Returns the whole passes before a place, and the rest. At the end of one, what has been added comes next."""
+        if not (length := place.order.length or length or self.order.length) or not self.order.length:
+            return 0, place.position
+        passes = max(place.position - 1, 0) // length
+        return passes, place.position - passes * length
 
     def place_call(self, call: int) -> Sequence[int]:
         """Returns the numbers of a call's examples, and notes the call if a run is making it."""
@@ -125,11 +137,12 @@ class Placed(abc.ABC):
                     f"back to call {call}, so it would not take the rows that it names. Give the source only the rows "
                     "to train on, and call it with the batch's number. It repeats them itself."
                 )
+        is_unproven = isinstance(own_stage, LaterStage) and self.own_name not in own_stage.proven
         for block in blocks:
-            block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident()))
+            block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident(), is_unproven))
             if block.calls is not None:
                 block.calls.append((turn, int(call)))
-        return offset.examples(call)
+        return offset.examples(call if blocks[0].only_call is None else blocks[0].only_call)
 
 
 @dataclass(frozen=True, eq=False)
@@ -146,6 +159,8 @@ class Turn:
     """The turn that it stays level with, because their rows may belong together."""
     epochs: Mapping[Name, int] | None = None
     """The `Offset.epoch` of its stage's sources, by their own names. One is added before it makes any difference."""
+    obstacle: Callable[[], str | None] = lambda: None
+    """Returns why it may not be moved, if it may not."""
 
     @property
     def key(self) -> Key:
@@ -160,6 +175,11 @@ class Turn:
     def _offset(self, hand_over: HandOver) -> Offset:
         if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
             return found
+        if (offset := self._new_offset(hand_over)).offset and (why := self.obstacle()):
+            raise BadInput(why)
+        return offset
+
+    def _new_offset(self, hand_over: HandOver) -> Offset:
         if self.beside:
             level = self.beside.offset(hand_over).position(self.first_call) * self.source.batch_size
             return Offset.of(self.key, self.first_call, level // self.beside.source.batch_size)
@@ -179,11 +199,11 @@ class Turn:
         found = hand_over.by_key.get(own if own == stored else _in_stage(stored, self.begins))
         return None if not found or found.calls <= self.first_call else found if own == stored else Offset(*own)
 
-    def place(self, offset: Offset, calls: int, is_threaded: bool = False) -> Place:
+    def place(self, offset: Offset, calls: int, is_threaded: bool = False, is_unproven: bool = False) -> Place:
         """Returns its place once it has had the calls before this number."""
         source = self.source
         position = min(int(offset.position(calls) * source.example_size), _FURTHEST)
-        return Place(self.key, source.order, position, calls, is_threaded)
+        return Place(self.key, source.order_at(position), position, calls, is_threaded, is_unproven)
 
 
 def _in_stage(key: Key, begins: int) -> Key:
@@ -213,6 +233,13 @@ def stored_in_format_2(source: Placed, hand_over: HandOver) -> list[Offset]:
     return [
         each for each in hand_over.offsets if each.calls and (each.order - source.key()[0]) % 2**64 <= hand_over.step
     ]
+
+
+class LaterStage(dict[Name, Turn]):
+    """The turns of a stage that follows others."""
+
+    proven: frozenset[Name] = frozenset()
+    """The sources whose places it has seen, or that it numbers itself. The leader checks the calls of all others."""
 
 
 @contextlib.contextmanager
@@ -251,13 +278,15 @@ def probe(
     numbers: Iterable[int],
     hand_over: HandOver | None = None,
     streams: places.Streams = "sample",
+    only_call: int | None = None,
 ) -> Probed:
     """Makes some batches only to learn what they call, by default under the hand-over that is in force.
 
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
     found, calls = list[Calls](), list[tuple[Turn, int]]()
-    with places.placing(Placing(hand_over or hand_over_in_force(), calls, streams=streams)), stage({}):
+    block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
+    with places.placing(block), stage({}):
         for number in numbers:
             with contextlib.suppress(Exception):
                 batch(number)
@@ -286,10 +315,12 @@ def survey(
     numbers: Sequence[int],
     hand_over: HandOver | None = None,
     expected: Iterable[int] = (),
+    rare: Iterable[int] = (),
 ) -> Probed:
     """Probes ever more of these batches for as long as that finds more sources.
 
-    A mixture, whose batches call different sources, is also searched for each `Order.hash` that is expected.
+    A mixture, whose batches call different sources, is also searched for each `Order.hash` that is expected. Any
+    function is searched for those that may be `rare`.
     """
     count = LEAST_PROBED // 2
     found = probe(batch, sorted(numbers[:count]), hand_over)
@@ -297,7 +328,8 @@ def survey(
         more = probe(batch, sorted(numbers[count : 2 * count]), hand_over)
         has_grown, found, count = more.keys() - found.keys(), _merged([*found.values(), *more.values()]), 2 * count
         is_lacking = not {order for _, order in found}.issuperset(expected)
-        if not (has_grown or (is_lacking and len(more) > len(probe(batch, numbers[:1], hand_over)))):
+        lacks_rare = not {order for _, order in found}.issuperset(rare)
+        if not (has_grown or lacks_rare or (is_lacking and len(more) > len(probe(batch, numbers[:1], hand_over)))):
             break
     return found
 
@@ -309,32 +341,6 @@ def _merged(all_calls: Iterable[Calls]) -> Probed:
         numbers = min(known.first, calls.first), max(known.stop, calls.stop), min(known.batch, calls.batch)
         found[name] = Calls(calls.turn, *numbers)
     return found
-
-
-def with_own_positions(batch: Callable[[int], object], hand_over: HandOver | None = None) -> set[int]:
-    """Returns the `Order.hash` of each source whose calls a function does not count from 0, as in `source(n + 100)`."""
-    is_shifted: dict[int, bool] = {}
-    for number in FIRST_BATCHES:
-        for (_, order), calls in probe(batch, [number], hand_over).items():
-            is_shifted.setdefault(order, calls.first not in (calls.turn.first_call, number))
-    return {order for order in is_shifted if is_shifted[order]}
-
-
-def going_back(batch: Callable[[int], object], last: int, hand_over: HandOver | None = None) -> set[Name]:
-    """Returns the turns whose calls do not count up as far as this batch, as in `source(n % 100)` or `source(0)`.
-
-    No batch that is made lies twice as far as the one before, so a cycle of any length shows as a fall.
-    """
-    numbers = {(last >> halved) + more for halved in range(last.bit_length()) for more in range(4)}
-    seen: dict[Name, list[int]] = {}
-    for number in sorted({*FIRST_BATCHES, *numbers}):
-        for name, calls in probe(batch, [number], hand_over).items():
-            seen.setdefault(name, []).append(calls.first)
-    return {
-        name
-        for name, firsts in seen.items()
-        if firsts != sorted(firsts) or (len(firsts) > len(FIRST_BATCHES) and firsts[0] == firsts[-1])
-    }
 
 
 def is_called_in_a_fork(batch: Callable[[int], object], number: int, hand_over: HandOver) -> bool:

@@ -3,7 +3,6 @@
 import secrets
 import threading
 import time
-import time
 
 import jax.numpy as jnp
 import numpy as np

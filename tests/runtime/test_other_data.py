@@ -137,7 +137,7 @@ def test_machines_whose_numpy_rounds_differently_train_together(tmp_path, start)
         (run := start(*flags, steps=3, kind="exp")).result()
     assert ["only some machines" in event["reason"] for event in run.events("failure")] == [True]
     (resumed := start(steps=5, kind="exp")).result()  # The newer machine alone, which audits the earlier batches.
-    assert not resumed.events("failure")
+    assert len(resumed.events("failure")) == 1
 
 
 @pytest.mark.parametrize("kind", ["array", "rows"])

@@ -7,6 +7,7 @@ import numpy as np
 
 import meshcut
 from meshcut.corpus import hash_dataset
+from meshcut.errors import BadInput
 from meshcut.job.hand_over import Commit, hand_over
 from meshcut.nests import leaves_in, map_nests
 from meshcut.places import Places, Placing, Record, placing, record_of
@@ -35,6 +36,8 @@ class PaperRun:
         batches = []
         for number in range(self.step, self.step + steps):
             made, self.last_batch, reached = make(number)
+            if any(map(record.is_contradicted_by, reached)):
+                raise BadInput(f"batch({number}) would repeat or skip examples.")
             batches.append(made)
             record = record.after(reached)
         self.places, self.step = msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=Places), self.step + steps

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import jax
 from msgspec.structs import replace
 
-from meshcut import turns
+from meshcut import moves, turns
 from meshcut.data import Rows
 from meshcut.epochs import Epochs
 from meshcut.errors import BadInput
@@ -22,6 +22,8 @@ from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Rec
 from meshcut.turns import Calls, Name, Placed, Probed, Turn, probe
 
 MOST_NOTES = 8
+MOST_EXAMINED = 4
+"""Of the sources that one batch calls, only so many are examined for `moves.obstacle`. The batch is the same."""
 NOT_RECORDED = (
     "The commit of step {step} does not record the place of the job's {source}, so it cannot go on with the next "
     "example. An earlier release wrote the commit. First take one step with the data as it was. For a corpus that "
@@ -103,8 +105,7 @@ class _Survey:
             job.batch, range(step)[::-1], old, [each.order.hash for each in commit.record.reached]
         )
         self._next, self._again = probe(job.batch, [step], old), probe(job.batch, [step], old)
-        self._own_positions = turns.with_own_positions(job.batch, old)
-        self._going_back = turns.going_back(job.batch, step + turns.LEAST_PROBED, old)
+        self._going_back = moves.going_back(job.batch, step + turns.LEAST_PROBED, old)
         later = [number for number in job.shape_changes if number > step]
         in_use = {order for _, order in self._past | self._next}
         self._coming = dict(self._next)
@@ -116,9 +117,17 @@ class _Survey:
                 self._coming[name] = calls
                 in_use.add(name[1])
         self._all = probe(with_a_row, [step, *later], old) | self._past | self._coming
+        known = {each.order.hash for each in (*commit.record.reached, *old.left)}
+        later_calls = [each for each in (self._past | self._coming).values() if each.first]
+        self._own_positions = moves.with_own_positions(job.batch, later_calls, old, known | set(self._in_format_2()))
         self._next_call = {name: calls.stop for name, calls in self._past.items()}
         for name, calls in self._coming.items():
             self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
+
+    def _in_format_2(self) -> Iterator[int]:
+        """Yields the `Order.hash` of each source whose last call is one that a commit of format 2 has recorded."""
+        stops = {each.calls for each in self._commit.record.hand_over.offsets}
+        return (order for (_, order), calls in self._past.items() if calls.stop in stops)
 
     def is_as_before(self) -> bool:
         """Returns whether the job gives the commit's batches, and has lately made no call that the run has not."""
@@ -148,7 +157,7 @@ class _Survey:
         offsets: dict[Key, Offset] = {}
         new: list[Calls] = []
         is_edited = False
-        epochs = Epochs(self._job.batch, commit.step, len(self._all), old)
+        epochs = Epochs(self._job.batch, commit.step, (self._past | self._coming).values(), old)
         for name, call in self._next_call.items():
             turn, place = self._all[name].turn, self._place_for(name, base)
             if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
@@ -165,6 +174,14 @@ class _Survey:
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
             if offset.offset:
+                is_moved = offset.offset != old.by_key.get(turn.key, Offset(*turn.key)).offset and not turn.begins
+                if (
+                    is_moved
+                    and name in self._next
+                    and len(offsets) < MOST_EXAMINED
+                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step, not place))
+                ):
+                    raise BadInput(why)
                 offset = replace(offset, epoch=epochs.look_far(name))
             if offsets.setdefault(turn.key, offset).offset != offset.offset:
                 raise BadInput(
@@ -256,12 +273,13 @@ class _Survey:
         for source in {each.order.hash: each for each in sources}.values() if unclaimed else ():
             if any(_are_kin(source, each) for each in known):
                 continue
-            own = _stored_under(source.hashes_before_growing(), unclaimed, self._commit.step)
+            length, own = _stored_under(source.hashes_before_growing(), unclaimed, self._commit.step)
             if len(sources) == len(unclaimed) == 1 and not known and source.former_kin():
                 own = unclaimed if self._commit.has_same_corpus() else own
             for each in own:
                 found[each] = replace(
-                    Turn(source).place(each, each.calls), order=replace(source.order, hash=own[0].order)
+                    Turn(source).place(each, each.calls),
+                    order=Order(own[0].order, source.order.kin, source.order.block, length * source.example_size),
                 )
         return found
 
@@ -288,12 +306,14 @@ def _are_kin(source: Placed, other: Order) -> bool:
     return source.order.block == other.block and not source.kin.isdisjoint(other.kin)
 
 
-def _stored_under(hashes: Iterable[int], stored: list[Offset], step: int) -> list[Offset]:
-    """Returns the offsets of format 2 for the first of these hashes that has any, in any stage of a schedule."""
+def _stored_under(hashes: Iterable[tuple[int, int]], stored: list[Offset], step: int) -> tuple[int, list[Offset]]:
+    """Returns the first length whose hash has offsets of format 2, in any stage of a schedule, with those offsets."""
     shift = step.bit_length()
     near = {(each.order - back) % 2**64 >> shift for each in stored for back in (0, step)}
-    hits = ([each for each in stored if (each.order - x) % 2**64 <= step] for x in hashes if x >> shift in near)
-    return next(filter(None, hits), [])
+    for length, key in hashes:
+        if key >> shift in near and (found := [each for each in stored if (each.order - key) % 2**64 <= step]):
+            return length, found
+    return 0, []
 
 
 def _not_taken_over(record: Record) -> Iterator[Place]:

@@ -113,6 +113,8 @@ class _Maker:
         self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
         self._turn, self._waiting = asyncio.Lock(), 0
         self._given_up: list[JobThread] = []
+        self._error: str | None = None
+        """The first that the job has raised. It is final, since the job may have left its caches half updated."""
 
     async def answer(self, channel: rpc.Channel) -> None:
         """Serves one loader, which sends nothing while it waits for a reply, unless it hangs up."""
@@ -144,14 +146,15 @@ class _Maker:
 
     async def _undisturbed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         """Makes the reply again if a thread that was given up has woken meanwhile, or may be why it failed."""
-        while is_wanted():
+        while is_wanted() and not self._error:
             before = [each.worked_ns() for each in self._given_up]
             reply = await self._unless_stuck(request, is_wanted)
             while reply.error and any(before) and is_wanted() and self._have_slept(before):
                 await asyncio.sleep(POLL_S)
             if self._have_slept(before):
+                self._error = reply.error
                 return reply
-        return Reply({})
+        return Reply({}, self._error)
 
     def _have_slept(self, before: list[int | None]) -> bool:
         return before == [each.worked_ns() for each in self._given_up]

@@ -38,6 +38,11 @@ ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
     "the way in which its libraries round floats."
 )
+MISPLACED = (
+    "batch({batch}) would repeat or skip examples. A stage of its Schedule keeps its batches, or calls a source too "
+    "rarely for its place to be found. Make the present stage's function the job's `batch`, and resume with "
+    "--allow-change data. Each source then goes on from the place that the run has recorded."
+)
 MOST_MACHINES_NAMED = 4
 
 
@@ -122,7 +127,9 @@ class BatchHistory:
             return Dispute(step, f"on {_list([*map(name_of, by_agent)], 'or')}, {change}. {ADVICE}")
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
         chain, places = self._chains.get(step - 1, (Chain(step, step - 1), self._first_places))
-        reached = (place for hashes in by_agent.values() for place in hashes.places)
+        reached = [place for hashes in by_agent.values() for place in hashes.places]
+        if any(map(places.is_contradicted_by, {place for place in reached if place.is_unproven})):
+            return Dispute(step, MISPLACED.format(batch=step - 1))
         is_given = any(hashes.is_given for hashes in by_agent.values())
         chain = chain.then_given() if is_given else chain.then(hash_of_batch(totals))
         self._chains[step] = chain, places.after(reached)

@@ -1,0 +1,124 @@
+"""Decides whether a source that a function calls may be moved to its place. Schedules and commands both ask here.
+
+A source is moved only if its calls are seen to count up from 0, and if no other rows of the batch go by the batch's
+number. Any other keeps the calls that the job makes, and if that would repeat or skip examples, the job is refused.
+"""
+
+import contextlib
+import gc
+from collections.abc import Callable, Collection, Iterable
+from types import FrameType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from meshcut.nests import leaves_in
+from meshcut.objects import closure_of, names_in
+from meshcut.own_code import is_users_module
+from meshcut.places import HandOver
+from meshcut.rows import Rows
+from meshcut.turns import FIRST_BATCHES, MOST_PROBED, Calls, Name, Placed, probe
+
+Batch = Callable[[int], object]
+OTHER_ROWS = (
+    "The job's {source} is to {move}, but its batches have other rows that go by the batch's number, and those would "
+    "not move with it. If they belong together, as images and labels do, put them in one dataset. If not, number the "
+    "source's calls yourself: source(n - {batch}) begins at its first example."
+)
+_COMPARED_ROWS = 4
+_MOST_SEARCHED = 20_000
+
+
+def with_own_positions(
+    batch: Batch, called: Iterable[Calls], hand_over: HandOver | None = None, counting: Collection[int] = ()
+) -> set[int]:
+    """Returns the `Order.hash` of each source whose calls are not seen to count from 0, as in `source(n + 100)`.
+
+    It need not search for the first call of one that gets the batch's own number, or that is known to be `counting`.
+    """
+    wanted = {each.turn.source.order.hash for each in called if each.first != each.batch and not each.turn.begins}
+    wanted -= set(counting)
+    is_shifted: dict[int, bool] = {}
+    for number in range(MOST_PROBED):
+        if number not in FIRST_BATCHES and wanted <= is_shifted.keys():
+            break
+        for (_, order), calls in probe(batch, [number], hand_over).items():
+            is_shifted.setdefault(order, calls.first not in (calls.turn.first_call, number))
+    return {order for order in wanted | is_shifted.keys() if is_shifted.get(order, True)}
+
+
+def going_back(batch: Batch, last: int, hand_over: HandOver | None = None) -> set[Name]:
+    """Returns the turns whose calls do not count up as far as this batch, as in `source(n % 100)` or `source(0)`.
+
+    No batch that is made lies twice as far as the one before, so a cycle of any length shows as a fall.
+    """
+    numbers = {(last >> halved) + more for halved in range(last.bit_length()) for more in range(4)}
+    seen: dict[Name, list[int]] = {}
+    for number in sorted({*FIRST_BATCHES, *numbers}):
+        for name, calls in probe(batch, [number], hand_over).items():
+            seen.setdefault(name, []).append(calls.first)
+    return {
+        name
+        for name, firsts in seen.items()
+        if firsts != sorted(firsts) or (len(firsts) > len(FIRST_BATCHES) and firsts[0] == firsts[-1])
+    }
+
+
+def obstacle(batch: Batch, source: Placed, near: int, is_new: bool) -> str | None:
+    """Returns why a source that a batch calls may not be moved, if that could part it from rows that belong with it.
+
+    Where a run only goes on, arrays that are not lazy are taken for noise, which belongs with any rows.
+    """
+    leaves = [] if isinstance(batch, Placed) else _other_rows(batch, source, near)
+    if not any(is_new or isinstance(leaf, Rows) for leaf in leaves):
+        return None
+    move = "begin at its first example" if is_new else "go on from its place"
+    return OTHER_ROWS.format(source=type(source).__name__.strip("_"), move=move, batch=near)
+
+
+def _other_rows(batch: Batch, source: Placed, near: int) -> list[Any]:
+    """Returns the leaves whose rows follow from the batch's number, and not from what its sources give.
+
+    It gives the job false rows for that, so it leaves alone a function that keeps its batches.
+    """
+
+    def made(number: int, call: int | None) -> list[tuple[Any, np.ndarray]]:
+        leaves: list[tuple[Any, np.ndarray]] = []
+
+        def make(number: int) -> None:
+            for leaf in leaves_in(batch(number)):
+                if getattr(leaf, "shape", ()) and leaf.shape[0] % source.batch_size == 0:
+                    with contextlib.suppress(TypeError):  # NumPy has no such dtype.
+                        leaves.append((leaf, np.array(leaf[:_COMPARED_ROWS] if isinstance(leaf, Rows) else leaf)))
+
+        called = probe(make, [number], HandOver(), "sample" if call is None else "read", call).values()
+        return leaves if any(each.turn.source.own_name == source.own_name for each in called) else []
+
+    numbers = (each for each in (*FIRST_BATCHES, *range(near, near + 8)) if made(each, None) and made(each, None)[1:])
+    if (first := next(numbers, None)) is None or (second := next((x for x in numbers if x != first), None)) is None:
+        return []
+    return [
+        leaf
+        for (leaf, rows), (_, moved), (_, later) in zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
+        if rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
+    ]
+
+
+def sources_in(batch: Batch) -> list[Placed]:
+    """Returns the sources that a function can be seen to refer to, however rarely it calls them."""
+    found, seen, waiting = list[Placed](), set[int](), list[Any]([batch])
+    for value in waiting:
+        if id(value) in seen or len(seen) > _MOST_SEARCHED or isinstance(value, type | ModuleType | FrameType):
+            continue
+        seen.add(id(value))
+        if issubclass(type(value), Placed):
+            found.append(value)
+        elif type(value) is FunctionType:
+            names = names_in(value.__code__)
+            used = [*closure_of(value).values(), *map(value.__globals__.get, names)]
+            modules = [vars(each) for each in used if type(each) is ModuleType and is_users_module(each)]
+            waiting += [*used, *(each.get(name) for each in modules for name in names)]
+            waiting += [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
+        elif not (type(value) in (list, tuple, dict, set) and len(value) > _MOST_SEARCHED // 4):
+            waiting += gc.get_referents(value)
+    return found

@@ -1,0 +1,115 @@
+"""A source is moved only on proof, and a job that would otherwise repeat or skip examples is refused."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from meshcut.data import Examples, Rows, Schedule, TokenFiles
+from meshcut.errors import BadInput
+from meshcut.places import HandOver, Placing, placing
+from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
+from tests.support.places import PaperRun
+from tests.test_own_numbering import corpus, fork, plainly, schedule
+
+both = pytest.mark.parametrize("change", [fork, schedule])
+
+
+def tokens(files, size: int, length: int, seed=None):
+    source = TokenFiles(files, size, length, seed)
+    return lambda n: np.ravel(source(n)["inputs"])
+
+
+def with_rare(common, rare, every: int, shift: int = 0):
+    return lambda n: rare(shift + n // every) if n % every == every - 1 else common(n - n // every)
+
+
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_a_new_source_is_not_parted_from_rows_that_go_by_the_batchs_number(is_lazy):
+    def pairs(first, shift=0):
+        def batch(n):
+            images = Rows((2,), "int32", lambda row: first + 2 * (n - shift) + row)
+            return [images if is_lazy else np.asarray(images), labels(n - shift)]
+
+        labels = corpus(first, 2)
+        return batch
+
+    (run := PaperRun()).train(pairs(0), 4)
+    for refused in (lambda: run.train(pairs(1000), 1), lambda: Schedule({0: pairs(0), 4: pairs(1000)})(4)):
+        with pytest.raises(BadInput, match="go by the batch's number"):
+            refused()
+    assert np.ravel(run.train(pairs(1000, 4), 1)).tolist() == [1000, 1001] * 2
+
+
+def test_masks_and_rates_that_go_by_the_batchs_number_are_no_obstacle():
+    def masked(source):
+        def batch(n):
+            noise = np.random.default_rng(n).integers(0, 9, source.batch_size)
+            return [source(n), np.asarray(source(n)) + noise, np.full(source.batch_size, n), np.float32(n)]
+
+        return batch
+
+    (run := PaperRun()).train(masked(corpus(0, 4)), 4)
+    assert run.train(masked(corpus(1000, 4)), 1)[0][0][0] == 1000
+
+
+@both
+def test_a_function_goes_on_in_its_tokens_at_another_length(tmp_path, change):
+    np.save(file := tmp_path / "tokens.npy", np.arange(1000))
+    assert change(tokens(file, 3, 2), 4, tokens(file, 1, 4), 2) == list(range(24, 32))
+    with pytest.raises(BadInput, match="another `seed`"):
+        change(tokens(file, 2, 2, seed=0), 4, tokens(file, 1, 4, seed=0), 1)
+
+
+@both
+@pytest.mark.parametrize("at", [15, 35])
+def test_files_may_be_added_only_after_the_place(tmp_path, change, at):
+    for number, file in enumerate(files := [tmp_path / f"{number}.npy" for number in range(3)]):
+        np.save(file, np.arange(10_000 * number, 10_000 * number + 2001))
+    assert change(tokens(files[:2], 1, 200), at, tokens(files, 1, 100), 1)[0] == 11_000
+    with pytest.raises(BadInput, match="added or removed before"):
+        change(tokens(files[::2], 1, 200), at, tokens(files, 1, 200), 1)
+
+
+@both
+@pytest.mark.parametrize(("at", "first"), [(3, 12), (8, 12), (10, 20)])
+def test_a_dataset_that_is_extended_in_any_pass_goes_on(change, at, first):
+    assert change(corpus(0, 4, 20), at, corpus(0, 4, 30), 1)[0] == first
+
+
+@both
+def test_a_dataset_may_gain_a_column_and_another_dtype(change):
+    def ids(kind, **more):
+        source = Examples([{"ids": kind(n), **more} for n in range(100)], 2)
+        return lambda n: source(n)["ids"]
+
+    assert change(ids(np.int16), 5, ids(np.int32, a_weight=1.0), 1) == [10, 11]
+
+
+@both
+@pytest.mark.parametrize("size", [2, 4])
+def test_a_rare_source_goes_on(change, size):
+    before, after = with_rare(corpus(0, 2), corpus(1000, 2), 150), with_rare(corpus(200, size), corpus(1000, size), 150)
+    assert [each for each in change(before, 370, after, 250) if each >= 1000] == list(range(1004, 1004 + 2 * size))
+
+
+@both
+def test_a_rare_sources_own_shift_is_kept(change):
+    after = with_rare(corpus(0, 2), corpus(1000, 2), 10, shift=10)
+    assert change(corpus(0, 2), 4, after, 30) == plainly(after, 4, 30)
+
+
+def test_a_source_is_not_begun_again_after_a_stage_that_keeps_its_batches():
+    source = corpus(0, 2)
+    assert schedule(functools.cache(lambda n: np.asarray(source(n))), 5, source, 2) == [10, 11, 12, 13]
+
+
+def test_the_leader_admits_no_batch_that_contradicts_the_recorded_places():
+    common, rare = corpus(0, 2), corpus(1000, 2)
+    batch, history = Schedule({0: lambda n: common(n - 1) if n else rare(0), 1100: rare}), BatchHistory()
+    disputes = []
+    for number in range(1101):
+        with placing(Placing(HandOver())) as block:
+            batch(number)
+        disputes.append(history.admit(number + 1, {"a": BatchHashes({}, places=tuple(block.reached))}, str))
+    assert not any(disputes[:-1]) and "batch(1100) would repeat or skip" in disputes[-1].reason
