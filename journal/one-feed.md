@@ -21,7 +21,7 @@ The ring is as deep as that of training, and a machine offers new batches only o
 | Let the loader fetch batches only while the user waits | Rejected for training. A replay during the user's own work would look like a stuck loader. |
 | Make the batch in `run.step()`, and serve only the audit during waits | Chosen. The order carries the hashes and the places that a loader would report. |
 
-Under `meshcut.train`, an observer still runs beside a job object's `batch`. Making each event wait for a batch would let the observers fall ever further behind.
+Under `meshcut.train`, observers and a job object's `batch` [take turns](bugs/observer_runs_beside_a_job_objects_batch.md).
 
 ## Costs
 

@@ -26,7 +26,6 @@ The seeded histories failed in all four of their groups. A mixture by turns can 
 With both mended, 120 histories of eight commands had no wrong example. 33 commands were refused, all for a source that a thread had called and whose numbering had changed.
 
 "A new corpus begins at its first example" has a trap. `Examples(inputs)` and `Examples(labels)` are two corpora, so new labels would begin at 0 beside inputs that go on. A fork to such a pair is refused, and a schedule keeps the two level.
-A dataset whose first example changes, as with another augmentation, cannot be told from a new corpus unless it is Grain's. It begins a new pass, and the command says so.
 
 ## When calls are moved
 
@@ -34,6 +33,32 @@ The histories drew only jobs whose calls count up. An independent test showed th
 
 - A job that gives the commit's batches keeps the hand-over in force, as a resume does. The last batch alone would miss a mixture with new weights, so its recent calls must also lie within the recorded places.
 - A source whose calls fall, or never rise, keeps its numbering. They are sampled at 64 batches past the change, at half of that number, at a quarter, and so on, which shows any cycle that has ended by then.
-- A stage that was moved and later goes back ends the run with an error.
 
-One case is open: a change of the data within a first epoch that has more than 64 batches to go. Looking much further ahead was rejected, since a job's `batch(n)` may take time in proportion to n.
+## Epochs
+
+An epoch that ends over 64 batches after the change looked like calls that count up.
+
+| Option | Verdict |
+|---|---|
+| Find its end, and move nothing | Rejected. A job of one pass that says `n % k` only for safety would skip or repeat examples, which it did not before. |
+| Pass `batch` a number that notes `%` | Rejected. `int(n)` loses it, and a branch hides it. |
+| Find its end, and wrap the offset around there | Chosen. The source goes on with its next example, and takes only the rows that the job names. |
+
+The end is found by doubling and bisecting. A command looks up to batch 2^32, and gives up on a `batch` that grows slow. A schedule must give the same in every process, so it uses no clock, and looks only about twice as far as the run has come.
+
+## A move needs proof
+
+A third test found six more cases in which whatever the probes had not seen was moved to 0. The rule is now in moves.py, for schedules and commands alike:
+a source that a function calls is moved only if its calls are seen to count from 0, and no other rows of the batch go by the batch's number.
+
+Moving only sources that are themselves stages, as the last release did, was rejected. `lambda n: prepare(anneal(n))` would begin in its middle, or be refused.
+
+Probes cannot prove that a corpus is new. A stage is searched further for a source that it refers to, and the rest is left to the record:
+a call whose place the schedule has not seen is marked, and the leader admits it only if it agrees with the places that the run has reached.
+
+Rows of noise cannot be told from images that belong to a source's labels. A new corpus beside either is refused. A change of batch size is refused only beside lazy rows, since the last release ran jobs with noise rightly.
+
+## What is the same corpus
+
+A commit holds no examples, so a dataset is known by several hashes: of its first example, of eight later ones at two positions, of the start of single leaves, and of the records behind it. It goes on if it shares any, and its earlier form then loses its place.
+Going by the length alone was rejected, since two corpora are often cut to one size. An array in which every value has changed is, byte for byte, a new corpus, so no rule can do better there.

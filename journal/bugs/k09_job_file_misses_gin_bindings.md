@@ -6,8 +6,10 @@
 
 **Cause.** Only the user's own modules were compared with a fresh import.
 
-**Fix.** The job's process reports its bindings, and one of the caller's that it lacks is refused. This ends only Gin's case. Other libraries' globals differ between any two processes, so they cannot be compared as the user's are. Comparing the program as the caller would trace it is left to try.
+**Fix.** The job's process reports its bindings, and one of the caller's that it lacks is refused. That ended only Gin's case. Other libraries' globals differ between any two processes, so their effect is compared: a fork of the caller and a fresh process each trace the job (api/library_settings.py). A difference counts if three fresh processes agree, or if the caller holds a global that differs at every import.
 
-**Test.** `test_a_binding_is_refused_unless_the_job_makes_it_too`.
+A fork cannot compile once JAX has started, so the job is then built inside the trace. A build that needs a JAX array's value fails there, and nothing is known. Building in the caller itself was rejected, since that is what the fresh process is there to avoid.
 
-**Cost.** None.
+**Test.** `test_a_binding_is_refused_unless_the_job_makes_it_too`, and tests/api/test_library_settings.py.
+
+**Cost.** Each call from Python with a job file builds and traces it twice more.

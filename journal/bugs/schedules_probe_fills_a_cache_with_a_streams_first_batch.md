@@ -1,4 +1,4 @@
-# Schedules probe fills a cache with a streams first batch
+# A schedule's probe filled a cache with a stream's first batch
 
 **Found by** an independent test of the places in the data.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A Stream answers a probe with its first batch, and the cache kept that.
 
-**Fix.** Such a stage is refused. Reading on for a probe would replay the whole stream, and probing with numbers outside the stage could hang a job.
+**Fix.** The first fix refused such a stage, which the last release ran rightly. Now the first eight batches are made twice with true rows. A Stream that is not called again is being kept, and gives true batches to all probes. The refusal remains for a cache that those batches do not show.
 
-**Test.** tests/test_own_numbering.py, test_a_stage_may_not_cache_a_stream.
+**Test.** `test_a_stage_may_cache_a_stream`.
 
-**Cost.** None on the step's path.
+**Cost.** A function around a Stream reads 16 more batches once. One that caches reads as far as the probes go.

@@ -36,8 +36,8 @@ class Rows:
     def __getitem__(self, index: Any) -> np.ndarray:
         first, *rest = index if isinstance(index, tuple) and index else (index,)
         if not isinstance(first, slice):
-            return np.asarray(self)[index]
-        return np.asarray(self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)])
+            return np.asarray(self)[index]  # type: ignore[no-any-return]
+        return self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)]
 
     def _load(self, numbers: range) -> np.ndarray:
         rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)

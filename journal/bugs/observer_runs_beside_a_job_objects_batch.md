@@ -1,0 +1,13 @@
+# An observer drew a job object's random numbers
+
+**Found by** a review of the known limits.
+
+**How it showed.** A batch that seeded NumPy's global generator had other values while an observer drew from it.
+
+**Cause.** The two ran on different threads of one process.
+
+**Fix.** They take turns (runtime/input/observing.py). A plain lock would let a blocked observer stop the run, and a stuck batch hide its events. So each waits 2 s at most, unless a batch has been seen to change a global generator.
+
+**Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`.
+
+**Cost.** See [the feed](../one-feed.md#costs).
