@@ -16,4 +16,5 @@ A commit of format 1 or 2 uses the old file only if the last command of those fo
 
 **Cost.** A new format. Each distinct description stays for good.
 
-**The script can no longer set itself up.** It passed with this fix. It exports an adapter whose base is drawn at random and saved nowhere, and a later fix refuses that, since nobody could load such an export. It needs a saved base.
+**The script's adapter has a random base,** and for a while such an export was refused. It now holds the base in `base/` (`test_an_adapter_on_a_base_that_no_file_has_is_exported_with_it`).
+Putting the base at the top lost, since Transformers would then add the adapter to it, and PEFT would add it again. PiSSA's and OLoRA's initialisers are taken out of the config, or loading would change the base a second time.

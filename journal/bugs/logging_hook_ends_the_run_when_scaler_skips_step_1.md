@@ -1,13 +1,21 @@
-# A hook that logs ends the run if the first step is skipped
+# What a skipped step would have made was NaN, or ended the run
 
 **Found by** an independent test of the PyTorch fixes.
 
-**How it showed.** The run ended at step 1.
+**How it showed.** A hook that stored a norm ended the run at step 1, and so did NAdam or any optimizer of the user's with lazy state.
 
 **Cause.** Undoing by snapshot cannot select between None and a tensor.
 
-**Fix.** Such a scalar is NaN after a skipped step, so only code that computes with it ends the run. A test with `is None` still differs from eager PyTorch's then. A trial would find that, but was not tried.
+**Fix.** Such a step is recorded again with the change undone, and so is a step from each state of Python's that this leads to (`skipped_steps.py`). The program selects among the recordings. Where nothing reads the difference, it gains nothing.
 
-**Test.** `note_in_a_hook_of_a_skipped_first_step` in `tests/torch`.
+| Tried or weighed | Why it lost |
+|---|---|
+| NaN in place of a scalar that is absent | That was the first fix. `hasattr` and `is None` then went the other way, with exit code 0. |
+| Running the optimizer twice inside `scaler.step`, with and without its state | It is right inside the optimizer, but not for the code around it. |
+| Not calling the optimizer in the second recording | Every weight would get a second select, also in a job whose hook only logs. |
 
-**Cost.** None for a step.
+It follows four states, which is enough for two optimizers with lazy state. A run that comes to a fifth ends with an error.
+
+**Test.** The jobs of `tests/torch/skipping_jobs.py`.
+
+**Cost.** Such a job is recorded three more times for one optimizer. Others pay nothing.

@@ -6,8 +6,8 @@
 
 **Cause.** A result cannot be selected against None.
 
-**Fix.** The run ends if such a step has to be skipped.
+**Fix.** [The step is recorded both ways.](logging_hook_ends_the_run_when_scaler_skips_step_1.md) The first fix ended the run.
 
-**Test.** `test_a_skipped_step_whose_optimizer_returns_something_ends_the_run` in `tests/torch`.
+**Test.** `two_own_optimizers_skip_their_first_steps` in `tests/torch`.
 
 **Cost.** None for a step.

@@ -104,6 +104,15 @@ def forget_source(source: object) -> None:
         sources[:] = [each for each in sources if each is not source]
 
 
+@contextlib.contextmanager
+def unrecorded() -> Iterator[None]:
+    """Runs a block whose calls of sources are not training's, and so stay out of this thread's open recordings."""
+    own = [(sources, len(sources)) for thread, sources in list(_recordings.values()) if thread == threading.get_ident()]
+    yield
+    for sources, count in own:
+        del sources[count:]
+
+
 def hash_corpora(sources: Iterable[Source]) -> set[int]:
     """Returns the hashes of the sources' corpora. It reads that of a source only once, however often it is given."""
     return {source.hash_corpus() for source in dict.fromkeys(sources)}

@@ -4,6 +4,8 @@ import msgspec
 
 EXACT = "exact/"
 """The prefix of the leaf that has all the bits of a 64-bit tensor, whose own leaf has 32."""
+ADAPTER_CONFIG = "adapter_config.json"
+"""The file in which PEFT names an adapter's base. A base that is in the folder itself has a name such as "./base"."""
 
 
 class FolderArray(msgspec.Struct, frozen=True, array_like=True):
@@ -34,3 +36,8 @@ class ModelFolder(msgspec.Struct, frozen=True):
     """What does not depend on the step, such as the config and the tokenizer."""
     problem: str = ""
     """Why the model cannot be exported as a folder, if it cannot."""
+
+    @property
+    def leaves(self) -> set[str]:
+        """The leaves of the state that the folder holds."""
+        return {array.leaf for file in self.weights.values() for array in file.arrays.values()}

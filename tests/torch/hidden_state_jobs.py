@@ -23,6 +23,7 @@ from torch.nn.modules.module import register_module_forward_hook
 from tests.torch.stateful_jobs import (
     MATCHING,
     REFUSED,
+    accelerator,
     after,
     batch,
     by_lambda,
@@ -292,7 +293,7 @@ def table_that_the_step_moves_and_batch_reads():
     shared = SimpleNamespace(table=torch.arange(3.0))
 
     def factor():
-        shared.table = shared.table.to("cuda" if torch.compiler.is_compiling() else "cpu")
+        shared.table = shared.table.to(accelerator())
         return shared.table[1]
 
     return job(factor, batch=lambda n: batch(n) * shared.table[2])

@@ -32,6 +32,11 @@ def refused(words):
     return lambda function: REFUSED.setdefault(function.__name__, (function, words))
 
 
+def accelerator():
+    """The eager loop has none. Meshcut's recordings have a mode."""
+    return "cuda" if torch.overrides.has_torch_function_unary(torch.ones(1)) else "cpu"
+
+
 def net():
     return fixed(nn.Linear(4, 2))
 

@@ -1,6 +1,7 @@
 """Wherever a job keeps Python state, it matches eager PyTorch, or is refused with the variable and the user's line."""
 
 import dataclasses
+import functools
 import itertools
 import random
 from unittest import mock
@@ -11,7 +12,7 @@ import pytest
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
-from tests.torch import hidden_state_jobs, stateful_jobs  # noqa: E402
+from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402, F401
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
 
@@ -26,17 +27,24 @@ def assert_as_eager(case, **only_for_meshcut):
     job = built(**case() | only_for_meshcut)
     got, own = translated(job, initial_state(job), STEPS), case()
     want = eager(own["make"], own["step"], own["batch"], own["schedule"], {}, STEPS)
+    assert not [name for name, leaf in got.tensors.items() if name != "key" and np.isnan(leaf).any()]
     for name, tensor in want.tensors.items():
         np.testing.assert_allclose(got.tensors[name], tensor, rtol=1e-4, atol=1e-6, equal_nan=False)
     for name, metric in want.metrics[-1].items():
         np.testing.assert_allclose(got.metrics[-1][name], metric, rtol=1e-4, equal_nan=False)
 
 
-@pytest.mark.parametrize("name", MATCHING)
-def test_a_job_that_keeps_the_rules_matches_eager(name, monkeypatch):
+@pytest.fixture(autouse=True)
+def with_pytorchs_globals_put_back(monkeypatch):
     monkeypatch.setattr(torch.nn.functional, "softsign", hidden_state_jobs.SOFTSIGN)  # The eager loops undo nothing.
     with mock.patch.dict(torch.nn.modules.module._global_forward_hooks):
-        assert_as_eager(MATCHING[name])
+        yield
+    torch.set_autocast_enabled("cuda", False)
+
+
+@pytest.mark.parametrize("name", MATCHING)
+def test_a_job_that_keeps_the_rules_matches_eager(name):
+    assert_as_eager(MATCHING[name])
 
 
 @pytest.mark.parametrize("name", REFUSED)
@@ -58,10 +66,33 @@ def test_the_wall_stands_at_any_step_of_a_resumed_run():
             job.batch(5001)
 
 
+def test_a_refused_batch_is_refused_again():
+    made, epochs = [], {0}
+    resets = lambda n: n // 5 not in epochs and (epochs.add(n // 5), made[0].bias.data.zero_())
+    job = built(make=lambda: made.extend(stateful_jobs.make()) or tuple(made), batch=stateful_jobs.after(resets))
+    for _ in range(2):
+        with pytest.raises(BadInput, match="has no data"):
+            job.batch(5)
+
+
 def test_a_scheduler_with_a_variable_of_its_own_can_go_back_and_leap_ahead():
     job = built(**MATCHING["scheduler_keeps_a_variable_of_its_own"]())
     for n in (30, 7, 0):
         assert job.batch(n)["_schedule/0/lr"] == pytest.approx(0.05 * 0.8 ** (n + 1))
+
+
+@pytest.mark.parametrize("way", ["assigns", "appends"])
+def test_a_lambda_whose_first_milestone_is_late_is_not_jumped_over(way):
+    passed = {}
+
+    def assigns(n):
+        if n == 1050:
+            passed["factor"] = 0.1
+        return passed.get("factor", 1)
+
+    appends = lambda n: (n == 1050 and passed.update(factor=0.1)) or passed.get("factor", 1)
+    job = built(schedule=stateful_jobs.by_lambda({"assigns": assigns, "appends": appends}[way]))
+    assert [job.batch(n)["_schedule/0/lr"] for n in (1100, 1020)] == pytest.approx([0.005, 0.05])
 
 
 def test_a_scheduler_is_not_started_again_for_an_audit_beside_the_training(capsys):
@@ -73,8 +104,8 @@ def test_a_scheduler_is_not_started_again_for_an_audit_beside_the_training(capsy
     assert capsys.readouterr().out == "\n\n"
 
 
-def test_a_skipped_step_whose_optimizer_returns_something_ends_the_run():
-    job = built(**stateful_jobs.overflowing(lambda _, optimizer: setattr(optimizer, "step", lambda: True)))
+def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
+    job = built(**skipping_jobs.hooked(skipping_jobs.notes, lambda model: model.norm))
     state = translated(job, initial_state(job), 1).tensors
     assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
 
@@ -201,6 +232,43 @@ def test_nothing_may_wait_for_the_result_of_an_evaluation(reader):
         initial_state(built(**{reader: reads[reader]}, evaluate=notes, eval_batch=batch))
 
 
+def test_the_loop_of_an_open_run_sees_what_make_has_set():
+    config = {"side": "right"}
+    job = built(**hidden_state_jobs.prepared(lambda _: config.update(side="left")))
+    with job.dialect.opened():
+        job.batch(1)
+        assert config == {"side": "left"}
+    assert config == {"side": "right"}
+
+
+def test_a_called_function_sees_the_runs_count_of_steps():
+    run = type("Run", (), {"__module__": "meshcut.api", "steps_done": 0})()
+    call, function = caller(built())[0], lambda model: run.steps_done
+    assert [call(function) for run.steps_done in range(3)] == [0, 1, 2]
+
+
+def test_make_is_called_again_as_if_for_the_first_time(tmp_path):
+    tokenizers = pytest.importorskip("tokenizers")
+
+    def with_a_counter(is_new):
+        fills = lambda model: is_new() and model.bias.data.fill_(7)
+        return initial_state(built(**hidden_state_jobs.prepared(fills, step=stateful_jobs.counting()[1])))
+
+    tokenizer, mark = tokenizers.Tokenizer(tokenizers.models.BPE()), tmp_path / "mark"
+    assert with_a_counter(lambda: not tokenizer.get_vocab() and tokenizer.add_tokens(["new"]))["params/bias"][0] == 7
+    with pytest.raises(BadInput, match="something else when it is called again"):
+        with_a_counter(lambda: not mark.exists() and mark.write_text("x"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dataset's first example is read before make().")
+def test_a_dataset_caches_only_what_it_has_made_after_make():
+    config = {"scale": 1}
+    example = functools.cache(lambda _, index: batch(index)[0] * config["scale"])
+    dataset = type("Dataset", (), {"__len__": lambda _: 8, "__getitem__": example})()
+    job = built(**hidden_state_jobs.prepared(lambda _: config.update(scale=2), batch=dataset, batch_size=8))
+    np.testing.assert_array_equal(job.batch(0)[""][:1], batch(0)[:1] * 2)
+
+
 def test_generators_go_by_their_states():
     def make():
         model, optimizer = stateful_jobs.make()
@@ -232,24 +300,13 @@ def test_the_loop_of_an_open_run_cannot_set_a_variable_of_the_step():
         job.dialect.batch(batch(2), 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A write to a tensor does not reach its NumPy array.")
-def test_a_steps_own_numpy_array_sees_a_write_to_its_tensor():
-    def factor():
-        torch.from_numpy(array := np.ones(1, np.float32)).add_(1)
-        return float(array[0])
-
-    assert_as_eager(lambda: stateful_jobs.job(factor))
+def test_an_evaluation_after_skipped_steps_does_not_see_what_they_would_have_made():
+    evaluate = lambda model, _: {"has_note": hasattr(model, "norm")}
+    job = built(**skipping_jobs.hooked(skipping_jobs.notes), evaluate=evaluate, eval_batch=batch)
+    states = [translated(job, initial_state(job), steps).tensors for steps in (0, 2, 3, 5)]
+    assert [job.evaluate(each, job.eval_batch(1))["has_note"] for each in states] == [False, False, True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="is_compiling() is true, as under torch.compile.")
-def test_a_step_that_asks_whether_it_is_compiled_goes_the_eager_way():
-    assert_as_eager(lambda: stateful_jobs.job(lambda: 1 + torch.compiler.is_compiling()))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After a skipped step the note is NaN, and not absent.")
-def test_a_note_that_only_a_skipped_step_has_made_is_absent():
-    def prepare(model, optimizer):
-        optimizer.register_step_pre_hook(lambda *_: setattr(model, "norm", model.net.bias.grad.norm()))
-        model.net.register_forward_hook(lambda _, __, output: output + 9 * hasattr(model, "norm"))
-
-    assert_as_eager(lambda: stateful_jobs.overflowing(prepare))
+def test_a_note_that_nothing_reads_adds_nothing_to_the_state():
+    states = [initial_state(built(**skipping_jobs.hooked(hook))) for hook in (skipping_jobs.notes, lambda _: None)]
+    assert states[0].keys() == states[1].keys()

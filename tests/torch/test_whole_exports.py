@@ -1,10 +1,16 @@
 """An exported folder has all of the model that the run trains or draws, or the export is refused."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
+from meshcut import checkpoint  # noqa: E402
+from meshcut.checkpoint import descriptions  # noqa: E402
+from meshcut.runtime.launch.beginning import Beginning  # noqa: E402
+from meshcut.runtime.launch.describing import describe_model  # noqa: E402
 from tests.torch.eager_loop import initial_state  # noqa: E402
 
 
@@ -16,7 +22,7 @@ def bert():
     )
 
 
-def job_of(model, output, then=lambda model: None):
+def job_of(model, output, then=lambda model: None, **options):
     def make():
         return (made := model()), torch.optim.SGD(made.parameters(), 0.1)
 
@@ -27,7 +33,7 @@ def job_of(model, output, then=lambda model: None):
         then(model)
         return {}
 
-    return meshcut.torch.job({"data": 1}, make, step, lambda _: torch.ones(2, 3, 8))
+    return meshcut.torch.job({"data": 1}, make, step, lambda _: torch.ones(2, 3, 8), **options)
 
 
 def test_a_part_that_the_step_leaves_frozen_is_exported_if_it_trains():
@@ -39,11 +45,50 @@ def test_a_part_that_the_step_leaves_frozen_is_exported_if_it_trains():
     assert "generator.weight" in job.model_folder().weights["model.safetensors"].arrays
 
 
-def test_an_adapter_on_a_base_that_no_file_has_is_refused():
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"init_lora_weights": "olora"}, {"modules_to_save": ["pooler"]}, {"trainable_token_indices": [1]}, None],
+    ids=str,
+)
+def test_an_adapter_on_a_base_that_no_file_has_is_exported_with_it(tmp_path, options):
+    import peft
+    from transformers import AutoModel
+
+    from tests.torch.test_round_trip import exported
+
+    def model():
+        if options is None:
+            (base := bert()).add_adapter(peft.LoraConfig(r=2, init_lora_weights=False))
+            return base.eval()
+        return peft.get_peft_model(bert(), peft.LoraConfig(**{"r": 2, "init_lora_weights": False} | options)).eval()
+
+    def output(model, _=None):
+        return model(torch.arange(6).view(2, 3))
+
+    job = job_of(model, output, evaluate=lambda *given: {"y": output(*given).pooler_output}, eval_batch=lambda _: 0)
+    want = job.evaluate(exported(job, tmp_path / "out"), job.eval_batch(1))["y"]
+    loaded = [peft.AutoPeftModel.from_pretrained(tmp_path / "out")] if options is not None else []
+    moved = (tmp_path / "out").rename(tmp_path / "moved")
+    for each in (*loaded, peft.PeftModel.from_pretrained(AutoModel.from_pretrained(moved / "base"), moved)):
+        np.testing.assert_allclose(output(each).pooler_output.detach(), want, atol=1e-6)
+
+
+def test_an_adapter_gets_its_base_if_that_was_loaded_from_elsewhere_or_was_trained_before(tmp_path):
     import peft
 
-    job = job_of(lambda: peft.get_peft_model(bert(), peft.LoraConfig()), lambda model, x: model(inputs_embeds=x))
-    assert "would be saved without params/base_model" in job.model_folder().problem
+    (base := bert()).save_pretrained(tmp_path)
+    model = lambda: peft.get_peft_model(base.from_pretrained(tmp_path), peft.LoraConfig())
+    job, storage = job_of(model, lambda model, x: model(inputs_embeds=x)), checkpoint.storage_of(tmp_path)
+
+    def described(file, earlier=None):
+        array = SimpleNamespace(path=str(tmp_path / file))
+        weights = SimpleNamespace(absent={}, arrays={"params/base_model.model.pooler.dense.bias": array})
+        run = SimpleNamespace(invocation=SimpleNamespace(model=descriptions.name_of(earlier)))
+        return describe_model(job, weights, Beginning(earlier, run), storage)
+
+    assert "base/config.json" not in described("model.safetensors").files
+    descriptions.keep(storage, whole := described("tuned.safetensors"))
+    assert "base/config.json" in whole.files and described("model.safetensors", whole) == whole
 
 
 def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_path):

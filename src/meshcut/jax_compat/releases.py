@@ -2,6 +2,7 @@
 
 import logging
 from functools import cache
+from typing import Any
 
 import jax
 
@@ -40,6 +41,9 @@ LOADER_OVERFLOWS_ITS_STACK = jax.__version_info__ < (0, 12)
 
 CRASHES_ON_EMPTY_OPERANDS = jax.__version_info__[:3] == (0, 11, 2)
 """Whether XLA crashes while it compiles a `shard_map` that reads an argument or a constant with no elements."""
+
+INLINE_WHEN_TRACED: Any = vars(jax)["Inline"].JAX_EARLY if "Inline" in vars(jax) else True
+"""The `inline` for which `jax.jit` leaves no call in a jaxpr. In later releases, True waits until it is compiled."""
 
 HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
 """Whether JAX comes with ml_dtypes 0.7 and a later Python, which together hold about 12 MB more once imported."""

@@ -1,6 +1,7 @@
 """Defines how a front end takes what a caller gives an open run: functions, their arguments, and batches."""
 
 from collections.abc import Callable, Hashable
+from contextlib import AbstractContextManager
 from typing import Any, NamedTuple, Protocol
 
 
@@ -27,6 +28,9 @@ class Arguments(NamedTuple):
 
 class Dialect(Protocol):
     """The form in which a job's front end takes and gives arrays."""
+
+    def opened(self) -> AbstractContextManager[object]:
+        """Returns the context that the caller's loop runs in."""
 
     def batch(self, given: Any, step: int) -> Any:
         """Returns a batch that the caller gives as the job's own `batch(step)` would, or raises BadInput."""

@@ -6,10 +6,17 @@ changed, and the saved state's leaves say which still are.
 
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
+from contextvars import ContextVar
 from typing import Any
 
 import jax
 
+MADE = "made/"
+"""The prefix of the flags that a front end adds for leaves which the saved state lacks, and which a step must make."""
+STEPS = "steps"
+"""The leaf by which a front end knows its first step."""
+ORIGINS: ContextVar[dict[str, str]] = ContextVar("origins")
+"""While a job describes its export: the file that each leaf was loaded from, or "" if the run may have trained it."""
 _names = jax.make_user_context(frozenset())
 """This thread's saved leaves. JAX keys its caches of traces on them."""
 

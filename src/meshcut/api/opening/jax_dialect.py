@@ -1,6 +1,7 @@
 """Takes what a caller gives an open run of a JAX job, by `jax.jit`'s rules."""
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial, wraps
 from typing import Any
 
@@ -22,6 +23,9 @@ class JaxDialect:
         if job.batch_shapes is None:
             with on_host():
                 self._batches(0)
+
+    def opened(self) -> AbstractContextManager[object]:
+        return nullcontext()
 
     def batch(self, given: Any, step: int) -> Any:
         return self._batches.check(given, "The batch")

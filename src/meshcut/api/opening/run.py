@@ -96,6 +96,7 @@ class Run:
         assert driven.prepared.for_caller
         self._job, compiled = driven.prepared.for_caller
         self._dialect = self._job.dialect or JaxDialect(self._job)
+        stack.enter_context(self._dialect.opened())
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]

@@ -19,7 +19,7 @@ from meshcut.checkpoint.formats.export import Content, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.model_folder import EXACT, FolderArray, ModelFolder, WeightsFile
+from meshcut.model_folder import ADAPTER_CONFIG, EXACT, FolderArray, ModelFolder, WeightsFile
 from meshcut.sharding import boxes
 
 if TYPE_CHECKING:
@@ -33,7 +33,7 @@ _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
     """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
-    files = list(folder_files(reader, folder, dtype))
+    files = list(folder_files(reader, _placed_at(path, folder), dtype))
     aside = path.with_name(f".{path.name}.replaced")
     if not path.parent.is_dir() or (path.exists() and not is_replaceable(path, folder)):
         raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
@@ -52,6 +52,16 @@ def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: s
                 _settle(path, aside)
     except OSError as error:
         raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def _placed_at(path: Path, folder: ModelFolder) -> ModelFolder:
+    """Gives an adapter the full path of a base that is in the folder, since PEFT looks from the working directory."""
+    files = dict(folder.files)
+    for name in (name for name in folder.files if PurePosixPath(name).name == ADAPTER_CONFIG):
+        base = (config := json.loads(files[name])).get("base_model_name_or_path")
+        if any(f"./{each}".startswith(f"{base}/") for each in folder.weights):
+            files[name] = _json(config | {"base_model_name_or_path": str(path.resolve() / base)})
+    return msgspec.structs.replace(folder, files=files)
 
 
 def _settle(path: Path, aside: Path) -> None:

@@ -1,13 +1,16 @@
 """The PyTorch front end. It runs eager PyTorch code on tensors that have no data, and replays each operator in JAX.
 
-Nothing outside this package knows of PyTorch. replay.py is the interpreter, and job.py makes a job with it:
+replay.py is the interpreter, and job.py makes a job with it:
 
 recorded_run.py records `make`, and steps and evaluations for each shape. recorder.py makes each recording, with
                 session.py, batches.py, datasets.py, schedule.py and scalars.py, and seal.py cuts it off from the world
 heap.py         finds the state, wherever Python keeps it, with holders.py; changes.py refuses what is no state, and
                 overlay.py puts it back
 wall.py         runs `batch` and the scheduler apart from the step, with sentry.py and tripwires.py
+registries.py, settings.py, objects_in_c.py, shared_memory.py and batch_memory.py
+                bring under the same rules what is in no variable of the user's
 branches.py     lets Python branch on counters, and batch_layout.py a library on what all batches share
+loss_scaling.py lets `GradScaler` skip steps, with skipped_steps.py
 adoption.py     takes in real tensors
 program.py      turns the recordings into `init` and `step`, with first_step.py, shared_counters.py, recordings.py
                 and wide.py

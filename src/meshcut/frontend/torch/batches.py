@@ -18,6 +18,7 @@ from meshcut.data import Rows
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.dtypes import array_of
+from meshcut.frontend.torch.settings import keeping_settings
 from meshcut.job.user_code import user_code
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
@@ -114,7 +115,8 @@ class Batches:
 
     def raw(self, number: int) -> Any:
         """Returns a batch as the user's function does."""
-        with user_code(f"calling {self.name}({number})", remedy="It must take a step's number and return arrays."):
+        remedy = "It must take a step's number and return arrays."
+        with user_code(f"calling {self.name}({number})", remedy), keeping_settings(self.name, self.function):
             return self.function(number)
 
     @cached_property
@@ -130,6 +132,11 @@ class Batches:
     @cached_property
     def _form(self) -> dict[str, Any]:
         return _form_of(leaves_of(self.first))
+
+    @cached_property
+    def shapes(self) -> dict[str, tuple[int, ...]]:
+        """Those of the arrays that the step is recorded for."""
+        return shapes_of(self.flatten(self.first, self.name))
 
     def prepare(self) -> None:
         """Makes batch 0 now, since its tensors must be real ones."""
@@ -182,6 +189,11 @@ class Batches:
 
 Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]
 """The user's function and the batches of each evaluation, by the name under which it is compiled."""
+
+
+def shapes_of(arrays: Mapping[str, Any]) -> dict[str, tuple[int, ...]]:
+    """Returns the shapes of the user's arrays in a flat batch."""
+    return {name: tuple(getattr(array, "shape", ())) for name, array in arrays.items() if name != NUMBER}
 
 
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:

@@ -8,24 +8,40 @@ import contextlib
 import gc
 import sys
 from collections.abc import Callable, Iterator
+from functools import cache
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any
 
 from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.registries import named_data
 from meshcut.objects import closure_of, nested_code
-from meshcut.own_code import is_users_file
+from meshcut.own_code import is_model_file, is_users_file
 
 
 @contextlib.contextmanager
-def noticing_callbacks(reached: Snapshot, note: Callable[[Any, Snapshot], object]) -> Iterator[None]:
-    """Returns a context that calls `note` with each such function, and with a snapshot from before it has run."""
+def noticing_callbacks(
+    reached: Snapshot,
+    note: Callable[[Any, Snapshot], object],
+    note_data: Callable[[str, Any], object],
+    on_users_call: Callable[[FrameType], object],
+) -> Iterator[None]:
+    """Returns a context that calls `note` with each such function, and with a snapshot from before it has run.
+
+    `note_data` gets whatever a function names in a package (registries.py), before that function runs.
+    """
     known, passed = {function.__code__ for function in reached.instances(FunctionType)}, dict[int, CodeType]()
 
     def on_call(frame: FrameType, *_: Any) -> None:
-        if not is_users_file((code := frame.f_code).co_filename) or id(code) in passed:
+        if not _is_watched((code := frame.f_code).co_filename):
             return
+        if is_users := is_users_file(code.co_filename):
+            on_users_call(frame)
+        if id(code) in passed or _is_importing(frame):
+            return
+        for each in named_data(frame, reached):
+            note_data(*each)
         passed.update((id(inner), inner) for inner in nested_code(code))  # Its inner functions end with its call.
-        if code not in known and not _is_importing(frame):
+        if is_users and code not in known:
             for function in gc.get_referrers(code):
                 if type(function) is FunctionType and _runs_in(function, frame):
                     is_method = code.co_varnames[:1] == ("self",) and code.co_name != "__init__"
@@ -44,6 +60,11 @@ def noticing_callbacks(reached: Snapshot, note: Callable[[Any, Snapshot], object
         yield
     finally:
         sys.settrace(previous)
+
+
+@cache
+def _is_watched(file: str) -> bool:
+    return is_users_file(file) or is_model_file(file)
 
 
 def _runs_in(function: FunctionType, frame: FrameType) -> bool:

@@ -11,10 +11,14 @@ import sys
 from itertools import dropwhile
 from types import FrameType
 
+from torch.compiler import is_compiling
+
 from meshcut.frontend.torch import private
-from meshcut.own_code import installed_path, is_model_file
+from meshcut.own_code import installed_path, is_model_file, is_users_file
 
 _PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
+_LIBRARIES = ("transformers", "transformers_modules", "diffusers", "peft", "accelerate", "timm", "torchvision")
+"""These count as libraries even if they are run from a checkout or from the Hub's cache."""
 _SHOWING = (
     "print",
     "pprint",
@@ -40,14 +44,36 @@ def _caller() -> FrameType | None:
     return frame
 
 
+def calling_line() -> str:
+    """Returns the text of the line that has called PyTorch."""
+    frame = _caller()
+    return linecache.getline(frame.f_code.co_filename, frame.f_lineno, frame.f_globals) if frame else ""
+
+
 def is_called_by_autograd() -> bool:
     """Tells whether one of autograd's own formulas is calling, and not a hook or a custom function."""
     return (frame := _caller()) is not None and frame.f_code is private.RUNS_BACKWARD
 
 
-def is_only_shown() -> bool:
+def is_compiling_for_caller() -> bool:
+    """Stands in for `torch.compiler.is_compiling`. The user's code goes the eager way, since that defines the job.
+
+    A library computes the same either way, but leaves out its shortcuts that look at data.
+    """
+    frame = sys._getframe(1)
+    while frame.f_back and frame.f_code.co_name in ("is_compiling", "wrapper") and not _is_model_frame(frame):
+        frame = frame.f_back  # These are PyTorch's deprecated names for it.
+    is_known = str(frame.f_globals.get("__name__")).partition(".")[0] in _LIBRARIES
+    return is_compiling() and (is_known or not is_users_file(frame.f_code.co_filename))
+
+
+def _is_model_frame(frame: FrameType) -> bool:
+    return is_model_file(frame.f_code.co_filename)
+
+
+def is_only_shown(frame: FrameType | None = None) -> bool:
     """Tells whether the statement that is formatting a value only prints, logs or raises, or is a library's."""
-    frame = _caller()
+    frame = frame or _caller()
     while frame and _is_pythons(frame):
         frame = frame.f_back
     if frame is None or installed_path(path := frame.f_code.co_filename) or not is_model_file(path):
@@ -67,7 +93,7 @@ def is_model_code() -> bool:
     frame: FrameType | None = sys._getframe(2)
     while frame and frame.f_code.co_name == "__instancecheck__":
         frame = frame.f_back
-    return frame is not None and is_model_file(frame.f_code.co_filename)
+    return frame is not None and _is_model_frame(frame)
 
 
 def _shows(node: ast.AST) -> bool:

@@ -5,6 +5,7 @@ It is recorded as `evaluate` is: in eval mode, without gradients, and with whate
 
 from collections import Counter
 from collections.abc import Callable, Hashable
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any
 
@@ -18,8 +19,8 @@ from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
 from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
 from meshcut.frontend.torch.program import Program, evaluation_key
-from meshcut.frontend.torch.recorded_run import Phase, RecordedRun
-from meshcut.frontend.torch.recorder import Recorded
+from meshcut.frontend.torch.recorded import Phase, Recorded
+from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.sentry import Sentry
 from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
@@ -70,6 +71,11 @@ class TorchDialect:
     def __init__(self, wall: Callable[[], Wall]) -> None:
         self._wall, self._recordings = wall, list[tuple[Hashable, _Recording]]()
         self._step, self._calls = 0, Counter[int]()
+
+    def opened(self) -> AbstractContextManager[object]:
+        """The caller makes batches too, so it sees the settings that `make` has changed, such as a side for padding."""
+        with (wall := self._wall()).as_recorded(), wall.recorded_run.start.variables.shown():
+            return wall.recorded_run.variables.plain_values().shown()
 
     def batch(self, given: Any, step: int) -> dict[str, Any]:
         (wall := self._wall()).require_unchanged()

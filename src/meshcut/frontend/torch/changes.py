@@ -1,9 +1,11 @@
 """Refuses a step that would not do the same every time, and finds the user's line that is the cause."""
 
 import collections
+import inspect
 import linecache
 import sys
 from collections.abc import Callable
+from functools import partial
 from types import FrameType
 from typing import Any
 
@@ -11,6 +13,7 @@ import torch
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_unchanged
+from meshcut.frontend.torch.refusals import Crossing
 from meshcut.own_code import is_users_file
 
 
@@ -33,6 +36,12 @@ def refusal_of_unknown(path: str, lines: list[str]) -> BadInput:
     """Returns the error for the use of an object that does not show its state."""
     reason = f"This uses `{path}`, whose state cannot be seen, so a later call might do something else."
     return BadInput("\n".join([reason, *lines, "It is compiled once, so put what changes in the batch."]))
+
+
+def refusal_of_shared(path: str, who: str, function: Any) -> BadInput:
+    """Returns the error for a write to a NumPy array whose memory a tensor of the state would have."""
+    reason = f"The job's {who} changes `{path}`, whose memory the model shares in eager PyTorch, but not in a run."
+    return Crossing("\n".join([reason, *definition_of(function), "Have the step write to the tensor instead."]))
 
 
 def _probe(place: Place, copied: Place | None) -> Callable[[], bool]:
@@ -74,6 +83,12 @@ def _line_that_changes(has_changed: Callable[[], bool], take_step: Callable[[], 
 
 
 def definition_of(function: Any) -> list[str]:
-    """Returns the line at which a function begins, if it is the user's."""
-    code = getattr(function, "__code__", None)
-    return [f"  {code.co_filename}:{code.co_firstlineno}"] if code and is_users_file(code.co_filename) else []
+    """Returns the line at which a function begins, if it is the user's. For an object, that is its main method."""
+    function = function.func if isinstance(function, partial) else function
+    kind = function if isinstance(function, type) else type(function)
+    for each in (function, *(getattr(kind, name, None) for name in ("step", "__call__", "__getitem__"))):
+        if (code := getattr(inspect.isroutine(each) and inspect.unwrap(each), "__code__", None)) and is_users_file(
+            code.co_filename
+        ):
+            return [f"  {code.co_filename}:{code.co_firstlineno}"]
+    return []

@@ -20,6 +20,7 @@ from meshcut.frontend.torch.batches import ARRAYS, Batches, Evaluations, dtype_i
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.guarded_functions import Unpatched
 from meshcut.frontend.torch.overlay import Overlay
+from meshcut.frontend.torch.placement import note_names_of_the_host
 from meshcut.frontend.torch.program import evaluation_key, step_key
 from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.replay import Replay
@@ -107,6 +108,7 @@ class _Loop:
 
     def __init__(self, code: Code, ask: Callable[..., Any]) -> None:
         self._ask = ask
+        note_names_of_the_host(code.snapshot())
         with devices.as_on_gpu(), Draws(is_step=False).seeded():
             self._session = Session(code)
         self._scheduler, self._position = code.schedule(self._session.optimizer) if code.schedule else None, 0

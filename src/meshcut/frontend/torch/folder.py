@@ -8,10 +8,11 @@ traced back to the box of a leaf that it is a view of.
 import contextlib
 import importlib.util
 import inspect
+import posixpath
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Set
-from pathlib import Path, PurePosixPath
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
 from unittest import mock
 
 import numpy as np
@@ -20,6 +21,7 @@ from torch.overrides import TorchFunctionMode
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, values
+from meshcut.frontend.torch.adapters import bare_base, finding_renamed_weights, with_base_in
 from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.preprocessing import read_files
@@ -28,6 +30,7 @@ from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 
+T = TypeVar("T")
 Preprocessing = Callable[[torch.nn.Module], dict[str, bytes]]
 """Returns the files of a model's tokenizer."""
 
@@ -107,14 +110,8 @@ def describe_folder(
     model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], preprocessing: Preprocessing
 ) -> ModelFolder:
     """Returns the folder for a model whose tensors have these leaf names, by `id`. It must have the `needed` ones."""
-    with contextlib.ExitStack() as stack:
-        for _, part in _savable_parts(model):  # Marian leaves out its table of positions, even when that is trained.
-            if ignored := getattr(part, "_keys_to_ignore_on_save", None):
-                wanted = {key for key, tensor in part.state_dict(keep_vars=True).items() if id(tensor) in needed}
-                stack.enter_context(mock.patch.object(part, "_keys_to_ignore_on_save", set(ignored) - wanted))
-        folder = _laid_out(model, names, needed.keys(), preprocessing)
-    saved = {array.leaf for file in folder.weights.values() for array in file.arrays.values()}
-    if lacking := sorted(set(needed.values()) - saved):
+    folder = _laid_out(model, "", _Leaves(names), needed, preprocessing)
+    if lacking := sorted(set(needed.values()) - folder.leaves):
         more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
         raise BadInput(f"The model would be saved without {lacking[0]}{more}, which the run trains or draws at random.")
     return folder
@@ -126,26 +123,31 @@ def tensors_in(module: torch.nn.Module) -> set[int]:
 
 
 def _laid_out(
-    model: torch.nn.Module, names: Mapping[int, str], needed: Set[int], preprocessing: Preprocessing
+    model: torch.nn.Module, top: str, leaves: _Leaves, needed: Mapping[int, str], preprocessing: Preprocessing
 ) -> ModelFolder:
-    """A single Hugging Face model that holds all that is needed gets the folder itself.
+    """A single Hugging Face model that holds all that is needed gets the folder `top` itself.
 
     Otherwise each has a subfolder, and the other modules' `state_dict` goes to the top.
     """
-    leaves, folder = _Leaves(names), ModelFolder({}, {})
     parts = dict(_savable_parts(model))
-    whole = [name for name, part in parts.items() if needed <= tensors_in(part)]
+    whole = [part for part in parts.values() if needed.keys() <= tensors_in(part)]
     if len(whole) == 1:
-        _add_part(folder, "", parts[whole[0]], leaves, preprocessing)
-        return folder
+        return _of_part(whole[0], top, leaves, needed, preprocessing)
+    folder = ModelFolder({}, {} if parts else _below(top, preprocessing(model)))
     for name, part in parts.items():
-        _add_part(folder, name, part, leaves, preprocessing)
+        folder = _joined(folder, _of_part(part, posixpath.join(top, name), leaves, needed, preprocessing))
     prefixes = tuple(f"{name}." for name in parts)
     if others := {key: twin for key, twin in leaves.state_dict(model).items() if not key.startswith(prefixes)}:
-        folder.weights["model.safetensors"] = WeightsFile(leaves.locate(others))
-    if not parts:
-        folder.files.update(preprocessing(model))
+        folder.weights.update(_below(top, {"model.safetensors": WeightsFile(leaves.locate(others))}))
     return folder
+
+
+def _below(top: str, files: Mapping[str, T]) -> dict[str, T]:
+    return {posixpath.join(top, name): file for name, file in files.items()}
+
+
+def _joined(one: ModelFolder, other: ModelFolder) -> ModelFolder:
+    return ModelFolder(one.weights | other.weights, one.files | other.files)
 
 
 def _savable_parts(module: torch.nn.Module, name: str = "") -> Iterator[tuple[str, Any]]:
@@ -156,14 +158,28 @@ def _savable_parts(module: torch.nn.Module, name: str = "") -> Iterator[tuple[st
             yield from _savable_parts(child, f"{name}.{key}".lstrip("."))
 
 
-def _add_part(folder: ModelFolder, subfolder: str, part: Any, leaves: _Leaves, preprocessing: Preprocessing) -> None:
-    try:
-        saved = _saved(part, leaves, save_original_format=True)
-    except _NotAView:  # Transformers also loads the layout that its modules have in memory.
-        saved = _saved(part, leaves, save_original_format=False)
-    files = preprocessing(part) | saved.files
-    folder.files.update((str(PurePosixPath(subfolder, name)), content) for name, content in files.items())
-    folder.weights.update((str(PurePosixPath(subfolder, name)), file) for name, file in saved.weights.items())
+def _of_part(
+    part: Any, top: str, leaves: _Leaves, needed: Mapping[int, str], preprocessing: Preprocessing
+) -> ModelFolder:
+    """Returns the files of a model that saves itself. An adapter that lacks needed weights gets its base beside it."""
+    with contextlib.ExitStack() as stack:
+        if ignored := getattr(part, "_keys_to_ignore_on_save", None):  # Marian lists a table that it may train.
+            wanted = {key for key, tensor in part.state_dict(keep_vars=True).items() if id(tensor) in needed}
+            stack.enter_context(mock.patch.object(part, "_keys_to_ignore_on_save", set(ignored) - wanted))
+        if getattr(part, "_hf_peft_config_loaded", False):
+            stack.enter_context(finding_renamed_weights(part))
+        try:
+            saved = _saved(part, leaves, save_original_format=True)
+        except _NotAView:  # Transformers also loads the layout that its modules have in memory.
+            saved = _saved(part, leaves, save_original_format=False)
+    folder = ModelFolder(_below(top, saved.weights), _below(top, preprocessing(part) | saved.files))
+    if hasattr(part, "peft_config"):
+        held, beside = folder.leaves, posixpath.join(top, "base")
+        with bare_base(part) as base:
+            if lacking := {x: needed[x] for x in needed.keys() & tensors_in(base) if needed[x] not in held}:
+                folder = ModelFolder(folder.weights, dict(with_base_in(beside, folder.files)))
+                return _joined(folder, _laid_out(base, beside, leaves, lacking, lambda _: {}))
+    return folder
 
 
 def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:

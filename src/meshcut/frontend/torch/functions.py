@@ -17,12 +17,14 @@ from meshcut.frontend.torch.callers import outcome_without_error
 from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
+from meshcut.frontend.torch.shared_memory import SharedMemory
 from meshcut.frontend.torch.subscripts import subscript
 from meshcut.frontend.torch.tensors import TracedTensor, is_unknown_scalar
 
 
 class Knowledge(Protocol):
     foresee: Callable[[torch.Tensor], Any]
+    memory: SharedMemory
 
     def is_known(self, tensor: torch.Tensor) -> bool: ...
 
@@ -146,6 +148,9 @@ class Functions(devices.OnCpu):
         array = self._knowledge.concrete(tensor).copy()
         if name in ("item", "tolist"):
             return getattr(array, name)()
+        if array.dtype.isbuiltin == 1:
+            with private.without_modes():
+                self._knowledge.memory.lend(tensor, torch.from_numpy(array))
         array.flags.writeable = False  # In eager PyTorch, a write to it would change the tensor.
         return array.astype(*args) if args and args[0] else array
 

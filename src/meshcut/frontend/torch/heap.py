@@ -327,12 +327,24 @@ class Snapshot:
             if group.holder.write and not substitutes.keys().isdisjoint(map(id, group.contents)):
                 group.holder.write({substitutes.get(id(key), key): value for key, value in group.holder.read().items()})
 
+    def reassigned(self) -> Iterator[Place]:
+        """Yields the variables that no longer hold what they did."""
+        with private.without_function_modes():
+            changed = [(group, group.holder.read()) for group in self.changed_groups()]
+        for group, now in changed:
+            keys = (key for key, value in group.contents.items() if not is_same(value, now.get(key, _Group)))
+            yield from (place for key in keys if _is_atom(key) and (place := group.place(key)).is_variable)
+
+    def changed_groups(self) -> Iterator[_Group]:
+        """Yields the groups that no longer hold what they did, and that can be written."""
+        return (x for x in self.groups() if x.holder.write and not is_unchanged(x.contents, x.holder.read()))
+
     def restore(self) -> None:
         """Puts back whatever has changed since the snapshot, as far as Python allows it."""
         with private.without_function_modes():
-            for group in self.groups():
-                if group.holder.write and not is_unchanged(group.contents, group.holder.read()):
-                    group.holder.write(group.contents)
+            for group in self.changed_groups():
+                assert group.holder.write
+                group.holder.write(group.contents)
 
 
 def is_unchanged(old: dict[Any, Any], new: dict[Any, Any]) -> bool:

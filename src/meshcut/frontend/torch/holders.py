@@ -24,7 +24,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping, Set
 from concurrent import futures
 from dataclasses import dataclass, is_dataclass, replace
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -32,25 +32,24 @@ import xxhash
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.objects_in_c import UNKNOWN, may_change_unseen, state_in_c
 from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import cells_of, closure_of, delegates_of, names_in, nested_code, slots_of
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_function
 
-UNKNOWN = "a state that cannot be read"
-"""What a holder has for an object that may change without showing it."""
 _BLANK = "not looked at"
 _BETWEEN_THREADS = (queue.Queue, queue.SimpleQueue, threading.Event, futures.Executor, futures.Future)
 """Other threads change these, so they can be neither compared nor put back."""
 _OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
 """What a step may write to, without any effect on what it computes."""
-_COPIED_BYTES = 1 << 20
+COPIED_BYTES = 1 << 20
 """An array up to this size is copied, so that it can be put back. A larger one is only hashed."""
 _BY_NAME = frozenset({"globals", "vars", "eval", "exec", "__globals__", "f_globals", "import_module", "__import__"})
 """A function that names one of these may reach any of its globals."""
 _NUMBERS = (bool, int, float, Number, Tripwire)
 _MOST_SETTINGS = 100
-_STORES = ("sqlite3", "_dbm", "_gdbm")
-"""The modules whose objects keep their state in files."""
+_STORES = ("sqlite3", "_dbm", "_gdbm", "socket", "multiprocessing.connection")
+"""The modules whose objects keep their state outside the process."""
 _CACHED = type(functools.cache(len))
 _SHOWN_WHOLE: tuple[type, ...] = (
     *(dict, list, tuple, set, collections.deque, types.SimpleNamespace, types.MappingProxyType, Iterator, weakref.ref),
@@ -104,14 +103,16 @@ def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
     if type(thing) is Holder:
         yield thing
-    elif thing is os.environ or _is_meshcuts(thing):
+    elif is_meshcuts(thing) and hasattr(type(thing), "steps_done"):
+        yield Holder("{path}.{key}", lambda: {"steps_done": thing.steps_done}, is_copy=True)
+    elif thing is os.environ or is_meshcuts(thing):
         return
     elif isinstance(thing, _BETWEEN_THREADS) or type(thing).__module__ in _STORES:
         yield Holder("{path}", lambda: {0: UNKNOWN}, is_copy=True)
     elif isinstance(thing, _OUTPUTS):
-        yield _attributes(thing, [x for x, value in vars(thing).items() if type(value) in _NUMBERS and x[0] != "_"])
+        yield attributes(thing, [x for x, value in vars(thing).items() if type(value) in _NUMBERS and x[0] != "_"])
     elif isinstance(thing, io.IOBase):
-        yield Holder("{path}", lambda: {0: _position_in(thing)}, is_copy=True)
+        yield Holder("{path}", lambda: {0: position_in(thing), 1: _hash_of_text(thing)}, is_copy=True)
     elif isinstance(thing, types.ModuleType):
         if is_users_file(vars(thing).get("__file__")):
             yield _mapping("{path}.{key}", vars(thing), [name for name in vars(thing) if not name.startswith("__")])
@@ -127,7 +128,7 @@ def holders_of(thing: Any) -> Iterator[Holder]:
     elif isinstance(thing, types.FunctionType):
         yield from _of_function(thing)
     elif isinstance(thing, torch.Tensor):
-        yield _attributes(thing, ["grad"] * (thing.is_leaf or thing.retains_grad) + [*private.TENSOR_HOOKS])
+        yield attributes(thing, ["grad"] * (thing.is_leaf or thing.retains_grad) + [*private.TENSOR_HOOKS])
         yield _mapping("{path}.{key}", vars(thing))
     else:
         yield from _of_instance(thing)
@@ -140,7 +141,7 @@ def is_opaque(kind: type) -> bool:
     return next(in_c, object) is not object and not issubclass(kind, _SHOWN_WHOLE)
 
 
-def _is_meshcuts(thing: Any) -> bool:
+def is_meshcuts(thing: Any) -> bool:
     """Tells whether an object is a job, a run or a source of data. Those look after their own state."""
     return str(type(thing).__module__).startswith("meshcut.") and not isinstance(thing, torch.Tensor)
 
@@ -149,7 +150,7 @@ def _of_library(owner: Any) -> Holder:
     """Returns the settings, counters and user's patches in an installed module or class, and not its registries."""
 
     def read() -> dict[str, Any]:
-        return {name: x for name, x in list(variables.items()) if _is_setting(x) and not name.startswith("__")}
+        return {name: x for name, x in list(variables.items()) if is_setting(x) and not name.startswith("__")}
 
     def write(contents: dict[str, Any]) -> None:
         for name in read().keys() - contents.keys():
@@ -158,14 +159,15 @@ def _of_library(owner: Any) -> Holder:
             elif _is_patch(variables[name]):
                 setattr(owner, name, original[name])
         for name, value in contents.items():
-            if (held := variables.get(name)) is not value and (_is_setting(held) or _is_patch(value)):
+            if (held := variables.get(name)) is not value and (is_setting(held) or _is_patch(value)):
                 setattr(owner, name, value)
 
     original = dict(variables := vars(owner))
     return Holder(f"{getattr(owner, '__name__', '')}.{{key}}", read, write, live=variables)
 
 
-def _is_setting(value: Any) -> bool:
+def is_setting(value: Any) -> bool:
+    """Tells whether a global of an installed module is watched even if no code names it (registries.py)."""
     if (kind := type(value)) in (dict, list, types.SimpleNamespace):
         items = value if kind is list else (value if kind is dict else vars(value)).values()
         return 0 < len(items) <= _MOST_SETTINGS and all(type(each) in _NUMBERS for each in items)
@@ -229,20 +231,22 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
     if isinstance(getattr(thing, "__dict__", None), dict):
         yield _mapping("{path}.{key}", vars(thing))
     if slots := slots_of(kind):
-        yield _attributes(thing, slots)
+        yield attributes(thing, slots)
     if _has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):
         yield Holder(kind.__name__, lambda: {"class": type(thing)}, is_fixed=not _has_users_code(kind))
 
 
 def _of_native(thing: Any) -> Iterator[Holder]:
     """Yields the state that an object keeps in C."""
+    if isinstance(thing, mmap.mmap):
+        yield Holder("{path}", lambda: {0: thing.closed or thing.tell()}, is_copy=True)
     if isinstance(thing, random.Random):
         if not isinstance(thing, random.SystemRandom):
             yield Holder("{path}", lambda: {0: thing.getstate()}, lambda state: thing.setstate(state[0]), is_copy=True)
     elif isinstance(thing, np.ndarray):
         if thing.dtype.hasobject:
             yield Holder("{path}.{key}", lambda: dict(enumerate(thing.flat)))
-        elif thing.nbytes <= _COPIED_BYTES or (thing.flags.writeable and not isinstance(thing, np.memmap)):
+        elif thing.nbytes <= COPIED_BYTES or (thing.flags.writeable and not isinstance(thing, np.memmap)):
             yield _of_array(lambda: thing)
     elif isinstance(thing, np.random.Generator):
         yield Holder("{path}", lambda: {0: thing.bit_generator}, is_copy=True, is_fixed=True)
@@ -278,13 +282,15 @@ def _of_native(thing: Any) -> Iterator[Holder]:
     elif _is_writable_buffer(thing):
         yield _of_array(lambda: np.frombuffer(thing, np.uint8))
     elif isinstance(thing, BaseException):
-        yield _attributes(thing, ["args"])
+        yield attributes(thing, ["args"])
     elif (
         not hasattr(thing, "__dict__")
         and not isinstance(thing, frozenset)
-        and not isinstance(thing, types.FrameType | types.TracebackType)
+        and not isinstance(thing, types.FrameType | types.TracebackType | mmap.mmap)
     ):
         yield Holder("{path}", functools.partial(_referents, thing), is_fixed=hasattr(thing, "__objclass__"))
+        if may_change_unseen(cast(Any, type(thing))) and state_in_c(thing):
+            yield Holder("{path}", lambda: {0: state_in_c(thing)}, is_copy=True)
 
 
 def _iterators_in(generator: Any) -> dict[int, Any]:
@@ -305,9 +311,15 @@ def _of_array(get: Callable[[], np.ndarray]) -> Holder:
         if len(contents[0]) == (array := get()).nbytes and array.flags.writeable:
             array[...] = np.frombuffer(contents[0], array.dtype).reshape(array.shape)
 
-    if get().nbytes > _COPIED_BYTES:
+    if get().nbytes > COPIED_BYTES:
         return Holder("{path}", lambda: {0: hash_of_bytes(get())}, is_copy=True)
     return Holder("{path}", lambda: {0: get().tobytes()}, write, is_copy=True)
+
+
+def bytes_of(tensor: torch.Tensor) -> np.ndarray:
+    """Returns the memory of a real tensor, with a last dimension for the bytes of each element."""
+    with private.without_python_dispatch(), private.without_function_modes():
+        return tensor.detach().resolve_conj().unsqueeze(-1).view(torch.uint8).numpy()
 
 
 def hash_of_bytes(array: np.ndarray) -> int:
@@ -321,13 +333,18 @@ def _is_writable_buffer(thing: Any) -> bool:
             return (
                 view.c_contiguous
                 and not view.readonly
-                and not (isinstance(thing, mmap.mmap) and view.nbytes > _COPIED_BYTES)
+                and not (isinstance(thing, mmap.mmap) and view.nbytes > COPIED_BYTES)
             )
     except (TypeError, ValueError, BufferError):
         return False
 
 
-def _position_in(file: io.IOBase) -> Any:
+def _hash_of_text(file: io.IOBase) -> int | None:
+    is_kept = isinstance(file, io.StringIO | io.BytesIO) and position_in(file) is not None
+    return hash(file.getvalue()) if is_kept else None  # type: ignore[attr-defined]
+
+
+def position_in(file: io.IOBase) -> Any:
     """Returns how far a file has been read. One that is only written has no such state."""
     if file.closed or file in (sys.stdout, sys.stderr) or not file.readable():
         return None
@@ -396,7 +413,9 @@ def _globals(variables: dict[str, Any], names: list[str]) -> Holder:
     return Holder("{key}", lambda: {name: variables[name] for name in names if name in variables}, write)
 
 
-def _attributes(thing: Any, names: Collection[str]) -> Holder:
+def attributes(thing: Any, names: Collection[str]) -> Holder:
+    """Returns some of an object's attributes."""
+
     def read() -> dict[str, Any]:
         return {name: getattr(thing, name) for name in names if hasattr(thing, name)}
 

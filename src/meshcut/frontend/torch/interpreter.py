@@ -231,7 +231,10 @@ class Interpreter(private.DispatchMode):
                 raise refusals.no_translation("that is called here", f"it has a {tensor.layout} {tensor.device} tensor")
             with private.without_modes():
                 return values.constant(array_of(tensor))
-        contents, view = self.contents(tensor), Geometry.of(tensor)
+        return self.elements(self.contents(tensor), Geometry.of(tensor))
+
+    def elements(self, contents: Contents, view: Geometry) -> Value:
+        """Returns the elements of one view of a storage."""
         if view == contents.base:
             return contents.value
         if view not in contents.views:

@@ -1,5 +1,6 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
+import os
 from collections.abc import Callable, Mapping
 from functools import cached_property, partial
 from typing import Any
@@ -9,8 +10,9 @@ import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
+from meshcut.corpus import Source
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import NUMBER, Batches
+from meshcut.frontend.torch.batches import Batches, shapes_of
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import EagerPyTorch
@@ -20,12 +22,14 @@ from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.session import Code, leaf_name
+from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
+from meshcut.frontend.torch.unmade import flags_for
 from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation
-from meshcut.job.saved_leaves import saved_leaves
+from meshcut.job.saved_leaves import ORIGINS, STEPS, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 
@@ -114,10 +118,6 @@ def job(
     return first
 
 
-def _shapes(arrays: Mapping[str, Any]) -> str:
-    return str(sorted((name, tuple(getattr(array, "shape", ()))) for name, array in arrays.items() if name != NUMBER))
-
-
 class _Translation:
     """Records the user's code when it is first needed."""
 
@@ -126,7 +126,7 @@ class _Translation:
         self.shapes: list[Batches] = []
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
-        self._programs: dict[int, Program] = {}
+        self._programs: dict[tuple[int, tuple[str, ...]], Program] = {}
 
     def add_evaluation(self, name: str, given: Evaluation) -> Callable[[Callable[[], Program]], Evaluation]:
         """Adds an evaluation of the model, and returns a function that makes one of a program's state of it.
@@ -135,14 +135,14 @@ class _Translation:
         """
         make, length = one_pass(given, name)
         first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, length - 1))
-        functions: dict[str, str] = {}
-        for function, batches in ((SET_PREFIX + name, first), (SET_PREFIX + name + LAST_BATCH, last)):
-            if functions.setdefault(_shapes(batches.flatten(batches.first, name)), function) == function:
-                self.evaluations[function] = given.evaluate, batches
+        if isinstance(given.data, Source):  # A run's hash of its corpora has the sources that its job's `build` calls.
+            first.prepare()
+        name = SET_PREFIX + name
+        self.evaluations |= {name: (given.evaluate, first), name + LAST_BATCH: (given.evaluate, last)}
 
         def with_program(program: Callable[[], Program]) -> Evaluation:
             def evaluate(state: Any, batch: Any) -> Any:
-                return program().evaluate(functions[_shapes(batch)], state, batch)
+                return program().evaluate(name + LAST_BATCH * (shapes_of(batch) != first.shapes), state, batch)
 
             return Evaluation(evaluate, lambda number: self.wall.batch(first, number, steps=1), count=length)
 
@@ -150,12 +150,31 @@ class _Translation:
 
     def program(self, number: int) -> Program:
         """Returns the program for the shapes of a batch, and for the state that the run goes on from."""
-        if number not in self._programs:
+        saved = saved_leaves()
+        return self._program(number, self._flags(saved) if saved else ()).sharing_counters(saved)
+
+    def _program(self, number: int, flags: tuple[str, ...]) -> Program:
+        if (number, flags) not in self._programs:
             with jax.core.eval_context(), without_garbage_collection():
                 if not self._programs:
                     self.wall.probe(self.shapes[0])
-                self._programs[number] = Program(self.wall.recorded_run, number)
-        return self._programs[number].sharing_counters(saved_leaves())
+                self._programs[number, flags] = Program(self.wall.with_flags(flags), number)
+        return self._programs[number, flags]
+
+    def _flags(self, saved: frozenset[str]) -> tuple[str, ...]:
+        """Returns the flags for the leaves that a saved state lacks, and that `init` cannot give it (unmade.py)."""
+        missing, lazy = self._program(0, ()).missing_from(saved), self._program(0, ()).lazy
+        if STEPS not in saved:
+            if loaded := sorted(lazy - missing):
+                raise BadInput(
+                    f"The weights have {loaded[0]}, but not {min(lazy & missing, default=STEPS)}. So the first step "
+                    "would make it anew. Load all that the run exports, or only ^params/. To go on with a part of the "
+                    "rest, use --fork-from and --allow-change state."
+                )
+            return ()
+        made = self.wall.recorded_run.recorder.made.state.keys()
+        guarded = self.wall.guarded(missing) if missing & made else set()
+        return flags_for(guarded | (missing - made - {STATE_OF_PYTHON}) if guarded or missing & lazy else (), saved)
 
     @cached_property
     def wall(self) -> Wall:
@@ -172,6 +191,10 @@ class _Translation:
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""
         session, (written, drawn) = self.wall.recorded_run.recorder.session, self.program(0).irreplaceable()
+        own = {os.path.realpath(each.path) for each in self.wall.recorded_run.recorder.stored.values()}
+        origins = ORIGINS.get({})
+        foreign = {path for path in set(origins.values()) if os.path.realpath(path) not in own}
+        written |= {leaf for leaf, path in origins.items() if path in foreign}
         remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
 
         def preprocessing(part: Any) -> dict[str, bytes]:

@@ -139,7 +139,7 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
     return Kernel(routine, returned, list(changed), messages)
 
 
-def settings() -> Hashable:
+def settings() -> tuple[Hashable, ...]:
     """Returns those of PyTorch's settings that a kernel may depend on."""
     return torch.get_default_dtype(), torch.backends.cuda.matmul.fp32_precision, _convolution_precision()
 

@@ -1,6 +1,7 @@
 """Lets `torch.amp.GradScaler` be traced. It skips a step whose gradients overflow, which here becomes a selection."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Collection, Sequence
 from functools import reduce
 from numbers import Real
 from typing import Any
@@ -8,12 +9,14 @@ from typing import Any
 import jax.numpy as jnp
 import torch
 
+from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.conditionals import enclosing
 from meshcut.frontend.torch.dtypes import widened
 from meshcut.frontend.torch.heap import Place, Snapshot
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.helpers import Array
-from meshcut.frontend.torch.overlay import TensorStates
+from meshcut.frontend.torch.overlay import Overlay, TensorStates
 from meshcut.frontend.torch.registry import SHAPE_RULES, entry, translation
 from meshcut.frontend.torch.scalars import as_number
 
@@ -21,25 +24,40 @@ _START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSpro
 """For these optimizers, a state of zeros is the same as none."""
 
 
-def step_unless_overflowed(optimizer: torch.optim.Optimizer, overflows: Sequence[torch.Tensor], step: Any) -> Any:
-    """Calls `step`, and then undoes all that it and its hooks have changed if a gradient overflowed.
+class Scaling:
+    """Stands in for `GradScaler`'s decision in one recording. Its calls are numbered in their order."""
 
-    Tensors and numbers are selected. Any other change cannot be, so the run ends if such a step has to be skipped.
-    """
-    roots = {"optimizer": optimizer, "hooks": private.HOOKS_OF_ALL_OPTIMIZERS, "step": step}
-    is_skipped = torch.stack(list(overflows)).sum() != 0
-    states = TensorStates(before := Snapshot(roots))
-    result = step()
-    after, written = Snapshot(roots), states.written()
-    with states.shown():
-        copies = {id(each): each.detach().clone() for each in written}
-    with torch.no_grad():
-        for each in written:
-            each.copy_(torch.where(is_skipped, copies[id(each)], each))
-        are_undone = [_select(is_skipped, *change, optimizer) for change in before.assignments_until(after)]
-    if not all(are_undone) or result is not None:  # A skipped step returns None.
-        private.assert_in_step(~is_skipped, "GradScaler cannot skip this step of this optimizer, so lower its scale")
-    return result
+    def __init__(self, skipped: Collection[int] = ()) -> None:
+        """In the `skipped` calls, it undoes the changes that cannot be selected. In the others it keeps them."""
+        self._skipped, self._calls = skipped, itertools.count()
+        self.forks: dict[int, torch.Tensor] = {}
+        """For each call that has made such a change, whether a gradient has overflowed (skipped_steps.py)."""
+
+    def step(self, optimizer: torch.optim.Optimizer, overflows: Sequence[torch.Tensor], step: Any) -> Any:
+        """Calls `step`, and then undoes all that it and its hooks have changed if a gradient overflowed."""
+        roots = {"optimizer": optimizer, "hooks": private.HOOKS_OF_ALL_OPTIMIZERS, "step": step}
+        call, is_skipped = next(self._calls), torch.stack(list(overflows)).sum() != 0
+        states = TensorStates(before := Snapshot(roots))
+        token = enclosing.set((*enclosing.get(), ~is_skipped))  # A hook may assert that the gradients are finite.
+        try:
+            result = step()
+        finally:
+            enclosing.reset(token)
+        after, written = Snapshot(roots), states.written()
+        with states.shown():
+            copies = {id(each): each.detach().clone() for each in written}
+        with torch.no_grad():
+            for each in written:
+                each.copy_(torch.where(is_skipped, copies[id(each)], each))
+            others = [each for each in before.assignments_until(after) if not _select(is_skipped, *each, optimizer)]
+        if others or result is not None:
+            self.forks[call] = is_skipped
+        if call not in self._skipped:
+            return result
+        if not all(new.group.holder.write for _, new in others):
+            raise BadInput("A skipped step cannot be undone.")
+        Overlay.undoing(others).apply()
+        return None
 
 
 def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) -> bool:
@@ -53,13 +71,6 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) ->
     elif all(isinstance(each, Number | Real) and not isinstance(each, bool) for each in (was, now)):
         was, now = (each if isinstance(each, Number) else as_number(each) for each in (was, now))
         new.put(Number(torch.where(is_skipped, was.tensor, now.tensor)))
-    elif was is None and not new.path.startswith("optimizer.state[") and _is_float_scalar(now):
-        # It is likely a note for a log. If anything computes with it, the NaN ends the run.
-        new.put(
-            torch.where(is_skipped, torch.nan, now)
-            if torch.is_tensor(now)
-            else Number(now.tensor.where(~is_skipped, torch.nan))
-        )
     elif torch.is_tensor(was) and torch.is_tensor(now) and (was.shape, was.dtype) == (now.shape, now.dtype):
         new.put(torch.where(is_skipped, was, now))
     else:
@@ -69,11 +80,6 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) ->
             or isinstance(new.group.owner.thing, torch.Generator)
         )
     return True
-
-
-def _is_float_scalar(value: Any) -> bool:
-    tensor = value.tensor if isinstance(value, Number) else value
-    return torch.is_tensor(tensor) and tensor.is_floating_point() and not tensor.ndim
 
 
 def _starts_at_zero(optimizer: Any) -> bool:

@@ -9,13 +9,14 @@ import torch
 
 from meshcut.frontend.torch import private, tensors, values
 from meshcut.frontend.torch.dtypes import array_of
-from meshcut.frontend.torch.heap import Place, Snapshot, is_same, is_unchanged
+from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same, is_unchanged
 from meshcut.frontend.torch.holders import Holder
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.views import Geometry
 
-_ABSENT = object()
+ABSENT = object()
+_PLAIN = (bool, int, float, str)
 
 
 class _Entry(NamedTuple):
@@ -31,8 +32,8 @@ class _Entry(NamedTuple):
         if self.is_whole:
             self.holder.write(self.contents)
             return self._replace(contents=held)
-        self.holder.write({key: value for key, value in (held | self.contents).items() if value is not _ABSENT})
-        return self._replace(contents={key: held.get(key, _ABSENT) for key in self.contents})
+        self.holder.write({key: value for key, value in (held | self.contents).items() if value is not ABSENT})
+        return self._replace(contents={key: held.get(key, ABSENT) for key in self.contents})
 
 
 class Overlay:
@@ -51,8 +52,8 @@ class Overlay:
             for group in (group for snapshot in snapshots for group in snapshot.groups()):
                 holder, old = group.holder, group.contents
                 if holder.write and not holder.is_cache and not is_unchanged(old, now := holder.read()):
-                    keys = [key for key in old | now if not is_same(old.get(key, _ABSENT), now.get(key, _ABSENT))]
-                    contents = old if holder.is_sequence else {key: old.get(key, _ABSENT) for key in keys}
+                    keys = [key for key in old | now if not is_same(old.get(key, ABSENT), now.get(key, ABSENT))]
+                    contents = old if holder.is_sequence else {key: old.get(key, ABSENT) for key in keys}
                     overlay._entries.append(_Entry(holder, contents, holder.is_sequence))
         return overlay
 
@@ -79,12 +80,29 @@ class Overlay:
         overlay._entries = [_Entry(holder, {key: value}, False) for holder, key, value in given]
         return overlay
 
+    @staticmethod
+    def undoing(changes: Iterable[Change]) -> "Overlay":
+        """Returns an overlay that gives some changed places what they held before."""
+        return Overlay.of((new.group.holder, new.key, old.group.contents.get(old.key, ABSENT)) for old, new in changes)
+
+    def __or__(self, other: "Overlay") -> "Overlay":
+        """Returns an overlay with the places of both. The other one counts more."""
+        both = Overlay()
+        both._entries = self._entries + other._entries
+        return both
+
+    def plain_values(self) -> "Overlay":
+        """Returns an overlay with the numbers and texts that this one's variables hold now."""
+        entries = [each for each in self._entries if not each.is_whole and not each.holder.is_copy]
+        found = ((x.holder, *item) for x in entries for item in x.holder.read().items() if item[0] in x.contents)
+        return Overlay.of(each for each in found if type(each[2]) in _PLAIN)
+
     def take_in_assignments(self) -> None:
         """Lets a plain value that was assigned to one of the places since this was last shown count here too."""
         for entry, left in zip(self._entries, self._left, strict=True):
             held = {} if entry.is_whole else entry.holder.read()
             for key in entry.contents.keys() & held.keys():
-                if type(held[key]) in (bool, int, float, str) and not is_same(held[key], left.get(key)):
+                if type(held[key]) in _PLAIN and not is_same(held[key], left.get(key)):
                     entry.contents[key] = held[key]
 
     @contextlib.contextmanager
@@ -112,7 +130,7 @@ def wired(places: Iterable[Place], alarm: Alarm) -> Iterator[list[str]]:
     wires: list[tuple[Place, Any, Tripwire]] = []
     assigned: list[str] = []
     for place in places:
-        if (real := place.group.holder.read().get(place.key, _ABSENT)) is not _ABSENT and type(real) is not Tripwire:
+        if (real := place.group.holder.read().get(place.key, ABSENT)) is not ABSENT and type(real) is not Tripwire:
             place.put(wire := Tripwire(alarm, place.path, real))
             wires.append((place, real, wire))
     try:

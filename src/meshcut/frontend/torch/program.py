@@ -21,17 +21,20 @@ from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import beyond_32_bits, stored_behind
 from meshcut.frontend.torch.prints import PRINTED, emit_prints
+from meshcut.frontend.torch.recorded import Recorded
 from meshcut.frontend.torch.recorded_run import RecordedRun
-from meshcut.frontend.torch.recorder import Recorded, Recorder
+from meshcut.frontend.torch.recorder import Recorder
 from meshcut.frontend.torch.recordings import calls_behind, emit
 from meshcut.frontend.torch.shared_counters import shared_leaves
+from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.values import Call, Value
+from meshcut.job.saved_leaves import MADE
 
 Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
 """Returns the array with this name in this file, in the given type."""
 
 _METRIC, _FIRST_ONLY = "metrics/", "first/"
-_ALWAYS_KEPT = ("params/", "buffers/", "optimizer/")
+_ALWAYS_KEPT = ("params/", "buffers/", "optimizer/", MADE)
 _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as a float"
 
 
@@ -91,6 +94,15 @@ class Program:
             other._results[shared] = other._results.pop(self._leaves[call])
             other._leaves[call] = shared
         return other
+
+    def missing_from(self, saved: Collection[str]) -> set[str]:
+        """Returns the leaves that a saved state has neither by themselves nor in a common leaf."""
+        return {self._leaves[call] for call, name in self.sharing_counters(saved)._leaves.items() if name not in saved}
+
+    @property
+    def lazy(self) -> set[str]:
+        """The leaves that the first step makes, whatever they hold before it."""
+        return {name for call, name in self._leaves.items() if call not in self._initial} - {STATE_OF_PYTHON}
 
     def irreplaceable(self) -> tuple[set[str], set[str]]:
         """Returns the leaves that a step writes, and those that a step reads and `make` draws from the run's seed."""

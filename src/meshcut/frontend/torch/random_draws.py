@@ -28,6 +28,11 @@ def restart(generator: torch.Generator, stream: int) -> None:
         torch.empty((1 << 17) + stream % (1 << 20), dtype=torch.int64).random_(generator=generator.manual_seed(_SEED))
 
 
+def has_meshcuts_seed(generator: torch.Generator) -> bool:
+    """Tells whether a generator was readied for the present step, and so has lost the seed that the user gave it."""
+    return generator.initial_seed() % (1 << 32) == _SEED
+
+
 class Draws:
     """The draws of one step, or of the making of a model."""
 

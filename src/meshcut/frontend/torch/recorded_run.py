@@ -6,74 +6,87 @@ host's code can run among them (wall.py), and so that more can be recorded.
 
 import contextlib
 import copy
-import warnings
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from typing import Any
 
 import jax
+import numpy as np
 import torch
 from torch.utils.hooks import RemovableHandle
 
+from meshcut.backends.executable import LAST_BATCH
+from meshcut.corpus import unrecorded
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
-from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.heap import Place, Snapshot
 from meshcut.frontend.torch.overlay import Overlay, wired
-from meshcut.frontend.torch.recorder import Changing, Moment, Recorded, Recorder
-from meshcut.frontend.torch.recordings import Numbering
+from meshcut.frontend.torch.placement import note_names_of_the_host
+from meshcut.frontend.torch.recorded import Phase, Recorded
+from meshcut.frontend.torch.recorder import Changing, Recorder
+from meshcut.frontend.torch.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.rewinding import Rewinding
 from meshcut.frontend.torch.session import Code, generators
+from meshcut.frontend.torch.skipped_steps import MoreState, SkippedSteps
 from meshcut.frontend.torch.tripwires import Alarm
-from meshcut.frontend.torch.values import Value
+from meshcut.frontend.torch.unmade import FirstChanges, unmade_by
+from meshcut.frontend.torch.values import constant
 from meshcut.garbage import without_garbage_collection
-
-
-@dataclass(eq=False)
-class Phase:
-    """The recordings for one shape of the batches."""
-
-    batches: Batches
-    step: Recorded
-    moment: Moment
-    evaluated: dict[str, Recorded]
-    results: dict[str, Value] = field(default_factory=dict)
-    """All that the step computes, by the names that the first step has for it."""
-    variables: Overlay = field(default_factory=Overlay)
-    """How Python's variables differ from those after the last shape."""
+from meshcut.own_code import is_users_file, loaded_namespaces
 
 
 class RecordedRun:
     """The recordings of a job. `shapes` has its batch function once for each shape, in the run's order."""
 
     def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations) -> None:
-        self._evaluations, self._changing, is_done = evaluations, Changing(), False
-        before = code.snapshot()
-        for batches in (*shapes[1:], *(each for _, each in evaluations.values())):
-            batches.prepare()
-        before.restore()  # The first step must not see what a later batch has set.
-        shapes[0].prepare()
-        key, first_hook = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id
+        self._evaluations, self._changing, is_done = dict(evaluations), Changing(), False
+        key, first_hook, made = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id, None
+        namespaces = [x for x in loaded_namespaces().values() if is_users_file(x.get("__file__"))] + code.namespaces
         while not is_done:
             RemovableHandle.next_id = first_hook  # A hook's number is part of the path to its variables.
-            before, drawn = code.snapshot(), Snapshot(generators())
-            unused, of_callbacks = _copies_of_iterators(before), []
+            rewinding, drawn, of_callbacks = Rewinding(code), Snapshot(generators()), []
+            note_names_of_the_host(rewinding.before)
             try:
-                with jax.core.eval_context(), torch.enable_grad(), Replay(key) as self._replay:
-                    self.recorder = Recorder(code, self._replay, self._changing)
-                    of_callbacks = self.recorder.before_callbacks
-                    is_done = self._record(shapes)
+                with jax.core.eval_context(), torch.enable_grad():
+                    with Replay(key, namespaces) as self._replay:
+                        self.recorder = Recorder(code, self._replay, self._changing)
+                    if not made:
+                        with rewinding.lasting():
+                            self._prepare_batches(shapes)
+                    with self._replay:
+                        of_callbacks = self.recorder.before_callbacks
+                        self.recorder.begin()
+                        rewinding.require_same(made := made or self.recorder.made, self.recorder.made)
+                        is_done = self._record(shapes)
             finally:
                 drawn.restore()
-                self.variables = Overlay.back_to(*reversed(of_callbacks), before).apply()
+                self.variables = Overlay.back_to(*reversed(of_callbacks), rewinding.before).apply()
                 """What `make` and the steps have made of the user's variables."""
-                before.restore()
-            if not is_done:
-                _rewind(code, before, unused)
+                rewinding.restore()
+            if not (is_done := is_done and self._follow_skipped_steps()):
+                rewinding.rewind()
+        self.memory = self._replay.memory
         with self.variables.shown():
+            self._name_results()
             self._require_deaf_to_evaluations()
             self._evaluate_at_start()
+
+    def _prepare_batches(self, shapes: Sequence[Batches]) -> None:
+        """Makes the batches whose shapes are recorded. A set's last one is left out if it is like the first."""
+        session, others = self.recorder.session, [*shapes[1:], *(each for _, each in self._evaluations.values())]
+        snapshots = [session.code.snapshot(), session.snapshot()] if others else []
+        for batches in others:
+            with unrecorded() if batches.is_numbered else contextlib.nullcontext():
+                batches.prepare()
+        for snapshot in snapshots:
+            snapshot.restore()  # The first step must not see what a later batch has set.
+        shapes[0].prepare()
+        for name in [name for name in self._evaluations if name + LAST_BATCH in self._evaluations]:
+            first, last = (self._evaluations[name + end][1] for end in ("", LAST_BATCH))
+            if first.shapes == last.shapes:
+                del self._evaluations[name + LAST_BATCH]
 
     def _record(self, shapes: Sequence[Batches]) -> bool:
         """Returns False if it has found that more has to be in the state."""
@@ -83,7 +96,7 @@ class RecordedRun:
         snapshots = [Snapshot(self.roots())]
         self.start = Phase(shapes[0], recorder.made, recorder.moment(), {})
         """The run before its first step."""
-        first = recorder.step(shapes[0])
+        self._first_unskipped = recorder.step(shapes[0])
         for batches in shapes:
             try:
                 if not (step := self._with_new_shapes(batches) if batches.number else self._after_first(batches)):
@@ -95,14 +108,76 @@ class RecordedRun:
                 raise
             self.phases.append(Phase(batches, step, moment, evaluated))
             snapshots += [Snapshot(self.roots())] if batches is not shapes[-1] else []
-        checks = [*dict.fromkeys(text for each in (first, *(x.step for x in self.phases)) for text in each.checks)]
-        self.first_results, self.phases[0].results = recorder.results(first, self.phases[0].step, checks)
-        for phase in self.phases[1:]:
-            phase.results = recorder.results(phase.step, phase.step, checks)[1]
         self.start.variables = Overlay.back_to(snapshots[0])
         for phase, snapshot in zip(self.phases, snapshots[1:], strict=False):
             phase.variables = Overlay.back_to(snapshot)
+        self.steady = [replace(phase, evaluated=phase.evaluated.copy()) for phase in self.phases]
+        """The phases as they were recorded, before those of other moments were merged into them."""
         return True
+
+    def _follow_skipped_steps(self, flags: Sequence[str] = ()) -> bool:
+        """Returns False if it has found that more has to be in the state."""
+        self._first = self._first_unskipped
+        if not flags and not any(each.forks for each in (self._first, *(phase.step for phase in self.steady))):
+            return True
+        skipped = SkippedSteps(self.recorder, self._replay, self.resumed)
+        made = {flag: constant(np.ones((), np.int32)) for flag in flags}
+        try:
+            with self.variables.shown():
+                self._first = skipped.first_step(self.start, self.steady[0], self._first)
+                self._first.state.update(made)
+                for phase, steady in zip(self.phases, self.steady, strict=True):
+                    entries = {flag: self._before_making(leaves, steady) for flag, leaves in unmade_by(flags)}
+                    phase.step = skipped.later_step(steady, entries)
+                    phase.step.state.update(made)
+                    phase.evaluated = dict(skipped.evaluations(steady, entries, self._evaluations))
+        except MoreState:
+            return False
+        return True
+
+    def with_flags(self, flags: Sequence[str]) -> "RecordedRun":
+        """Returns the recordings for a run that has had to make some leaves after its first step (unmade.py)."""
+        other = copy.copy(self)
+        other.phases = [replace(phase) for phase in self.steady]
+        if not other._follow_skipped_steps(flags):
+            raise _refusal_of_unmade(next(unmade_by(flags)).leaves)
+        with self.variables.shown():
+            other._name_results()
+            other._evaluate_at_start()
+        return other
+
+    @contextlib.contextmanager
+    def first_changes(self, phase: Phase) -> Iterator[FirstChanges]:
+        """Yields how a phase's variables differ from those that `make` has left. `variables` must be shown."""
+        with self.resumed(phase), self.recorder.at(phase.moment) as now:
+            yield FirstChanges(self.start.moment, phase.moment, now)
+
+    def _before_making(self, missing: frozenset[str], steady: Phase) -> Phase:
+        """Returns a state from which a step makes the missing leaves, and goes on with all the others."""
+
+        def leaves_read(recorded: Recorded) -> set[str]:
+            calls = set(calls_behind(recorded.values))
+            return {key[1] for key, x in self.recorder.inputs.items() if key[0] == "state" and x.call in calls}
+
+        lazy, saved = missing - self.recorder.made.state.keys(), leaves_read(steady.step) - missing
+        for with_flags in (False, True):
+            with self.first_changes(steady) as changes:
+                state = replace(steady, variables=steady.variables | changes.without(missing, with_flags))
+            with contextlib.suppress(BadInput):
+                with self.resumed(state), self.recorder.at(state.moment):
+                    recorded = self.recorder.step(steady.batches)
+                read = leaves_read(recorded)
+                if recorded.state.keys() == steady.step.state.keys() and read >= saved and read.isdisjoint(lazy):
+                    return state
+        raise _refusal_of_unmade(missing)
+
+    def _name_results(self) -> None:
+        steps = [self._first, *(phase.step for phase in self.phases)]
+        checks = [*dict.fromkeys(text for each in steps for text in each.checks)]
+        with self.resumed(self.phases[-1]):
+            self.first_results, self.phases[0].results = self.recorder.results(steps[0], steps[1], checks)
+            for phase in self.phases[1:]:
+                phase.results = self.recorder.results(phase.step, phase.step, checks)[1]
 
     def _require_deaf_to_evaluations(self) -> None:
         """Refuses a step that reads a variable in which an evaluation leaves a result, since that is discarded."""
@@ -124,10 +199,11 @@ class RecordedRun:
             try:
                 with self.resumed(self.start):
                     first = self.recorder.evaluate(*each, self.start.moment)
-                    self.phases[0].evaluated[name] = self.recorder.by_turns(first, later)
+                    self.phases[0].evaluated[name] = self.recorder.selected(self.recorder.is_first, first, later)
             except BadInput:
                 with self.resumed(self.start):
-                    later.checks["it cannot be made before the first step"] = [self.recorder.is_later()]
+                    checks = later.checks | {"it cannot be made before the first step": [self.recorder.is_later()]}
+                    self.phases[0].evaluated[name] = replace(later, checks=checks)
         self.recorder.noted[:] = noted
 
     def _after_first(self, batches: Batches) -> Recorded | None:
@@ -178,39 +254,21 @@ class RecordedRun:
         with jax.core.eval_context(), without_garbage_collection(), phase.variables.shown(), self._replay:
             yield
 
-    def repeats(self) -> bool:
-        """Records each later step and each evaluation again, and tells whether all are as they were."""
-        for phase in self.phases:
+    def repeats(self, on_reset: Callable[[Iterator[Place]], object]) -> bool:
+        """Records each later step and each evaluation again, and tells whether all are as they were.
+
+        `on_reset` gets the variables in which a step has overwritten what other code had put there.
+        """
+        for phase in self.steady:
             with self.resumed(phase):
-                with self.recorder.at(phase.moment):
+                with self.recorder.at(phase.moment) as before:
                     if not self.recorder.step(phase.batches).is_like(phase.step):
                         return False
+                    on_reset(before.reassigned())
                 for name, each in self._evaluations.items():
                     if not self.recorder.evaluate(*each, phase.moment).is_like(phase.evaluated[name]):
                         return False
         return True
-
-
-def _copies_of_iterators(snapshot: Snapshot) -> dict[int, Any]:
-    copies = {}
-    for iterator in snapshot.instances(Iterator):
-        with contextlib.suppress(TypeError), warnings.catch_warnings(action="ignore"):
-            if type(iterator).__module__ in ("builtins", "itertools"):
-                copies[id(iterator)] = copy.copy(iterator)
-    return copies
-
-
-def _rewind(code: Code, before: Snapshot, unused: dict[int, Any]) -> None:
-    """Makes sure that `make` can be called again as if for the first time. A used iterator gives way to its copy."""
-
-    def still_changed() -> list[Place]:
-        return [old.outermost_copy or old for old, _ in before.changes_until(code.snapshot()) if not old.is_writable]
-
-    used = {id(place.group.owner.thing) for place in still_changed()}
-    before.replace({key: iterator for key, iterator in unused.items() if key in used})
-    if used and (left := [place for place in still_changed() if not place.group.is_in_cache]):
-        reason = f"`make` or the step uses up `{left[0].group.owner.path}`, but they have to be run more than once."
-        raise BadInput("\n".join([reason, *definition_of(code.make), "Create it inside make()."]))
 
 
 def _refusal(reason: str, one: Recorded, other: Recorded) -> BadInput:
@@ -218,3 +276,10 @@ def _refusal(reason: str, one: Recorded, other: Recorded) -> BadInput:
     call = next(Numbering().differences(one.values, other.values), None)
     remedy = "It is compiled once, so put what changes in the batch, or draw it with torch's functions."
     return Untraceable(reason, remedy).at(call and call.origin.traceback)
+
+
+def _refusal_of_unmade(missing: frozenset[str]) -> BadInput:
+    return BadInput(
+        f"The saved state lacks {min(missing)}, and the step makes that only together with leaves that are saved. "
+        "Create it in make(). Or export the run with --only ^params/, and start a new run from that with --init-from."
+    )

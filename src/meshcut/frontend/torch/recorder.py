@@ -7,17 +7,17 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cache, partial, reduce
 from numbers import Integral, Real
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any
+from unittest import mock
 
 import jax
 import numpy as np
 import torch
-from numpy.lib.array_utils import byte_bounds
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import changes, private, refusals, tensors, values
@@ -30,15 +30,18 @@ from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.loading import loading_lazily
+from meshcut.frontend.torch.loss_scaling import Scaling
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.overlay import TensorStates, wired
-from meshcut.frontend.torch.prints import Print, recording_prints
-from meshcut.frontend.torch.recordings import Numbering, calls_behind, placeholder
+from meshcut.frontend.torch.prints import recording_prints
+from meshcut.frontend.torch.recorded import Inputs, Moment, Recorded
+from meshcut.frontend.torch.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.seal import Seal
-from meshcut.frontend.torch.session import Code, Session, leaf_name, storage_id
+from meshcut.frontend.torch.session import NOTICED, Code, Session, leaf_name, storage_id
+from meshcut.frontend.torch.shared_memory import local_variables
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
 from meshcut.frontend.torch.values import Call, Routine, Value
@@ -49,34 +52,6 @@ _MOST_RENAMINGS = 4
 """A counter whose path is another after each `make` would have the recording start again for ever."""
 SCHEDULED = "_schedule/"
 """The prefix of the batch's leaves that hold the schedule's values."""
-
-
-class Inputs(dict[tuple[str, str, tuple[int, ...], Any], Value]):
-    """The placeholders of all recordings, by their source ("state", "batch" or "key"), name, shape and dtype."""
-
-    def __missing__(self, key: tuple[str, str, tuple[int, ...], Any]) -> Value:
-        return self.setdefault(key, placeholder(*key[2:]))
-
-
-@dataclass
-class Recorded:
-    """What one call of the user's code computes."""
-
-    state: dict[str, Value]
-    metrics: dict[str, Value] = field(default_factory=dict)
-    checks: dict[str, list[Value]] = field(default_factory=dict)
-    """The booleans that are false if eager PyTorch would raise an error, by its message."""
-    prints: list[Print] = field(default_factory=list)
-
-    @property
-    def values(self) -> list[Value]:
-        return [*self.state.values(), *self.metrics.values(), *(x for each in self.checks.values() for x in each)]
-
-    def is_like(self, other: "Recorded") -> bool:
-        """Tells whether two recordings compute the same."""
-        number = Numbering()
-        one, two = ((*x.state, *x.metrics, *x.checks, repr(x.prints), *map(number, x.values)) for x in (self, other))
-        return one == two
 
 
 @dataclass
@@ -95,24 +70,12 @@ class Changing:
         return len(self.numbers) > count
 
 
-class Moment(NamedTuple):
-    """What a recorder needs to go on from the end of some step, but for Python's variables."""
-
-    snapshot: Snapshot
-    tensors: TensorStates
-    slots: dict[str, torch.Tensor]
-    constants: dict[str, Value]
-    latest: Recorded
-    counters: Counters
-    has_gradients: bool
-
-
 class Recorder:
     """Runs the user's functions on traced tensors, in the order of a run. It must be used inside its `replay`."""
 
     def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
         self._replay, self._changing, self._numbering = replay, changing, Numbering()
-        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
+        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay, self._add_data)
         assert replay.key
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
@@ -120,23 +83,28 @@ class Recorder:
         adopt(self.session)
         self._prepare_optimizers()
         self.schedule = self._start_schedule()
-        self._snapshot = self.session.snapshot()
         self.before_callbacks: list[Snapshot] = []
         """For each of the session's callbacks, what it reached before it first ran."""
         self.noted: list[Place] = []
         """The variables in which an evaluation would leave one of its results."""
+        self.varying: list[Place] = []
+        """The flags and texts that depend on whether a step was skipped."""
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
-        self.made = self._latest = Recorded(self._read_state())
         self._counters, self._guards = Counters(), list[Guard]()
-        replay.foresee = self._foresee
+
+    def begin(self) -> None:
+        """Takes things as they are now for the start of the run."""
+        self._snapshot = self.session.snapshot()
+        self.made = self._latest = Recorded(self._read_state())
+        self._replay.foresee = self._foresee
         self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
 
     def _start_schedule(self) -> Schedule | None:
         if not self.session.code.schedule:
             return None
-        if not isinstance(self.session.optimizer, torch.optim.Optimizer):
-            raise BadInput("A schedule needs make() to return a single optimizer. Give it one group for each rate.")
+        if not self.session.optimizers:
+            raise BadInput("A schedule needs make() to return an optimizer, or several in a tuple or a dict.")
         settings = settings_of(self.session.optimizer).items()
         apply_settings(self.session.optimizer, {name: x.item() for name, x in settings if isinstance(x, torch.Tensor)})
         with private.without_modes(), private.without_function_modes():
@@ -199,13 +167,15 @@ class Recorder:
 
         def convert(name: str, leaf: Any) -> Any:
             tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
+            if isinstance(leaf, torch.Tensor):
+                self._given[name] = tensor.detach(), tensors.contents_of(tensor)
             return Number(tensor) if type(leaf) in (bool, int, float) else tensor
 
         self._replay.begin_step(self._key.call.arrays[0], values.next_serial() + 1)
         self._replay.key, self._start = self._key, values.next_serial()
         self._bind_state()
         self._counters.begin_step(self._by_placeholder(self._latest.state))
-        self._guards = []
+        self._guards, self._given = [], dict[str, tuple[torch.Tensor, Any]]()
         self.session.restart_generators(reached)
         batch = batches.assemble(convert)
         if batches not in self._layouts:
@@ -224,41 +194,62 @@ class Recorder:
             return
         optimizer, first, numbers = self.session.optimizer, self.schedule.first, dict[str, Number]()
         for name in self.schedule.varying:
-            tensor = self._input(SCHEDULED + name, (), torch.float32)
-            numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name])
+            tensor, *rest = (self._input(SCHEDULED + leaf, (), torch.float32) for leaf in self.schedule.leaves(name))
+            if rest:
+                tensor = sum((each.double() for each in rest), tensor.double()).to(self.schedule.exact[name])
+            on_test = partial(self.schedule.tested.add, name)
+            numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name], on_test)
         apply_settings(optimizer, numbers)
         yield
         if changed := [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]:
-            raise BadInput(f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule. Choose one.')
+            reason = f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule.'
+            raise BadInput("\n".join([reason, *changes.definition_of(self.session.code.step), "Choose one."]))
         apply_settings(optimizer, {name: first[name] for name in numbers})
 
     def _record(self, call: Callable[[Any], Any], title: str, batches: Batches, reached: Snapshot) -> Recorded:
         """Records one call of the user's code on a batch. Steps, evaluations and called functions all come here."""
-        batch, alarm = self._begin(batches, reached), Alarm()
+        batch, memory = self._begin(batches, reached), self._replay.memory
         functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
         namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
-        with (
-            recording_prints(self._replay.value) as (prints, printed),
-            tracing_python_math(reached),
-        ):
-            try:
-                with wired(self._unknown_in(reached), alarm), self.seal.closed(namespaces):
-                    returned = noticing_callbacks(reached, self._add_callback)(call)(batch)
-            finally:
-                if alarm.path:
-                    raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
+        changed_array = memory.watch(reached)
+        with recording_prints(self._replay.value) as (prints, printed), tracing_python_math(reached):
+            with self._without_unknowns(reached), self.seal.closed(namespaces):
+                returned = noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow)(call)(
+                    batch
+                )
+            if place := changed_array():
+                raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
             return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
 
     def _add_callback(self, function: Callable[..., Any], untouched: Snapshot) -> None:
         self.session.callbacks.append(function)
         self.before_callbacks.append(untouched)
 
-    def _unknown_in(self, reached: Snapshot) -> list[Place]:
-        """Returns the variables whose objects may not be as they seem, so that a recording must not use them."""
-        spans = [(each.data_ptr(), each.data_ptr() + each.nbytes()) for each in self._replay.outdated]
-        bounds = [(array, *byte_bounds(array)) for array in reached.instances(np.ndarray) if spans]
-        arrays = [array for array, low, high in bounds if any(low < end and start < high for start, end in spans)]
-        return reached.unknown() + [place for array in arrays for place in reached.places_of(array)]
+    def _add_data(self, path: str, thing: Any) -> None:
+        if path not in self.session.registries:
+            self.session.registries[path] = thing
+            self.before_callbacks.append(Snapshot({path: thing}))
+
+    @contextlib.contextmanager
+    def _without_unknowns(self, reached: Snapshot) -> Iterator[None]:
+        """Returns a context that refuses the use of a variable whose object may not be as it seems."""
+        memory, alarms = self._replay.memory, list[Alarm]()
+
+        def forbid(places: list[Place]) -> None:
+            alarms.append(Alarm())
+            stack.enter_context(wired(places, alarms[-1]))
+
+        def forbid_outdated() -> None:
+            forbid(memory.outdated_in(Snapshot({"locals": [*local_variables()]} | self.session.roots())))
+
+        try:
+            with contextlib.ExitStack() as stack, mock.patch.object(memory, "on_outdated", forbid_outdated):
+                forbid(reached.unknown() + memory.outdated_in(reached))
+                yield
+        finally:
+            for alarm in alarms:
+                if alarm.path:
+                    raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
 
     def _run_step(self, batches: Batches) -> Recorded:
         def call(batch: Any) -> Any:
@@ -273,22 +264,24 @@ class Recorder:
         return Moment(*found, self._latest, self._counters.copy(), torch.is_grad_enabled())
 
     @contextlib.contextmanager
-    def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[None]:
+    def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[Snapshot]:
         """Returns a context that goes on from a moment. All that it changes is undone, also in `more` roots."""
         own, before = vars(self).copy(), self.session.snapshot(more)
         self._snapshot, _, self._slots, self._constants, self._latest = moment[:5]
         self._counters, self.before_callbacks = moment.counters.copy(), []
         try:
             with moment.tensors.shown(), torch.set_grad_enabled(moment.has_gradients):
-                yield
+                yield before
         finally:
             for snapshot in (*reversed(self.before_callbacks), before):
                 snapshot.restore()
             vars(self).update(own)
 
-    def step(self, batches: Batches) -> Recorded:
-        """Records the next step."""
+    def step(self, batches: Batches, skipped: Collection[int] = ()) -> Recorded:
+        """Records the next step, as it goes if `GradScaler` skips at these forks and at no others."""
+        self._replay.scaling = Scaling(skipped)
         recorded = self._run_step(batches)
+        recorded.forks = {call: self._replay.value(each) for call, each in self._replay.scaling.forks.items()}
         self._snapshot = self.session.snapshot()
         for place, kind in self._changing.numbers.values():
             if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
@@ -297,32 +290,44 @@ class Recorder:
             self._snapshot = self.session.snapshot()
         self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
         self._latest = self._finished(replace(recorded, state=self._read_state()))
+        held = set(map(storage_id, self._slots.values()))
+        for name, (tensor, contents) in self._given.items():
+            if (written := tensors.contents_of(tensor)) and written is not contents:
+                self._latest.writes[name] = self._replay.elements(written, Geometry.of(tensor))
+            if storage_id(tensor) in held:
+                self._latest.keeps.add(name)
         return self._latest
 
     def later_step(self, batches: Batches) -> Recorded | None:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
-        before, constants, slots = self._snapshot, self._constants, self._slots
+        before = self.moment()
         recorded = self.step(batches)
-        found = [x for x in before.changes_until(self._snapshot) if x.after.group.owner.path != "callbacks"]
-        known = len(self._changing.numbers), len(self._changing.tensors)
+        if self.needs_more_state(before, batches):
+            return None
+        self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
+        if self.seal.file_read:
+            raise self.seal.file_read
+        if found := self._changes_since(before):
+            raise changes.refusal_of(found[0], lambda: self._run_step(batches))
+        if odd := before.slots.keys() ^ self._slots.keys():
+            raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
+        return recorded
+
+    def _changes_since(self, before: Moment) -> list[Change]:
+        return [x for x in before.snapshot.changes_until(self._snapshot) if x.after.group.owner.path not in NOTICED]
+
+    def needs_more_state(self, before: Moment, batches: Batches) -> bool:
+        """Notes the numbers and the constants that the latest step has changed, and tells whether any is new."""
+        found, known = self._changes_since(before), (len(self._changing.numbers), len(self._changing.tensors))
         lost = sum(not self._snapshot.counterpart(place) for place, _ in self._changing.numbers.values())
         if self._changing.add_numbers(found):
             self._changing.lost.add(lost)
             if len(self._changing.lost) > _MOST_RENAMINGS:
                 raise changes.refusal_of(next(filter(_is_numeric, found)), lambda: self._run_step(batches))
         now = {name: self._numbering(value) for name, value in self._constants.items()}
-        self._changing.tensors |= {name for name, old in constants.items() if now.get(name) != self._numbering(old)}
-        self._changing.tensors |= slots.keys() & self._constants.keys()
-        if known != (len(self._changing.numbers), len(self._changing.tensors)):
-            return None
-        self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
-        if self.seal.file_read:
-            raise self.seal.file_read
-        if found:
-            raise changes.refusal_of(found[0], lambda: self._run_step(batches))
-        if odd := slots.keys() ^ self._slots.keys():
-            raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
-        return recorded
+        self._changing.tensors |= {name for name, x in before.constants.items() if now.get(name) != self._numbering(x)}
+        self._changing.tensors |= before.slots.keys() & self._constants.keys()
+        return known != (len(self._changing.numbers), len(self._changing.tensors))
 
     def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches, moment: Moment) -> Recorded:
         """Records an evaluation or a called function, and undoes whatever it changes."""
@@ -381,13 +386,16 @@ class Recorder:
             )
         return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
 
-    def by_turns(self, first: Recorded, later: Recorded) -> Recorded:
-        """Returns an evaluation that is `first` until a step has been taken, and `later` from then on."""
-        if first.is_like(later):
-            return later
-        merged = Merge(*self.results(first, later, first.checks | later.checks), (), self.is_first).results
-        checks = {text: [merged[f"checks/{text}"]] for text in first.checks | later.checks}
-        return Recorded({}, {name: merged[f"metrics/{name}"] for name in later.metrics}, checks, later.prints)
+    def selected(self, condition: Value, one: Recorded, other: Recorded) -> Recorded:
+        """Returns a recording that is `one` if a condition holds, and otherwise `other`."""
+        if one.is_like(other):
+            return other
+        numbers = [{text: [*map(self._numbering, x)] for text, x in each.checks.items()} for each in (one, other)]
+        odd = [text for text in one.checks | other.checks if numbers[0].get(text) != numbers[1].get(text)]
+        merged = Merge(*self.results(one, other, odd), (), condition).results
+        state = {name: merged[name] for name in other.state}
+        checks = other.checks | {text: [merged[f"checks/{text}"]] for text in odd}
+        return Recorded(state, {name: merged[f"metrics/{name}"] for name in other.metrics}, checks, other.prints)
 
     @property
     def is_first(self) -> Value:

@@ -109,3 +109,18 @@ def text_from_data() -> Untraceable:
         "This makes text of a value that only the step will know, but the step is traced once, with no data.",
         "Return the value as a metric. Text that goes straight to print() or a logger is allowed, and shows no value.",
     )
+
+
+def shares_a_written_array() -> Untraceable:
+    return Untraceable(
+        "This tensor shares a NumPy array with another, which has been written to since. Here they share nothing.",
+        "Call from_numpy once and take views of the result, or give each tensor a copy of the array.",
+    )
+
+
+def move_to_an_unsure_device() -> Untraceable:
+    return Untraceable(
+        'A tensor was moved to a computed "cpu", which may be the host or what a tensor on the mesh calls its device. '
+        "Only a move to the host makes a copy, and this line would show the difference.",
+        'Write "cpu" itself or x.device, or add copy=True.',
+    )

@@ -24,19 +24,22 @@ import numpy as np
 import torch
 from jax.extend import source_info_util
 from jax.extend.core import primitives
+from torch.compiler import is_compiling
 
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
 from meshcut.frontend.torch import conditionals, devices, kernels, private, refusals, tensors, values
 from meshcut.frontend.torch.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
-from meshcut.frontend.torch.callers import is_called_by_autograd, is_only_shown
+from meshcut.frontend.torch.callers import is_called_by_autograd, is_compiling_for_caller, is_only_shown
 from meshcut.frontend.torch.dtypes import Array, array_of, to_torch
 from meshcut.frontend.torch.guarded_functions import GuardedFunctions
 from meshcut.frontend.torch.interpreter import Interpreter
-from meshcut.frontend.torch.loss_scaling import step_unless_overflowed
+from meshcut.frontend.torch.loss_scaling import Scaling
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.random import truncated_normal
+from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.random_draws import Draws
+from meshcut.frontend.torch.shared_memory import SharedMemory
 from meshcut.frontend.torch.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.values import Origin, Routine, Value
 from meshcut.frontend.torch.views import Geometry
@@ -48,8 +51,10 @@ class Replay(Interpreter):
     Its tensors may be used again in a later JAX trace or by another `Replay`, once those that are not known are bound.
     """
 
-    def __init__(self, key: Any) -> None:
+    def __init__(self, key: Any, namespaces: Sequence[dict[str, Any]] = ()) -> None:
+        """`namespaces` are the globals of the user's code."""
         super().__init__(key)
+        self._namespaces = [vars(torch.compiler), *namespaces]
         self._random = Draws(is_step=False)
         self.conditions: dict[str, list[Value]] = defaultdict(list)
         """The booleans that are false if eager PyTorch would raise an error in this step, by its line and message."""
@@ -57,8 +62,8 @@ class Replay(Interpreter):
         """Returns the value of a scalar that is not known, if the caller can vouch for it in every step, or None."""
         self.layout: BatchLayout | None = None
         """What the batches of the present step have in common."""
-        self.outdated: list[torch.UntypedStorage] = []
-        """The memory of NumPy's arrays that eager PyTorch would have written through a tensor."""
+        self.memory = SharedMemory()
+        self.scaling = Scaling()
         self._from_layout: dict[Value, Array | None] = {}
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
@@ -70,11 +75,12 @@ class Replay(Interpreter):
         with ExitStack() as stack:
             stack.enter_context(self._random.seeded())
             stack.enter_context(private.as_compiling())
+            stack.enter_context(replaced({is_compiling: is_compiling_for_caller}, self._namespaces, False))
             stack.enter_context(self._showing_known_masks())
             stack.enter_context(private.without_mkldnn())
             stack.enter_context(tensors.with_subclasses_of_parameter())
             stack.enter_context(private.checking_by(self._checked_in_step))
-            stack.enter_context(private.scaling_with(step_unless_overflowed))
+            stack.enter_context(private.scaling_with(lambda *given: self.scaling.step(*given)))
             stack.enter_context(mock.patch.object(torch.nn.modules.batchnorm, "float", _as_float, create=True))
             stack.enter_context(private.replacing_truncated_normal(truncated_normal))
             stack.enter_context(devices.as_on_gpu(GuardedFunctions(self)))
@@ -114,6 +120,7 @@ class Replay(Interpreter):
             if contents and self._objection(contents):  # Other views of the storage may be bound next.
                 tensors.attach(tensor, None)
             self.write(tensor, value, geometry)
+            self.memory.note_bound(tensor)
         return tensor
 
     def tensor(self, array: Any, dtype: torch.dtype | None = None) -> torch.Tensor:
@@ -225,7 +232,8 @@ class Replay(Interpreter):
             return self.compute(op, *arguments)
         self._random.note(op, args, result)
         if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
-            self.contents(result).shared = result.untyped_storage().shared = args[0]
+            self.contents(result).shared = args[0]
+            self.memory.lend(result, args[0])
         if self.origin.names is BACKWARD_NAMES and isinstance(result, TracedTensor):
             self._gradients[tuple(result.shape)] = self.contents(result)
         return result
@@ -269,6 +277,8 @@ class Replay(Interpreter):
     def operand(self, tensor: torch.Tensor) -> Value:
         if not isinstance(tensor, TracedTensor):
             return super().operand(tensor)
+        if refusal := getattr(tensor.untyped_storage(), "refusal", None):
+            raise refusal
         contents = self.contents(tensor)
         if contents.shared is not None:
             now = super().operand(contents.shared)
@@ -295,9 +305,10 @@ class Replay(Interpreter):
     def write(self, tensor: torch.Tensor, value: Value, view: Geometry | None = None) -> None:
         if view is None and (old := tensors.contents_of(tensor)) and old.stands_for:
             raise refusals.view_at_unknown_index()
-        if view is None and (shared := vars(tensor.untyped_storage()).pop("shared", None)) is not None:
-            self.outdated.append(shared.untyped_storage())
         super().write(tensor, value, view)
+        if view is None:
+            tensors.note_written(tensor)
+            self.memory.note_written(tensor, lambda view: self.elements(self.contents(tensor), view))
 
     def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:
         """Tells whether the forward pass computed this. A barrier on a weight would have it gathered once more."""

@@ -23,18 +23,20 @@ _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isi
 
 
 class Setting(Number):
-    """A setting of the optimizer that follows the schedule, but whose sign is the same at every step.
+    """A setting of the optimizer that follows the schedule.
 
-    So it can answer tests such as `if momentum != 0`.
+    It answers tests such as `if momentum != 0` by its first value, and calls `on_test`, since its sign must then stay.
     """
 
-    def __init__(self, tensor: torch.Tensor, first: float) -> None:
+    def __init__(self, tensor: torch.Tensor, first: float, on_test: Callable[[], object]) -> None:
         super().__init__(tensor)
-        self._first = float(first)
+        self._first, self._on_test = float(first), on_test
 
     def _compared(self, name: str, other: Any) -> Any:
-        is_zero = isinstance(other, int | float) and other == 0
-        return getattr(self._first, name)(0.0) if is_zero else getattr(Number, name)(self, other)
+        if not (isinstance(other, int | float) and other == 0):
+            return getattr(Number, name)(self, other)
+        self._on_test()
+        return getattr(self._first, name)(0.0)
 
     def __eq__(self, other: Any) -> Any:
         return self._compared("__eq__", other)
@@ -46,7 +48,7 @@ class Setting(Number):
         return self._compared("__gt__", other)
 
     def __bool__(self) -> bool:
-        return self._first != 0
+        return bool(self != 0)
 
 
 @contextlib.contextmanager

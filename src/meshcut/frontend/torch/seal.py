@@ -6,7 +6,9 @@ call that keeps what it has read, so that later calls need not. The environment 
 
 import contextlib
 import datetime
+import decimal
 import io
+import logging
 import os
 import random
 import socket
@@ -15,7 +17,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
 from unittest import mock
 
@@ -26,8 +28,9 @@ from jax.extend import source_info_util
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.callers import is_only_shown
-from meshcut.frontend.torch.holders import Holder
+from meshcut.frontend.torch.holders import Holder, position_in
 from meshcut.frontend.torch.patching import replaced, stand_in
+from meshcut.frontend.torch.random_draws import has_meshcuts_seed
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Origin
@@ -40,13 +43,18 @@ _CALENDARS: dict[Any, int] = {time.localtime: 0, time.gmtime: 0, time.ctime: 0, 
 _HOUSEKEEPING = {"meshcut", "jax", "importlib", "importlib_metadata", "linecache", "inspect", "warnings", "logging"}
 _HOUSEKEEPING |= {"tempfile", "copy", "_pytest"}
 """What these packages read does not reach the code that calls them."""
+_HIDDEN = frozenset({"cache_info", "tell", "initial_seed", "seed"})
+"""These methods are in C, and cannot be replaced. They tell of state that no snapshot compares."""
+_LOOKUPS = frozenset({"getLogger", "getcontext"})
+"""These return an object that Python keeps for the whole process."""
 
 
 class Seal:
     """Stands between the recordings of one job and the world."""
 
-    def __init__(self, replay: Replay) -> None:
-        self._replay, self._thread = replay, 0
+    def __init__(self, replay: Replay, note: Callable[[str, Any], object]) -> None:
+        """`note` gets each object that the user's code looks up in one of Python's registries, with a name for it."""
+        self._replay, self._note, self._thread = replay, note, 0
         self.file_read: BadInput | None = None
         """The refusal for the first file that the latest recording has read."""
         names = self._variables = dict[str, None]()
@@ -59,7 +67,7 @@ class Seal:
         functions = {each: self._before(each, self._clock(each.__name__)) for each in _CLOCKS}
         functions |= {each: self._before(each, self._clock(each.__name__, at)) for each, at in _CALENDARS.items()}
         functions |= {each: self._before(each, self._entropy) for each in (os.urandom, os.getrandom, torch.seed)}
-        for each in (os.stat, os.access, os.listdir, os.scandir, safetensors.safe_open):
+        for each in (os.stat, os.access, os.listdir, os.scandir, os.fstat, os.lseek, os.read, safetensors.safe_open):
             functions[each] = self._before(each, self._file)
         functions[io.open] = self._before(io.open, self._open)
         methods: list[tuple[type, str, Callable[..., None]]] = [
@@ -76,6 +84,34 @@ class Seal:
             self._thread, self.file_read = threading.get_ident(), None
             stack.callback(setattr, self, "_thread", 0)
             yield
+
+    def follow(self, outer: FrameType) -> None:
+        """Looks at each call that one of the user's functions makes, if it names a hidden method. That is slow."""
+
+        def on_event(frame: FrameType, event: str, given: Any) -> None:
+            if frame is outer and event == "return":
+                sys.setprofile(None)
+            elif event == "c_call" and given.__name__ in _HIDDEN and (caller := _users_frame(frame)):
+                self._hidden_call(given.__name__, given.__self__, caller)
+            elif event == "c_return" and given is decimal.getcontext and _users_frame(frame):
+                self._note("decimal.getcontext()", given())
+            elif event == "return" and frame.f_code is logging.getLogger.__code__ and given and _users_frame(frame):
+                self._note(f"logger {given.name}", given)
+
+        if not (_HIDDEN | _LOOKUPS).isdisjoint(outer.f_code.co_names) and not sys.getprofile():
+            sys.setprofile(on_event)
+
+    def _hidden_call(self, name: str, owner: Any, caller: FrameType) -> None:
+        if name == "seed":
+            if isinstance(owner, torch.Generator):
+                self._refuse("This asks the system for a fresh seed", "Leave the generator as it is.")
+            return
+        if name == "tell":
+            is_hidden = isinstance(owner, io.IOBase) and position_in(owner) is None
+        else:
+            is_hidden = name == "cache_info" or (isinstance(owner, torch.Generator) and has_meshcuts_seed(owner))
+        if is_hidden and not is_only_shown(caller):
+            self._refuse(f"This calls {name}()", "Keep the number in a variable.")
 
     @contextlib.contextmanager
     def _with_classes_replaced(self, namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
@@ -147,6 +183,11 @@ class Seal:
     def _refuse(self, what: str, remedy: str) -> None:
         self._replay.origin = Origin()
         raise self._replay.refuse(Untraceable(f"{what}, but Python runs it only when it is compiled.", remedy))
+
+
+def _users_frame(frame: FrameType) -> FrameType | None:
+    """Returns a frame if it is the user's, or else its caller if that is."""
+    return next((each for each in (frame, frame.f_back) if each and is_users_file(each.f_code.co_filename)), None)
 
 
 def _libraries_between() -> list[str] | None:

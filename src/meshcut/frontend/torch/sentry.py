@@ -18,7 +18,7 @@ import torch
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same
-from meshcut.frontend.torch.holders import hash_of_bytes
+from meshcut.frontend.torch.holders import bytes_of, hash_of_bytes
 from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
 from meshcut.frontend.torch.overlay import wired
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -46,6 +46,8 @@ class Sentry:
         self._unread: list[Place] = []
         self._read: dict[str, Stale] = {}
         self._tried: set[Hashable] = set()
+        self._names: dict[int, str] = {}
+        """A weight keeps its path, or it would seem to change when another way to it is cut."""
         self._accept()
         self._alarm.lengths = self._seen.lengths()
         large = [place for thing in large_objects(self._seen) for place in self._seen.places_of(thing)]
@@ -84,11 +86,13 @@ class Sentry:
         return Stale(suspects[0].path, [])
 
     def _look(self) -> Snapshot:
-        return Snapshot(self._roots, identify=lambda tensor, _: state_of_tensor(tensor), unseen=self._unread)
+        return Snapshot(self._roots, self._names, lambda tensor, _: state_of_tensor(tensor), unseen=self._unread)
 
     def _accept(self) -> None:
         """Takes things as they are now for what the recording stands for."""
+        self._names = {}
         self._seen = self._look()
+        self._names = {id(x): path for path, x in self._seen.tensors.items() if isinstance(x, torch.nn.Parameter)}
         self._tried.update(map(self._identity_in, self._unread))
         self._watch = Watch(self._seen)
 
@@ -174,8 +178,7 @@ def state_of_tensor(tensor: torch.Tensor) -> Hashable:
         return id(tensor), tensor.requires_grad
     if not tensor.is_cpu or tensor.layout != torch.strided or not 0 < tensor.nbytes <= MOST_CONSTANT_BYTES:
         return id(tensor), private.version_of(tensor)
-    elements = tensor.detach().resolve_conj().unsqueeze(-1).view(torch.uint8).numpy()
-    return tensor.shape, tensor.dtype, tensor.requires_grad, hash_of_bytes(elements)
+    return tensor.shape, tensor.dtype, tensor.requires_grad, hash_of_bytes(bytes_of(tensor))
 
 
 def large_objects(snapshot: Snapshot) -> Iterator[Any]:

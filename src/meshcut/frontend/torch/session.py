@@ -15,6 +15,7 @@ from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.device_arguments import with_any_device_map, with_any_generator
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.holders import state_of_generator
+from meshcut.frontend.torch.settings import SETTINGS
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.views import Geometry
 from meshcut.job.user_code import user_code
@@ -27,6 +28,8 @@ _IN_A_STEP = (
 LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _HOOKS = private.HOOKS_OF_ALL_MODULES + private.HOOKS_OF_ALL_OPTIMIZERS
+NOTICED = ("callbacks", "registries")
+"""The roots that gain items as the recordings come upon them."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
 
@@ -46,7 +49,7 @@ class Code:
 
     def snapshot(self) -> Snapshot:
         """Returns all that the functions can reach before they have run."""
-        return Snapshot(vars(self) | {"hooks": _HOOKS}, most_items=LEAST_DATASET)
+        return Snapshot(vars(self) | {"hooks": _HOOKS} | SETTINGS, most_items=LEAST_DATASET)
 
 
 class Session:
@@ -65,6 +68,8 @@ class Session:
         """The objects in the batches that are no arrays. A step can reach them like any variable."""
         self.callbacks: list[Any] = []
         """The user's functions that a library has called, though nothing else here leads to them (callbacks.py)."""
+        self.registries: dict[str, Any] = {}
+        """What the recorded code keeps in installed packages (registries.py)."""
         self._streams: dict[torch.Generator, int] = {}
         self._states: dict[int, dict[bytes, int]] = {}
         found = leaves_of(self.optimizer).values()
@@ -119,6 +124,7 @@ class Session:
             "batch": self.passed,
             "hooks": _HOOKS,
             "callbacks": self.callbacks,
+            "registries": self.registries,
         }
 
     def snapshot(self, more: Mapping[str, Any] = {}) -> Snapshot:
@@ -131,8 +137,7 @@ class Session:
             owner = storages.setdefault(storage_id(tensor), path)
             return tensor.shape, tensor.dtype, tensor.requires_grad, owner != path and (owner, Geometry.of(tensor))
 
-        roots = self.roots() | generators() | {"os.environ": os.environ.copy(), **more}
-        roots["PyTorch's settings"] = {"grad_enabled": torch.is_grad_enabled(), "dtype": torch.get_default_dtype()}
+        roots = self.roots() | generators() | {"os.environ": os.environ.copy(), **more} | SETTINGS
         with private.without_function_modes():
             return Snapshot(roots, self.names(), identify)
 

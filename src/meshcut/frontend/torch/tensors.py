@@ -1,5 +1,6 @@
 """Defines the tensors that traced code sees. They are on the CPU but hold no data, and each storage has a `Value`."""
 
+import weakref
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import cache
@@ -10,7 +11,7 @@ import torch
 from torch.overrides import handle_torch_function, has_torch_function_unary
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.refusals import Crossing, lines_of_the_job
+from meshcut.frontend.torch.refusals import Crossing, Untraceable, lines_of_the_job
 from meshcut.frontend.torch.values import Value
 from meshcut.frontend.torch.views import Geometry
 
@@ -107,6 +108,24 @@ def is_unknown_scalar(x: Any) -> bool:
 
 def attach(tensor: torch.Tensor, contents: Contents | None) -> None:
     setattr(tensor.untyped_storage(), "contents", contents)  # noqa: B010
+
+
+def forbid(storage: torch.UntypedStorage, refusal: Untraceable) -> None:
+    """Has every later operator on a storage refused."""
+    vars(storage)["refusal"] = refusal
+
+
+def entangle(one: torch.Tensor, other: torch.Tensor, refusal: Untraceable) -> None:
+    """Notes that two tensors may be one in eager PyTorch. Once either is written, the other may not be used."""
+    for ours, theirs in ((one, other), (other, one)):
+        vars(ours.untyped_storage()).setdefault("twins", []).append((weakref.ref(theirs.untyped_storage()), refusal))
+
+
+def note_written(tensor: torch.Tensor) -> None:
+    """Forbids the tensors that are entangled with one."""
+    for twin, refusal in vars(tensor.untyped_storage()).pop("twins", ()):
+        if (storage := twin()) is not None:
+            forbid(storage, refusal)
 
 
 def empty(geometry: Geometry) -> TracedTensor:

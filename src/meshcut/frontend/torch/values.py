@@ -17,6 +17,8 @@ import numpy as np
 from jax.extend import core, source_info_util
 
 from meshcut.frontend.torch.dtypes import WIDE, Array
+from meshcut.jax_compat import to_plain_jaxpr
+from meshcut.jax_compat.releases import INLINE_WHEN_TRACED
 
 _serial_numbers = itertools.count()
 
@@ -31,7 +33,8 @@ class Routine:
         """`types` has each operand's shape and dtype. `is_wide` says that a result has 64 bits."""
         types = [jax.ShapeDtypeStruct(each.shape, each.dtype) for each in types]
         with jax.enable_x64(is_wide or any(each.dtype in WIDE for each in types)), source_info_util.reset_name_stack():
-            jaxpr = jax.make_jaxpr(lambda *operands: function(*operands))(*types)
+            # JAX would expand `nonzero` and its like only when it compiles, and then in 32 bits.
+            jaxpr = to_plain_jaxpr(jax.make_jaxpr(lambda *operands: function(*operands))(*types))
         self.results = jaxpr.out_avals
         atoms = [*jaxpr.jaxpr.outvars, *(atom for equation in jaxpr.eqns for atom in equation.invars)]
         read = set(map(id, atoms))
@@ -39,7 +42,7 @@ class Routine:
         """The operands that it reads, which are all that `run` takes. So `zeros_like(x)` does not depend on `x`."""
         with jax.enable_x64():
             self.jaxpr = jaxpr if len(self.used) == len(types) else _without_unused(jaxpr, self.used)
-        self.run = jax.jit(core.jaxpr_as_fun(self.jaxpr), inline=True)
+        self.run = jax.jit(core.jaxpr_as_fun(self.jaxpr), inline=INLINE_WHEN_TRACED)
 
 
 def _without_unused(closed: Any, used: Sequence[int]) -> Any:

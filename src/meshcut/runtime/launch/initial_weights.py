@@ -22,7 +22,7 @@ from meshcut.files import any_path
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
-from meshcut.job.saved_leaves import going_on_from, saved_leaves
+from meshcut.job.saved_leaves import MADE, STEPS, going_on_from
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.launch.state_change import refuse_unnamed_drops
@@ -76,8 +76,8 @@ def choose_start(
     for sources in (narrowed, declared, _reads_of(graph)):
         choice.add(sources)
     given = given + narrowed if given else remembered  # Sources that are recorded together must agree.
-    if job.init_reading and (given or declared) and not saved_leaves():
-        _refuse_if_wrongly_shared(job, graph, choice, options)
+    if job.init_reading and (given or declared) and not committed:
+        _fit_to_a_new_run(job, graph, choice, options)
     refuse_unscaled_codes(choice)
     while True:
         derivation = Derivation(graph, choice.arrays)
@@ -221,11 +221,22 @@ def _reads_of(graph: InitGraph) -> list[Weights]:
     return [Weights(path, leaves=leaves) for path, leaves in by_path.items()]
 
 
-def _refuse_if_wrongly_shared(job: Job, graph: InitGraph, choice: WeightChoice, options: compiler.Options) -> None:
-    """Refuses weights in which values differ that a new run of the job keeps in one leaf (job/saved_leaves.py)."""
-    with going_on_from([*choice.arrays, *(name_in_state(each.source, each.name) for each in choice.unused())]):
-        needed = _init_of(job, options).leaves
-    if missing := [name for name in needed if name not in graph.leaves]:
+def _fit_to_a_new_run(job: Job, graph: InitGraph, choice: WeightChoice, options: compiler.Options) -> None:
+    """Refuses weights for which the job needs other leaves than a new run has (job/saved_leaves.py).
+
+    Weights that lack all that a first step makes do not bring their count of steps, so the run takes such a step.
+    """
+
+    def lacking(loaded: Collection[str]) -> list[str]:
+        with going_on_from(name for name in loaded if not name.startswith(MADE)):
+            return [name for name in _init_of(job, options).leaves if name not in graph.leaves]
+
+    names = {*choice.arrays, *(name_in_state(each.source, each.name) for each in choice.unused())}
+    missing = lacking(names)
+    if any(name.startswith(MADE) for name in missing):
+        missing = lacking(names - {STEPS})
+        del choice.arrays[STEPS]
+    if missing:
         raise BadInput(
             "The weights hold the state of an optimizer that has not trained all of this job's parameters for the same "
             f"number of steps, and a new run has no {some(missing)} to count them in. Leave that state out with "

@@ -1,0 +1,74 @@
+"""Defines what recorder.py makes of the user's code."""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import torch
+
+from meshcut.frontend.torch.batches import Batches
+from meshcut.frontend.torch.branches import Counters
+from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.overlay import Overlay, TensorStates
+from meshcut.frontend.torch.prints import Print
+from meshcut.frontend.torch.recordings import Numbering, placeholder
+from meshcut.frontend.torch.values import Value
+
+
+class Inputs(dict[tuple[str, str, tuple[int, ...], Any], Value]):
+    """The placeholders of all recordings, by their source ("state", "batch" or "key"), name, shape and dtype."""
+
+    def __missing__(self, key: tuple[str, str, tuple[int, ...], Any]) -> Value:
+        return self.setdefault(key, placeholder(*key[2:]))
+
+
+@dataclass
+class Recorded:
+    """What one call of the user's code computes."""
+
+    state: dict[str, Value]
+    metrics: dict[str, Value] = field(default_factory=dict)
+    checks: dict[str, list[Value]] = field(default_factory=dict)
+    """The booleans that are false if eager PyTorch would raise an error, by its message."""
+    prints: list[Print] = field(default_factory=list)
+    forks: dict[int, Value] = field(default_factory=dict)
+    """Whether `GradScaler` skips, for each of its calls after which Python would then differ (skipped_steps.py)."""
+    writes: dict[str, Value] = field(default_factory=dict)
+    """What a step leaves in the tensors of its batch that it writes to."""
+    keeps: set[str] = field(default_factory=set)
+    """The tensors of its batch that a step puts in the state."""
+
+    @property
+    def values(self) -> list[Value]:
+        return [*self.state.values(), *self.metrics.values(), *(x for each in self.checks.values() for x in each)]
+
+    def is_like(self, other: "Recorded") -> bool:
+        """Tells whether two recordings compute the same."""
+        number = Numbering()
+        one, two = ((*x.state, *x.metrics, *x.checks, repr(x.prints), *map(number, x.values)) for x in (self, other))
+        return one == two
+
+
+class Moment(NamedTuple):
+    """What a recorder needs to go on from the end of some step, but for Python's variables."""
+
+    snapshot: Snapshot
+    tensors: TensorStates
+    slots: dict[str, torch.Tensor]
+    constants: dict[str, Value]
+    latest: Recorded
+    counters: Counters
+    has_gradients: bool
+
+
+@dataclass(eq=False)
+class Phase:
+    """The recordings for one shape of the batches."""
+
+    batches: Batches
+    step: Recorded
+    moment: Moment
+    evaluated: dict[str, Recorded]
+    results: dict[str, Value] = field(default_factory=dict)
+    """All that the step computes, by the names that the first step has for it."""
+    variables: Overlay = field(default_factory=Overlay)
+    """How Python's variables differ from those after the last shape."""

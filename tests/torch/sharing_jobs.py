@@ -1,0 +1,362 @@
+"""More of stateful_jobs.py: state in shared memory, in PyTorch's settings, in packages and in objects in C."""
+
+import decimal
+import functools
+import io
+import json
+import logging
+import mmap
+import string
+import sys
+import tempfile
+import zlib
+from types import ModuleType, SimpleNamespace
+
+import numpy as np
+import torch
+from torch.compiler import is_compiling
+from torch.nn.modules.module import register_module_forward_hook
+from torch.optim.lr_scheduler import StepLR
+
+from tests.torch.hidden_state_jobs import prepared
+from tests.torch.stateful_jobs import (
+    MATCHING,
+    REFUSED,
+    accelerator,
+    after,
+    batch,
+    by_lambda,
+    job,
+    matches,
+    net,
+    refused,
+    step,
+    stepping,
+)
+
+MATCHING["step_asks_whether_it_is_compiled"] = lambda: job(
+    lambda: 1 + torch.compiler.is_compiling() + is_compiling() + torch._dynamo.is_compiling()
+)
+
+
+# NumPy's memory.
+
+
+@matches
+def array_sees_a_write_to_its_tensor():
+    def factor():
+        torch.from_numpy(array := np.ones(2, np.float32))[1:].add_(1)
+        shown = (tensor := torch.ones(1)).numpy()
+        tensor /= 2
+        return float(array.sum() * shown[0])
+
+    return job(factor)
+
+
+def writing_data(then):
+    def writes(model, optimizer, x):
+        array = np.ones(2, np.float32)
+        tensor, other = torch.from_numpy(array), torch.from_numpy(array[1:])
+        tensor += x.abs().mean()
+        return step(model, optimizer, x, then(array, tensor, other))
+
+    return job(step=writes)
+
+
+MATCHING["array_is_dropped_after_a_write"] = lambda: writing_data(lambda _, tensor, __: tensor[0])
+REFUSED["array_is_read_after_a_write"] = lambda: writing_data(lambda array, *_: 1 + (array[0] > 1.5)), "array"
+REFUSED["second_tensor_is_read_after_a_write"] = lambda: writing_data(lambda *given: given[2].sum()), "NumPy"
+
+
+def with_a_buffer_on(array, then, **given):
+    uses = lambda model, optimizer, x: step(model, optimizer, x, then(model.shared, x).sum())
+    return prepared(lambda model: model.register_buffer("shared", torch.from_numpy(array)), step=uses, **given)
+
+
+@refused("priorities")
+def batch_reads_an_array_that_the_step_writes():
+    priorities = np.ones(1, np.float32)
+    return with_a_buffer_on(priorities, lambda own, x: own.add_(x.mean()), batch=lambda n: batch(n) * priorities[0])
+
+
+@refused("weights")
+def batch_writes_the_array_behind_a_buffer():
+    weights = np.ones(1, np.float32)
+    return with_a_buffer_on(weights, lambda own, x: own, batch=after(lambda n: weights.fill(1 + n // 5)))
+
+
+# The batch's memory.
+
+
+def writing_to_the_batch(write, given=None):
+    data = batch(0, 24)
+    slices = lambda n: data[n % 3 * 8 :][:8]
+    return job(step=lambda model, optimizer, x: step(model, optimizer, write(x)), batch=given or slices)
+
+
+def refilling():
+    buffer = torch.empty(8, 4)
+    return lambda n: buffer.copy_(batch(n))
+
+
+MATCHING["step_scales_a_fresh_batch"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5), batch)
+MATCHING["step_scales_a_refilled_buffer"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5), refilling())
+MATCHING["step_masks_a_slice_of_the_data"] = lambda: writing_to_the_batch(lambda x: x.masked_fill_(x > 1, -1))
+REFUSED["step_scales_a_slice_of_the_data"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5)), "returns again"
+REFUSED["step_uses_what_it_masks"] = lambda: writing_to_the_batch(lambda x: x.max() * x.clamp_(max=1)), "returns again"
+REFUSED["step_writes_to_a_tensor_that_the_batch_has_twice"] = (
+    lambda: writing_to_the_batch(lambda pair: pair[0].mul_(0.5) + pair[1], lambda n: [batch(n)] * 2),
+    "shares its memory",
+)
+
+
+@refused("overwrites")
+def step_keeps_a_buffer_that_batch_refills():
+    def keeps(model, optimizer, x):
+        previous, model.previous = getattr(model, "previous", x), x
+        return step(model, optimizer, previous)
+
+    return job(step=keeps, batch=refilling())
+
+
+# Flags and settings.
+
+
+def resetting(uses):
+    now = SimpleNamespace(is_fresh=False)
+    return job(lambda: setattr(now, "is_fresh", False) or 1, batch=lambda n: batch(n) * uses(now))
+
+
+MATCHING["batch_sets_a_flag_that_the_step_resets"] = lambda: resetting(
+    lambda now: setattr(now, "is_fresh", True) or 1 + now.is_fresh
+)
+REFUSED["batch_reads_a_flag_that_the_step_resets"] = (
+    lambda: resetting(lambda now: (1 + now.is_fresh, setattr(now, "is_fresh", True))[0]),
+    "is_fresh",
+)
+SETTING = {
+    "autocast": lambda n: torch.set_autocast_enabled("cpu", n > 5),
+    "grad mode": lambda n: torch.set_grad_enabled(n < 5) and None,
+    "hooks": lambda n: n == 5 and register_module_forward_hook(lambda *given: 2 * given[2]) and None,
+}
+for words, sets in SETTING.items():
+    REFUSED[f"batch_sets_{words}"] = functools.partial(job, batch=after(sets)), words
+REFUSED["scheduler_sets_autocast"] = lambda: job(schedule=by_lambda(lambda n: SETTING["autocast"](n) or 1)), "autocast"
+
+
+@matches
+def first_step_turns_autocast_on():
+    def turns_on(model, optimizer, x):
+        model.calls = getattr(model, "calls", 0) + 1
+        factor = 1 + torch.is_autocast_enabled("cuda")
+        torch.set_autocast_enabled("cuda", True)
+        return step(model, optimizer, x, factor / model.calls)
+
+    return job(step=turns_on)
+
+
+# Schedules.
+
+
+def scheduling(name, value, factor):
+    def schedule(optimizer):
+        optimizer.param_groups[0][name] = value(0)
+        return stepping(lambda _, count: optimizer.param_groups[0].update({name: value(count)}))(optimizer)
+
+    return job(schedule=schedule, step=lambda m, o, x: step(m, o, x, factor(o.param_groups[0][name])))
+
+
+MATCHING["scheduled_count_of_tokens"] = lambda: scheduling("tokens", lambda n: n * (2**40 + 1), lambda n: 1 + (n & 1))
+MATCHING["scheduled_whole_float"] = lambda: scheduling("tokens", lambda n: 1e15 + n, lambda n: 1 + n % 2)
+REFUSED["weight_decay_that_begins_late"] = (
+    lambda: scheduling("weight_decay", lambda n: n // 5 / 9, lambda _: 1),
+    "decay",
+)
+
+
+@matches
+def schedule_of_two_optimizers():
+    def make():
+        return (model := net()), {name: torch.optim.SGD([each], 0.1) for name, each in model.named_parameters()}
+
+    def both(parts):
+        return SimpleNamespace(step=lambda: [each.step() for each in parts], zero_grad=lambda: None)
+
+    schedule = lambda optimizers: both([StepLR(each, len(name) - 2, 0.5) for name, each in optimizers.items()])
+    return job(
+        make=make, step=lambda model, optimizers, x: step(model, both(optimizers.values()), x), schedule=schedule
+    )
+
+
+REFUSED["scheduler_clears_the_state"] = (
+    lambda: job(
+        make=lambda: (model := torch.nn.Sequential(net()), torch.optim.Adam(model.parameters())),
+        schedule=stepping(lambda optimizer, count: count == 5 and optimizer.state.clear()),
+    ),
+    "optimizer.state",
+)
+
+
+# Objects in C.
+
+
+@refused("cache_info")
+def step_counts_a_caches_hits():
+    cached = functools.cache(lambda: 1)
+    return job(lambda: cached() + cached.cache_info().hits // 6)
+
+
+@refused("tell")
+def step_counts_what_it_has_logged():
+    log = tempfile.TemporaryFile("w")  # noqa: SIM115
+    return job(lambda: log.write("x") + log.tell() // 6)
+
+
+@refused("initial_seed")
+def step_counts_in_a_generators_seed():
+    counter = torch.Generator().manual_seed(0)
+    return job(lambda: counter.manual_seed(counter.initial_seed() + 1).initial_seed() % 3)
+
+
+REFUSED["step_asks_for_pytorchs_seed"] = lambda: job(lambda: 1 + (torch.initial_seed() == 1)), "initial_seed"
+MATCHING["step_prints_the_seed"] = lambda: job(prints_the_seed)
+MATCHING["step_asks_for_its_own_seed"] = lambda: job(lambda: torch.Generator().manual_seed(2).initial_seed())
+
+
+def prints_the_seed():
+    print(torch.initial_seed())
+    logging.getLogger(__name__).warning("A step")
+    return 1
+
+
+@refused("notes")
+def batch_rewrites_a_file_in_memory():
+    notes = io.StringIO("1")
+    return job(lambda: int(notes.getvalue()), batch=after(lambda n: (notes.write(str(1 + n // 5)), notes.seek(0))))
+
+
+@refused("memory")
+def step_reads_on_in_a_mapping():
+    memory = mmap.mmap(-1, 99, access=mmap.ACCESS_READ)
+    return job(lambda: len(memory.read(1)))
+
+
+@refused("packer")
+def step_uses_an_object_that_hides_its_state():
+    packer = zlib.compressobj()
+    return job(lambda: 1 + (len(packer.compress(b"x")) > 9))
+
+
+@refused("getcontext")
+def batch_sets_the_precision_of_decimals():
+    sets = after(lambda n: setattr(decimal.getcontext(), "prec", 28 + (n < 5)))
+    return job(lambda: decimal.getcontext().prec / 28, batch=sets)
+
+
+# Installed packages.
+
+PACKAGE = """
+_SETTINGS = {"name": "trial", "weights": {"loss": 1.0}, "calls": 0}
+
+def weight():
+    return _SETTINGS["weights"]["loss"]
+
+def set_weight(value):
+    _SETTINGS["weights"]["loss"] = value
+
+def count():
+    _SETTINGS["calls"] += 1
+    return _SETTINGS["calls"]
+
+class Losses:
+    _by_name = {"main": abs}
+
+    @classmethod
+    def register(cls, name, function):
+        cls._by_name[name] = function
+
+    def get(self, name):
+        return self._by_name[name]
+"""
+
+
+def installed():
+    package = sys.modules["a_labs_package"] = ModuleType("a_labs_package")
+    package.__file__ = "/site-packages/a_labs_package.py"
+    exec(compile(PACKAGE, package.__file__, "exec"), vars(package))
+    return package
+
+
+def using_a_package(factor, action=lambda package, n: None):
+    package = installed()
+    return job(lambda: factor(package), batch=after(lambda n: action(package, n)))
+
+
+MATCHING["counter_in_a_packages_registry"] = lambda: using_a_package(lambda lab: 1 + lab.count() // 6)
+MATCHING["batch_registers_what_no_step_reads"] = lambda: using_a_package(
+    lambda lab: lab.Losses().get("main")(-1), lambda lab, n: n == 5 and lab.Losses.register("other", float)
+)
+REFUSED["batch_changes_a_packages_registry"] = (
+    lambda: using_a_package(lambda lab: lab.weight(), lambda lab, n: lab.set_weight(1.0 + n // 5)),
+    "_SETTINGS[weights][loss]",
+)
+REFUSED["batch_changes_a_classs_registry"] = (
+    lambda: using_a_package(
+        lambda lab: lab.Losses().get("main")(-1), lambda lab, n: n == 5 and lab.Losses.register("main", float)
+    ),
+    "_by_name[main]",
+)
+
+
+@refused("stages")
+def batch_changes_a_list_on_one_of_pythons_modules():
+    string.stages = ["short"]
+    return job(lambda: len(string.stages[0]), batch=after(lambda n: n == 5 and string.stages.insert(0, "longer")))
+
+
+@refused("level")
+def batch_sets_a_level_that_the_step_looks_up():
+    sets = after(lambda n: logging.getLogger("a job").setLevel(1 + n // 5))
+    return job(lambda: logging.getLogger("a job").level, batch=sets)
+
+
+# Moves.
+
+
+def keeping_the_first_bias(move):
+    def keeps(model):
+        model.first = move(model.to(accelerator()).bias.detach())
+        model.first = model.first.clone() if accelerator() == "cpu" else model.first
+
+    return prepared(keeps, step=lambda m, o, x: step(m, o, x, 1 + 9 * (m.bias.detach().cpu() - m.first).norm()))
+
+
+@matches
+def move_to_a_device_from_a_config():
+    config = json.loads('{"device": "cpu"}')
+    return keeping_the_first_bias(lambda bias: bias.to(config["device"]))
+
+
+MATCHING["move_by_as_tensor"] = lambda: keeping_the_first_bias(lambda bias: torch.as_tensor(bias, device="cpu"))
+MATCHING["move_by_type"] = lambda: keeping_the_first_bias(lambda bias: bias.type(torch.FloatTensor))
+REFUSED["move_to_a_computed_device"] = lambda: keeping_the_first_bias(lambda x: x.to("CPU".lower())), "computed"
+
+
+@matches
+def move_to_a_devices_own_text():
+    def moves(model, optimizer, x):
+        kind = model.bias.device.type
+        return step(model, optimizer, x.to(kind), model.bias.to(torch.device(kind)).exp().mean())
+
+    return prepared(lambda model: model.to(accelerator()), step=moves)
+
+
+# What `make` sets.
+
+
+@matches
+def batch_caches_what_make_has_set():
+    config = {"scale": 1, "more": {}}
+    scale, sets = functools.cache(lambda: config["scale"]), lambda _: config.update(scale=2, more={"factor": 0.5})
+    given = lambda n: {"x": batch(n) * scale(), **config["more"]}
+    return prepared(sets, batch=given, step=lambda model, optimizer, named: step(model, optimizer, **named))
