@@ -1,11 +1,18 @@
 """A store may carry out a request long after it was sent, and takes a round trip for each."""
 
 import contextlib
+import errno
 import threading
+import time
+from types import SimpleNamespace
+
+import pytest
 
 from meshcut import checkpoint
+from meshcut.checkpoint.formats.uploads import Upload
 from meshcut.checkpoint.records import bases_of
 from meshcut.cloud import bucket as buckets
+from meshcut.cloud.client import Outage
 from tests.checkpoint.support import save_step, small_schema, start_run
 from tests.checkpoint.test_reuse import Run
 from tests.runtime.commands import eventually, train
@@ -68,3 +75,32 @@ def test_a_run_that_ends_well_leaves_no_retired_commit_however_slow_its_collecto
     with train(bucket, "--commit-every", 1, "--keep", 2, **options) as run:
         run.result()
     assert [save.step for save in checkpoint.storage_of(bucket).shards().saves()] == [3, 4]
+
+
+def test_an_upload_that_outlasts_its_timeout_while_bytes_move_gets_more_time(bucket, proxy, monkeypatch):
+    monkeypatch.setattr(buckets, "UPLOAD_TIMEOUT_S", 2.0)
+    monkeypatch.setattr("meshcut.cloud.client.RETRIES", 0)
+    store = buckets.Bucket(bucket, buckets.Patience(60))
+    store.is_sending, proxy.on_bytes = lambda: True, lambda: time.sleep(0.1)
+    store.patience.outlast(lambda: store.put("a", [bytes(2 << 20)]))
+    assert store.size("a") == 2 << 20
+
+
+def test_an_export_waits_for_the_store_however_long_it_has_been_uploading(bucket, monkeypatch):
+    clock, faults, put = [0.0], [700, 1, 1], buckets.Bucket.put
+
+    def fail_at_first(store, name, content):
+        if not faults:
+            return put(store, name, content)
+        list(content)
+        clock[0] += faults.pop(0)
+        raise Outage(errno.EBUSY, "the store is away")
+
+    monkeypatch.setattr(buckets, "time", SimpleNamespace(monotonic=lambda: clock[0], sleep=time.sleep))
+    monkeypatch.setattr(buckets.Bucket, "put", fail_at_first)
+    with (upload := Upload(bucket))._writing(1):
+        upload._put("a", lambda: [b"1"])
+        faults += [700, 300, 300]
+        with pytest.raises(Outage):
+            upload._put("b", lambda: [b"1"])
+    assert buckets.Bucket(bucket).names() == ["a"]

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import random
 import threading
 import time
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import ObjectStore
 
-from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, Unfound, advice, client, translate
+from meshcut.cloud.client import Changed, Outage, PastTheEnd, Refusal, TimedOut, Unfound, advice, client, translate
 from meshcut.errors import BadInput
 from meshcut.threads import in_background
 
@@ -22,7 +23,7 @@ T = TypeVar("T")
 
 TIMEOUT_S = 20.0
 UPLOAD_TIMEOUT_S = 120.0
-"""The time for sending one part, and getting its answer."""
+"""The time for sending one part, and getting its answer. It doubles whenever it runs out while bytes are being sent."""
 START_PATIENCE_S = 25.0
 """How long a command that starts keeps trying. With one more timeout, that stays under a minute."""
 READER_PATIENCE_S = 600.0
@@ -53,13 +54,18 @@ class Patience:
         finally:
             self.seconds, self.say = before
 
-    def outlast(self, attempt: Callable[[], T]) -> T:
-        """Calls `attempt` until it raises no Outage. The delays are random, so that workers do not return together."""
-        began_at, delay_s = time.monotonic(), 0.0
+    def outlast(self, attempt: Callable[[], T], reached: Callable[[], int] = int) -> T:
+        """Calls `attempt` until it raises no Outage. The delays are random, so that workers do not return together.
+
+        The time counts from the failure of the attempt that has `reached` furthest.
+        """
+        began_at, delay_s, furthest = time.monotonic(), 0.0, 0
         while True:
             try:
                 return attempt()
             except Outage as outage:
+                if reached() > furthest:
+                    began_at, furthest = time.monotonic(), reached()
                 if time.monotonic() - began_at >= self.seconds:
                     raise
                 if not delay_s:
@@ -133,6 +139,9 @@ class Bucket:
         """Tells whether an upload has got further within its parts since the last call."""
         self._advances = 0
         """It grows whenever a transfer on any thread has got further."""
+        self._advanced_at = -math.inf
+        self._slowness = 1
+        """By how much this link needs the time for an upload to be multiplied."""
         scheme, _, rest = url.partition("://")
         name, _, self._prefix = rest.partition("/")
         self._root = f"{scheme}://{name}"
@@ -187,8 +196,8 @@ class Bucket:
         for name in names:
             self.write(name, b"")
 
-    def _write(self, name: str, data: bytes, mode: Any) -> Version:
-        timeout_s = TIMEOUT_S if len(data) <= 1 << 20 else UPLOAD_TIMEOUT_S
+    def _write(self, name: str, data: bytes, mode: Any, slowness: int = 1) -> Version:
+        timeout_s = slowness * _upload_timeout_s(len(data))
         answer = self._ask(lambda store: store.put(self._key(name), data, mode=mode, use_multipart=False), timeout_s)
         return Version(answer["e_tag"] or "", answer["version"])
 
@@ -205,8 +214,10 @@ class Bucket:
         while size < parts.size and (piece := next(pieces, None)) is not None:
             first.append(piece)
             size += len(piece)
+        timeout_s = self._slowness * _upload_timeout_s(size)
         if size < parts.size:
-            self._await([in_background(lambda: Bucket(self.url, Patience(0)).write(name, b"".join(first)), "put")])
+            write, data = Bucket(self.url, Patience(0))._write, b"".join(first)
+            self._await_upload(in_background(lambda: write(name, data, "overwrite", self._slowness), "put"), timeout_s)
             return
         failures: list[BaseException] = []
         is_abandoned = threading.Event()
@@ -225,24 +236,33 @@ class Bucket:
 
         def upload() -> None:
             with _translating(self.url), ThreadPoolExecutor(1) as helper:
-                store = client(self._root, UPLOAD_TIMEOUT_S)
+                store = client(self._root, timeout_s)
                 store.put(self._key(name), sent(helper), chunk_size=parts.size, max_concurrency=parts.at_once)
 
         uploading = in_background(upload, "put")
         try:
-            self._await([uploading])
+            self._await_upload(uploading, timeout_s)
         except OSError as error:
             raise (failures[0] if failures else error) from None
         finally:
             is_abandoned.set()  # After Ctrl-C, the content's source is about to be closed.
             wait([uploading], TIMEOUT_S)
 
+    def _await_upload(self, upload: Future[T], timeout_s: float) -> None:
+        """Waits for an upload. If its time runs out although it was not silent, the next gets twice as much."""
+        try:
+            self._await([upload])
+        except TimedOut:
+            if time.monotonic() - self._advanced_at < 0.75 * timeout_s:
+                self._slowness *= 2
+            raise
+
     def _await(self, transfers: list[Future[T]]) -> list[T]:
         """Returns the results of other threads' transfers, and reports their progress as the calling thread's."""
         advances = self._advances
         while wait(transfers, PROGRESS_EVERY_S).not_done:
             if self.is_sending() or advances != self._advances:
-                advances = self._advances
+                advances, self._advanced_at = self._advances, time.monotonic()
                 self.on_progress()
         return [transfer.result() for transfer in transfers]
 
@@ -390,6 +410,10 @@ def _translating(url: str) -> Iterator[None]:
         if type(error).__name__ != "PanicException":  # It cannot be imported. An endpoint's bad port causes one.
             raise
         raise Refusal(errno.EINVAL, "the client cannot form a request from its variables", url) from None
+
+
+def _upload_timeout_s(size: int) -> float:
+    return TIMEOUT_S if size <= 1 << 20 else UPLOAD_TIMEOUT_S
 
 
 def _found(meta: Any) -> Found:

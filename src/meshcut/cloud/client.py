@@ -50,6 +50,10 @@ class Unfound(Outage):
     """The answer is 404, without a store's code for a missing object. A gateway whose store is down answers so too."""
 
 
+class TimedOut(Outage):
+    """No answer has come in time. That time includes the sending of the request."""
+
+
 class Refusal(OSError):
     """The store has refused the request, as it does for wrong credentials. That says nothing about the data."""
 
@@ -126,7 +130,7 @@ def translate(error: Exception, sent_at: float) -> OSError:
         return Refusal(errno.EKEYREJECTED, "the client's variables turn off what this request needs")
     if "ConnectionRefused" in text:
         return Outage(errno.EHOSTUNREACH, "the store refuses connections")
-    return Outage(errno.EHOSTUNREACH, "the store does not answer")
+    return (TimedOut if "TimedOut" in text else Outage)(errno.EHOSTUNREACH, "the store does not answer")
 
 
 def _has_corrected_clock(error: str, sent_at: float) -> bool:

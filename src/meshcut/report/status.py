@@ -66,7 +66,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     """Returns the status of the run in a directory, or raises BadInput if there is none."""
     with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
-        run, commits, started_at, problem, audit, bars = _read_log(run_dir, etcd)
+        run, commits, started_at, problem, audit, bars, has_gone_back = _read_log(run_dir, etcd)
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
@@ -82,6 +82,8 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         own for each in history.recorded_steps(committed or 0) if (own := each[max(first + 1 - each.start, 0) :])
     ]
     steps_per_s = _committed_steps_per_s(history, recorded, started_at, first)
+    if has_gone_back and history.has_just_resumed:
+        history.forget_after(committed or 0)
     step, step_time = history.recent_steps[-1] if history.recent_steps else (None, None)
     return RunStatus(
         live=live,
@@ -150,6 +152,8 @@ class _FromLog(NamedTuple):
     problem: str | None
     audit: Audit | None = None
     bars: tuple[Bar, ...] = ()
+    has_gone_back: bool = False
+    """Whether the run has gone back to a step, and has committed none since."""
 
 
 def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
@@ -158,7 +162,8 @@ def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
     for skip_damaged in (False, True):
         try:
             log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            return _FromLog(log.run, log.as_audited().commits, log.started_at, problem, log.audit, log.bars)
+            commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
+            return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
         except checkpoint.Damaged as damage:
             problem = problem or str(damage)
         except checkpoint.LogUnavailable as error:

@@ -14,7 +14,8 @@ from meshcut.checkpoint.formats.orbax import TREE_FILE, export_orbax
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, Selection
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.checkpoint.storages.leases import Leases
-from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Parts
+from meshcut.checkpoint.storages.upload_progress import watch_uploads
+from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Bytes, Parts
 from meshcut.cloud.client import Refusal, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
@@ -29,6 +30,7 @@ class Upload:
 
     def __init__(self, url: str) -> None:
         self._path, self._bucket = ObjectPath(url), Bucket(url)
+        self._bucket.is_sending = watch_uploads()
         with self._bucket.first_contact():
             self._taken = self._bucket.walk() if self._path.name else self._bucket.names()
             for entry in (self._path, *self._path.parents):
@@ -115,7 +117,16 @@ class Upload:
                     self._put(name, functools.partial(_content_of, files[name]))
 
     def _put(self, name: str, content: Content) -> None:
-        self._bucket.patience.outlast(lambda: self._bucket.put(name, content()))
+        pieces_taken = 0
+
+        def counted() -> Iterator[Bytes]:
+            nonlocal pieces_taken
+            pieces_taken = 0
+            for piece in content():
+                pieces_taken += 1
+                yield piece
+
+        self._bucket.patience.outlast(lambda: self._bucket.put(name, counted()), lambda: pieces_taken)
 
     @contextlib.contextmanager
     def _writing(self, largest_bytes: int) -> Iterator[None]:

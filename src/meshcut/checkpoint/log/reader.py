@@ -65,6 +65,8 @@ class LogReader:
     def __init__(
         self, entry_store: EntryStore, *, skip_damaged: bool = False, etcd_name: str | None = None, run_id: str = ""
     ) -> None:
+        self.answers = 0
+        """It grows as the store answers requests, which shows another thread that slow work is not stuck."""
         self._entry_store = entry_store
         self._etcd_name = etcd_name
         self._skip_damaged = skip_damaged
@@ -456,6 +458,7 @@ class LogReader:
     def _stored(self, index: int) -> bytes | None:
         """Returns an entry's bytes, or None if it is absent. It raises Compacted if that says nothing of damage."""
         data = self._entry_store.read(index)
+        self.answers += 1
         if data is None and self._floor() > max(self._newest_at, self._length - 1):
             raise Compacted("The run has gone on, and its commit log has been compacted meanwhile. Try again.")
         return data

@@ -65,13 +65,17 @@ class LogKeeper:
         """The log as of the newest entry that is known."""
         return self._shards.owner
 
+    @property
+    def _progress(self) -> int:
+        return self._stages + (self._log.answers if self._log else 0)
+
     async def ask(self, request: s.LogRequest, on_progress: Callable[[], object] = bool) -> s.Event:
         """Returns the event that answers a request, and starts deleting the saves that it has made garbage."""
-        stages = self._stages
+        stages = self._progress
         answering = asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         while not (await asyncio.wait([answering], timeout=PROGRESS_EVERY_S))[0]:
-            if stages != self._stages:
-                stages = self._stages
+            if stages != self._progress:
+                stages = self._progress
                 on_progress()
         result = answering.result()
         if isinstance(result, s.Committed):

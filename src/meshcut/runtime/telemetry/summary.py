@@ -100,6 +100,8 @@ class Summary(msgspec.Struct):
     slowest: SlowestWorker | None = None
     waiting: str | None = None
     usage: Usage = Usage()
+    has_just_resumed: bool = False
+    """Whether no step has followed the last `resume`."""
 
     def add(self, lines: list[bytes]) -> None:
         """Takes the next lines of the history."""
@@ -121,7 +123,7 @@ class Summary(msgspec.Struct):
 
     def _add_step(self, step: int, time: float) -> None:
         self.recent_steps.append((step, time))
-        self.waiting = None
+        self.waiting, self.has_just_resumed = None, False
         if self.stretches and self.stretches[-1][1] == step - 1:
             self.stretches[-1][1] = step
         else:
@@ -134,7 +136,7 @@ class Summary(msgspec.Struct):
             self.slowest = _parse(msgspec.json.encode(line.slowest), SlowestWorker)
         match line.event:
             case "resume":
-                self.waiting = None
+                self.waiting, self.has_just_resumed = None, True
             case "waiting":
                 self.waiting = str((_parse(text, dict) or {}).get("reason"))
             case "nan" if nan := _parse(text, Nan):
@@ -151,6 +153,12 @@ class Summary(msgspec.Struct):
             case "worker_started" if started := _parse(text, _Started):
                 self.hosts[started.rank] = started.host
                 self.all_hosts.add(started.host)
+
+    def forget_after(self, step: int) -> None:
+        """Leaves out the later steps, which the run has given up."""
+        if self.recent_steps and self.recent_steps[-1][0] > step:
+            self.recent_steps, self.last_metrics = [each for each in self.recent_steps if each[0] <= step], b""
+        self.nans = [nan for nan in self.nans if nan.step <= step]
 
     @property
     def metrics(self) -> dict[str, Any] | None:

@@ -4,6 +4,7 @@ import contextlib
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
@@ -19,6 +20,7 @@ from meshcut.runtime.telemetry.events import decode_events, encode_event, erase_
 from meshcut.runtime.telemetry.known_lines import KnownLines, key_of
 
 SYNC_EVERY_S = 1.0
+STALL_S = 2.0
 NOTE_MIRRORED_EVERY_S = 10.0
 LONG_HISTORY_BYTES = 1 << 20
 """A shorter history is simply mirrored again after a restart."""
@@ -40,7 +42,8 @@ class EventWriter:
     All that has queued up is written in one append, so the history lags by one append however slow each is. A second
     thread syncs the file, which also covers the lines that this machine's workers add.
 
-    The first gives `on_refused` the owner's own lines that the disk has refused, since no follower will see them.
+    The first gives `on_refused` the owner's own lines that the disk has refused, since no follower will see them. A
+    third does the same for those that a stuck disk holds up.
     """
 
     def __init__(
@@ -58,6 +61,8 @@ class EventWriter:
         """The sources of which the disk has refused lines since they last asked where to go on."""
         self._noted: dict[str, HistoryPlace] = {}
         self._queue: list[_Queued] = []
+        self._unwritten: deque[tuple[float, bytes, Future[None]]] = deque()
+        """The owner's recent lines, each with when it was queued and the future of its append."""
         self._queued_bytes = 0
         self._queue_written = _uncancellable_future()
         self._changed = threading.Condition()
@@ -67,6 +72,8 @@ class EventWriter:
         self._syncer = threading.Thread(target=self._keep_syncing, name="sync-events", daemon=True)
         self._writer.start()
         self._syncer.start()
+        if on_refused:
+            threading.Thread(target=self._bypass_stalls, args=(on_refused,), name="bypass-events", daemon=True).start()
 
     def record(self, event: str, fields: dict[str, Any]) -> Future[None]:
         """Queues an event that happens now. The future is done once the append has been tried.
@@ -102,6 +109,8 @@ class EventWriter:
     def _enqueue(self, lines: list[_Queued]) -> Future[None]:
         with self._changed:
             self._queue += lines
+            if self._on_refused:
+                self._unwritten += ((time.monotonic(), each.line, self._queue_written) for each in lines if each.is_own)
             self._queued_bytes += sum(len(queued.line) for queued in lines)
             self._changed.notify()
             return self._queue_written
@@ -150,6 +159,14 @@ class EventWriter:
                 note = encode_event("late_report", {"time": decode_events(repeats)[0]["time"]})
                 if events.append_lines(self._run_dir, note, self._run_id):
                     events.erase_repeats(self._run_dir, self._run_id, repeats, start)
+
+    def _bypass_stalls(self, send: Callable[[list[bytes]], object]) -> None:
+        while not self._all_written.wait(STALL_S / 4):
+            due = []
+            while self._unwritten and time.monotonic() - self._unwritten[0][0] >= STALL_S:
+                due.append(self._unwritten.popleft())
+            if lines := [line for _, line, written in due if not written.done()]:
+                send(lines)
 
     def _keep_syncing(self) -> None:
         noted_at = time.monotonic()

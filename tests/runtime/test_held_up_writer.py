@@ -1,6 +1,8 @@
-"""Several leaders may report one commit, and the history still has it once."""
+"""A writer of events that is paused, or whose disk is stuck, neither repeats events nor hides them."""
 
 import json
+import queue
+import threading
 
 from meshcut.runtime.telemetry import events
 from meshcut.runtime.telemetry.writer import EventWriter
@@ -21,3 +23,16 @@ def test_a_leader_that_is_paused_before_its_append_repeats_no_commit(tmp_path, m
     report(1.0)
     found = map(json.loads, events.events_path(tmp_path).read_text().splitlines())
     assert [event["time"] for event in found if event["event"] == "commit"] == [2.0]
+
+
+def test_events_that_a_stuck_disk_holds_up_still_reach_the_standbys(tmp_path, monkeypatch):
+    is_back, sent = threading.Event(), queue.Queue()
+    monkeypatch.setattr(events, "append_lines", lambda *_: is_back.wait())
+    writer = EventWriter(tmp_path, on_refused=sent.put)
+    try:
+        for step in (1, 2):
+            writer.record("step", {"step": step})
+            assert [event["step"] for event in events.decode_events(sent.get(timeout=30))] == [step]
+    finally:
+        is_back.set()
+        writer.close()

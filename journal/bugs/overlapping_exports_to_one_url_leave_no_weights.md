@@ -1,8 +1,8 @@
 # Two exports to one URL could mix their shards
 
-**Found by** an independent review of exports, from reading.
+**Found by** an independent review of exports, and by a test of the operator's tools.
 
-**How it showed.** A second `export --huggingface` went ahead while a first was under way.
+**How it showed.** A second `export --huggingface` went ahead while a first was under way. Both exited with 0, and the index named a deleted file.
 
 **Cause.** Both choose their shards' names, and what to delete, from one look at the folder.
 
