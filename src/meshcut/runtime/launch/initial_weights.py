@@ -3,6 +3,7 @@
 Whatever would leave a run training on other values than the user meant is refused here, before anything is compiled.
 """
 
+from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -248,15 +249,19 @@ def _refuse_if_moved(training: Training, saved: checkpoint.Schema, graph: InitGr
     """Refuses to drop leaves that the job may still have under other names, unless `--init-from` gives those.
 
     Weights that it gives under new names get a new optimizer, so zeros in other parts of the state then do not count.
+    If it gives all that a part has lost, neither do that part's leaves of other shapes, such as an adapter's.
     """
     committed = saved.by_name
     dropped = [name for name in committed if name not in graph.leaves]
-    vacated = {(_part_of(name), tuple(committed[name].shape)) for name in dropped}
+    vacated = Counter((_part_of(name), tuple(committed[name].shape)) for name in dropped)
     new = [name for name in flagged if name in graph.leaves and name not in committed]
     derivation = Derivation(graph, flagged)
     supplied = {*committed, *flagged, *derivation.sources}
     if parts := {_part_of(name) for name in new if (_part_of(name), graph.leaves[name].shape) in vacated}:
         supplied |= {name for name in graph.leaves if _part_of(name) not in parts and derivation.is_zero(name)}
+    given_again = Counter((_part_of(name), graph.leaves[name].shape) for name in new)
+    whole, shapes = parts - {part for part, _ in vacated - given_again}, {shape for _, shape in vacated}
+    supplied |= {name for name, leaf in graph.leaves.items() if _part_of(name) in whole and leaf.shape not in shapes}
     untrained = [name for name in graph.leaves if name not in supplied]
     refuse_unnamed_drops(dropped, untrained, parse_patterns(training.drop_leaves))
 
