@@ -117,9 +117,6 @@ def _hits_the_mesh(record: Record, fault: Fault) -> bool:
     """A spare is no part of it, and before the first step there is none."""
     if not between([*record.events("resume"), *record.events("step")], 0, fault.time):
         return False
-    resized = between(record.events("resized"), 0, fault.time)[-1:]
-    if resized and not between(record.events("step"), resized[0]["time"], fault.time):
-        return False  # The same goes for a new mesh.
     hosts = {worker.host for worker in members(record, fault.time)}
     hosts.update(event["host"] for event in between(record.events("leading"), 0, fault.time)[-1:])
     return not fault.hosts or bool(hosts.intersection(fault.hosts))

@@ -11,7 +11,7 @@ from checker.campaign import default_lanes, judge_campaign, play, run_campaign
 from checker.judge import judge
 from checker.kinds import KINDS
 from checker.record import Record
-from checker.schedule import FLIPS, NOT_ON_ENGINE, PASSING_FAULTS, REWRITTEN, STAGED, draw_scenarios
+from checker.schedule import FLIPS, NOT_ON_ENGINE, PASSING_FAULTS, REWRITTEN, STAGED, draw_for_a_bucket, draw_scenarios
 from checker.system import System
 from tests.support.needs import needs_checker
 
@@ -93,3 +93,15 @@ def test_the_jax_engine_under_a_lost_address_lost_packets_and_a_rejecting_firewa
     verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, default_lanes())
     assert not verdict.violations, report.violations(verdict)
     assert verdict.faults.keys() >= {"lost-address", "lost-large-packets", "rejecting-firewall"}
+
+
+@pytest.mark.processes
+@pytest.mark.needs("minio")
+@pytest.mark.timeout(2400)
+@needs_checker
+def test_a_run_in_a_bucket_under_ordinary_faults(tmp_path):
+    kinds = ["kill-worker-in-save", "pause-leader-in-commit", "kill-machine", "partition", "clock-jump"]
+    scenarios = draw_for_a_bucket(rounds=1, seed=0, only=kinds, layouts=["shared-spare"])
+    verdict = run_campaign(System(cache=str(tmp_path / "cache")), scenarios, tmp_path, default_lanes())
+    assert not verdict.violations, report.violations(verdict)
+    assert verdict.faults.keys() >= set(kinds)
