@@ -1,10 +1,12 @@
 """A store may carry out a request long after it was sent, and takes a round trip for each."""
 
+import asyncio
 import contextlib
 import errno
 import threading
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -13,7 +15,9 @@ from meshcut.checkpoint.formats.uploads import Upload
 from meshcut.checkpoint.records import bases_of
 from meshcut.cloud import bucket as buckets
 from meshcut.cloud.client import Outage
-from tests.checkpoint.support import save_step, small_schema, start_run
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.services import log_keeper
+from tests.checkpoint.support import save_step, small_schema, start_run, write_step
 from tests.checkpoint.test_reuse import Run
 from tests.runtime.commands import eventually, train
 
@@ -104,3 +108,29 @@ def test_an_export_waits_for_the_store_however_long_it_has_been_uploading(bucket
         with pytest.raises(Outage):
             upload._put("b", lambda: [b"1"])
     assert buckets.Bucket(bucket).names() == ["a"]
+
+
+def test_each_answer_of_a_slow_store_counts_as_a_commits_progress(bucket, proxy, monkeypatch):
+    monkeypatch.setattr(log_keeper, "PROGRESS_EVERY_S", 0.01)
+    log, storage = start_run(bucket, small_schema()), checkpoint.storage_of(bucket)
+    setup = mock.Mock(storage=storage, welcome=log, machine="a", run_key=None, proposal_at=None, others=())
+    has_advanced, find_missing, noticed = threading.Event(), checkpoint.Shards.find_missing, []
+
+    def find_slowly(shards, *save):
+        for _ in range(3):
+            has_advanced.clear()
+            shards.store.names()
+            noticed.append(has_advanced.wait(20))
+        return find_missing(shards, *save)
+
+    async def lead():
+        generation = (await (keeper := log_keeper.LogKeeper(setup, bool)).ask(s.BeginGeneration("", True))).generation
+        checksums = write_step(storage.shards(), small_schema(), checkpoint.Save(generation, 1))
+        await keeper.ask(s.WriteCommit(1, tuple(checksums), ""), has_advanced.set)
+        await keeper.close()
+
+    monkeypatch.setattr(checkpoint.Shards, "find_missing", find_slowly)
+    monkeypatch.setattr(checkpoint.Shards, "collect", lambda *_: None)
+    monkeypatch.setattr(checkpoint.Shards, "note_log_extent", lambda shards, _: find_slowly(shards, None, ()))
+    asyncio.run(lead())
+    assert noticed == [True] * 6

@@ -43,6 +43,8 @@ class Patience:
 
     seconds: float = 2.0
     say: Callable[[str], object] = lambda _: None
+    answers: int = 0
+    """How many requests have succeeded, which tells a slow store from a stuck one."""
 
     @contextlib.contextmanager
     def raised(self, seconds: float, say: Callable[[str], object] | None = None) -> Iterator[None]:
@@ -62,7 +64,9 @@ class Patience:
         began_at, delay_s, furthest = time.monotonic(), 0.0, 0
         while True:
             try:
-                return attempt()
+                result = attempt()
+                self.answers += 1
+                return result
             except Outage as outage:
                 if reached() > furthest:
                     began_at, furthest = time.monotonic(), reached()

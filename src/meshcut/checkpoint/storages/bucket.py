@@ -73,6 +73,10 @@ class BucketStorage(Storage):
         self._bucket = Bucket(url)
         self._leases = Leases(self._bucket / "leases")
 
+    @property
+    def answers(self) -> int:
+        return self._bucket.patience.answers
+
     def shards(self, disk: Disk | None = None) -> Shards:
         return BucketShards(self._bucket, BucketLog(self._bucket / "log"), self._leases, disk or Disk())
 

@@ -50,6 +50,11 @@ class Storage(abc.ABC):
     def __init__(self, run_dir: str) -> None:
         self.run_dir = run_dir
 
+    @property
+    def answers(self) -> int:
+        """A number that grows with each answer that this process gets from a store."""
+        return 0
+
     # Finding it again.
 
     @property

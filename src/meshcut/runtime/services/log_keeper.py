@@ -67,17 +67,19 @@ class LogKeeper:
 
     @property
     def _progress(self) -> int:
-        return self._stages + (self._log.answers if self._log else 0)
+        return self._stages + self._storage.answers + (self._log.answers if self._log else 0)
 
     async def ask(self, request: s.LogRequest, on_progress: Callable[[], object] = bool) -> s.Event:
         """Returns the event that answers a request, and starts deleting the saves that it has made garbage."""
-        stages = self._progress
-        answering = asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        stages, answering = self._progress, asyncio.create_task(self._carry_out(request))
         while not (await asyncio.wait([answering], timeout=PROGRESS_EVERY_S))[0]:
             if stages != self._progress:
                 stages = self._progress
                 on_progress()
-        result = answering.result()
+        return answering.result()
+
+    async def _carry_out(self, request: s.LogRequest) -> s.Event:
+        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         if isinstance(result, s.Committed):
             await self._note(result.log.retained.extent)
             await self._remember(result.log)
