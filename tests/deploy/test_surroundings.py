@@ -29,7 +29,7 @@ from meshcut.rpc import LOOPBACK, Address
 from meshcut.rpc.trust import TRUST_VARIABLE
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
-from tests.deploy.support import STEPS, needs_hosts, submit
+from tests.deploy.support import STEPS, command_lines, connection_to, needs_hosts, submit
 from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
 
@@ -236,3 +236,21 @@ def test_the_hosts_of_mpich_and_slurm_are_refused(text, advice):
 def test_urls_and_ipv6_addresses_are_hosts():
     given = ["ssh://me@alpha:2222", "::1", "me@fe80::2%eth0", "2001:db8::8", "ssh://[::2]:22"]
     assert [host.destination for host in parse_hosts(",".join(given), "ssh", "python")] == given
+
+
+@needs_hosts
+def test_a_run_goes_on_when_a_coordinators_port_is_taken_while_its_host_is_away(hosts, slowly, hurry, tmp_path):
+    def take_port():
+        with contextlib.suppress(OSError):
+            return socket.create_server(Address.parse(address))
+
+    with submit(tmp_path / "run", *slowly, "--hosts", "a,b", "--ssh", hosts.ssh) as run:
+        eventually(lambda: run.events("commit") or run.process.poll() is not None)
+        address = re.search(r"--listen (\S+)", command_lines(hosts.processes("b")))[1]
+        connection = connection_to(run, "b")
+        run.process.suspend()  # It must not start that coordinator again before the port is taken.
+        connection.kill()
+        with eventually(take_port):
+            run.process.resume()
+            hurry.touch()
+            assert run.result()["committed_step"] == STEPS

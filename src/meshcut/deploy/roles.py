@@ -151,6 +151,8 @@ class Report(msgspec.Struct, frozen=True):
     result: str = ""
     """The JSON with which `meshcut train` ended."""
     progress: Progress = msgspec.field(default_factory=Progress)
+    free_address: str = ""
+    """Where a coordinator could listen, if it has failed and another process has its port."""
 
     @property
     def has_ended_well(self) -> bool:

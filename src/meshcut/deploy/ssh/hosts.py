@@ -157,9 +157,10 @@ class Call(contextlib.AbstractContextManager["Call"]):
         with contextlib.suppress(OSError), self._ssh.stdin as stream:
             stream.write(msgspec.json.encode(request) + b"\n")
             stream.flush()
-            while not self._is_hung_up.wait(HEARTBEAT_S if isinstance(request, remote.Orders) else None):
-                stream.write(b"\n")
+            while isinstance(request, remote.Orders) and not self._is_hung_up.wait(HEARTBEAT_S):
+                stream.write(msgspec.json.encode(request.outlasts) + b"\n")
                 stream.flush()
+            self._is_hung_up.wait()
 
     def _listen(self, hear: Callable[[str], None]) -> None:
         assert self._ssh.stderr

@@ -82,6 +82,8 @@ class Launch:
         self._hosts = (*found.hosts, *found.silent)
         leaders = list(found.facts.items())[:COORDINATORS]
         self._coordinators = {host: str(Address(facts.address, facts.port)) for host, facts in leaders}
+        self._listening = list(self._coordinators.values())
+        """The same addresses, in the one list that the orders of etcd's members hold."""
         self._domains = {} if has_domains else _domains_of_guests(found)
         refuse(found.lacks_to_start(wishes.files, (), has_domains))
 
@@ -149,8 +151,7 @@ class Launch:
             moved = replace(self._earlier, run_dir=note.run_dir, members=note.members)
             self._earlier = _with_hosts(moved, [member.host for member in note.members])
             self._earlier.write()
-        coordinators = list(self._coordinators.values())
-        return note.running_etcd(self._sites.is_running, self._is_new, self._wishes.grace_s, coordinators)
+        return note.running_etcd(self._sites.is_running, self._is_new, self._wishes.grace_s, self._listening)
 
     def _with_members_spread(self, note: HostedRun) -> HostedRun:
         """Moves members of etcd that share a failure domain to free ones, one at a time."""
@@ -189,6 +190,7 @@ class Launch:
         ends: queue.Queue[tuple[Connection, Report]] = queue.Queue()
 
         reports: list[Report] = []
+        moves: dict[Host, str] = {}
 
         def connect(host: Host) -> Connection:
             arguments = _arguments(run, host, self._coordinators)
@@ -200,6 +202,8 @@ class Launch:
 
         def on_end(connection: Connection, report: Report) -> None:
             reports.append(report)
+            if report.free_address:
+                moves[connection.host] = report.free_address
             ends.put((connection, report))
 
         for risk in filter(None, self._risks()):
@@ -207,16 +211,23 @@ class Launch:
         spares = max(len(self._hosts) - run.machines, 0)
         place = "their own disks" if self._survey.has_local_disks else run.run_dir
         say(f"starting on {len(self._hosts)} hosts, {spares} of them spare, with the commits in {place}.")
-        with kept(map(connect, self._hosts)) as connections:
-            leaders = connections[: len(self._coordinators)]
-            while not (end := verdict([one.report for one in leaders], signals.received)):
-                with contextlib.suppress(queue.Empty):
-                    connection, report = ends.get(timeout=0.1)
-                    if not (report.has_ended_well or report.is_diagnosis):
-                        say(f"{connection.host.name} {report}, and is started again.")
-            deadline = time.monotonic() + SETTLE_S * end.has_ended_well
-            while not all(one.report for one in connections) and time.monotonic() < deadline:
-                time.sleep(0.05)
+        end = None
+        while not end:
+            self._coordinators |= moves
+            self._listening[:] = self._coordinators.values()
+            moves.clear()
+            with kept(map(connect, self._hosts)) as connections:
+                leaders = connections[: len(self._coordinators)]
+                while not ((end := verdict([one.report for one in leaders], signals.received)) or moves):
+                    with contextlib.suppress(queue.Empty):
+                        connection, report = ends.get(timeout=0.1)
+                        if not (report.has_ended_well or report.is_diagnosis):
+                            say(f"{connection.host.name} {report}, and is started again.")
+                if not end:
+                    say("another process has a coordinator's port, so the hosts commit, and go on with a free one.")
+                deadline = time.monotonic() + SETTLE_S * bool(end and end.has_ended_well)
+                while not all(one.report for one in connections) and time.monotonic() < deadline:
+                    time.sleep(0.05)
         if self._note and any(report.progress.committed_step for report in reports):
             with contextlib.suppress(OSError):  # A commit follows the copying of all earlier ones to these hosts.
                 self._note.write()
@@ -287,7 +298,7 @@ def verdict(coordinators: Sequence[Report | None], received: int | None) -> Repo
             return report
     if received:
         return Report(128 + received)
-    errors = [report for report in reports if report.is_diagnosis]
+    errors = [report for report in reports if report.is_diagnosis and not report.free_address]
     return errors[0] if errors and len(reports) == len(coordinators) else None
 
 

@@ -112,8 +112,9 @@ class Orders(msgspec.Struct, frozen=True, tag=True):
     directory: str = "/"
     grace_s: float = 0.0
     """How long the command gets after SIGTERM."""
-    outlasts: tuple[str, ...] = ()
-    """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone."""
+    outlasts: list[str] = []
+    """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone.
+    They may move, so each heartbeat repeats the list."""
     secret_flag: str = "--secret-file"
     code: SubmittedCode = msgspec.field(default_factory=SubmittedCode)
     mandate: Mandate = msgspec.field(default_factory=Mandate)
@@ -179,8 +180,9 @@ def _run(orders: Orders) -> Report:
 
     def listen() -> None:
         with contextlib.suppress(OSError):
-            while processes.wait_readable([0], SILENCE_S) and os.read(0, 4096):
-                pass
+            while processes.wait_readable([0], SILENCE_S) and (beats := os.read(0, 4096)):
+                with contextlib.suppress(msgspec.DecodeError):
+                    orders.outlasts[:] = msgspec.json.decode(beats.splitlines()[-1], type=list[str])
         must_leave.set()
 
     start_helper("submitter", listen)
@@ -209,7 +211,18 @@ def _run(orders: Orders) -> Report:
         output.seek(0)
         result = roles.find_result(output) if is_coordinator else output.read().decode()
         reached = msgspec.json.decode(Path(progress.path).read_bytes() or b"{}", type=roles.Progress)
-        return Report(process.returncode, was_stopped, result, reached)
+        report = Report(process.returncode, was_stopped, result, reached)
+        if is_coordinator and report.is_diagnosis:
+            return msgspec.structs.replace(report, free_address=_in_place_of_taken(orders.arguments))
+        return report
+
+
+def _in_place_of_taken(arguments: Sequence[str]) -> str:
+    """Returns another address for a coordinator that has ended, if its own is taken."""
+    address = Address.parse(roles.flag_value(arguments, "--listen") or f"{LOOPBACK}:0")
+    with contextlib.suppress(BadInput), open_listener(address):
+        return ""
+    return str(address._replace(port=port)) if (port := _free_port(address.host)) else ""
 
 
 def _await_paths(paths: Sequence[str], must_leave: threading.Event) -> None:

@@ -10,7 +10,7 @@ import contextlib
 import os
 import queue
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -115,7 +115,7 @@ class HostedRun(msgspec.Struct, frozen=True):
 
     @contextlib.contextmanager
     def running_etcd(
-        self, is_running: bool, founds: bool = False, grace_s: float = 0.0, outlasts: Sequence[str] = ()
+        self, is_running: bool, founds: bool = False, grace_s: float = 0.0, outlasts: list[str] | None = None
     ) -> Iterator[None]:
         """Keeps the members running during the block, which begins once they can take this run's entries.
 
@@ -149,7 +149,7 @@ class HostedRun(msgspec.Struct, frozen=True):
         command = ["etcd", f"{self.run_dir}/etcd", "--members", everyone, *["--new"] * founds]
         is_whole = len(self.members) == ETCD_MEMBERS  # If not, another command is running the rest.
         commands = {member.host: [*command, "--me", member.address] for member in self.members if is_whole}
-        more = {"grace_s": grace_s, "outlasts": tuple(outlasts), "turn": command[:2]}
+        more = {"grace_s": grace_s, "outlasts": outlasts or [], "turn": command[:2]}
         with self.serving("etcd", commands, is_up, **more) as connections:
             for each in connections:
                 each.orders = replace(each.orders, arguments=[one for one in each.orders.arguments if one != "--new"])
