@@ -56,6 +56,17 @@ def test_a_strangers_link_to_the_users_own_file_is_refused(top):
         link.read_text()
 
 
+@pytest.mark.parametrize("way", ["public/data", "own"])
+def test_a_strangers_link_to_a_folder_is_refused_even_behind_the_users_own_link(way, top):
+    (top / "held_out").mkdir()
+    (top / "held_out" / "x").write_text("1")
+    (link := top / "public" / "data").symlink_to("../held_out/")
+    os.lchown(link, OTHER, OTHER)
+    os.symlink("public/data/", top / "own")
+    with pytest.raises(BadInput, match="public/data belongs to"), user_code("reading"):
+        (top / way / "x").read_text()
+
+
 def test_ordinary_files_are_read(top):
     shared = theirs(top / "colleague" / "data"), theirs(top / "public" / "gpu.lock", "")
     with user_code("reading"):

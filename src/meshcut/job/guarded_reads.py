@@ -48,6 +48,16 @@ def _is_trusted(uid: int, *_settings: object) -> bool:
     return is_trusted(uid)
 
 
+def _owners_of_links(path: str) -> Iterator[int]:
+    """Yields the owner of each link on the way to an existing file, and of those on the ways to their targets."""
+    while (parent := os.path.dirname(path)) != path:
+        if stat.S_ISLNK((found := os.lstat(path)).st_mode):
+            yield found.st_uid
+            with contextlib.suppress(FileNotFoundError):  # A link in /proc may name no file.
+                yield from _owners_of_links(os.path.join(os.path.realpath(parent), os.readlink(path)))
+        path = parent
+
+
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event != "open" or not _refusals or isinstance(arguments[0], int):
         return
@@ -57,7 +67,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     try:
         found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
-        owners, trusted = {found.st_uid, os.lstat(name).st_uid}, os.environ.get(TRUSTED_VARIABLE)
+        owners, trusted = {found.st_uid, *_owners_of_links(path)}, os.environ.get(TRUSTED_VARIABLE)
         if has_data and not all(_is_trusted(owner, os.geteuid(), trusted) for owner in owners):
             refuse_if_exposed(path)
     except (OSError, TypeError, ValueError):  # The call itself reports it.
