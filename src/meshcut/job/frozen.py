@@ -23,8 +23,13 @@ from types import CodeType, ModuleType
 import msgspec
 
 from meshcut.garbage import without_garbage_collection
+from meshcut.job.served import serve, served_text
 from meshcut.job.submitted import read_source, submitted_code
 from meshcut.own_code import is_users_code, loaded_namespaces
+
+MOST_FOLLOWED_BYTES = 500_000
+"""Import statements outside the job's folder are followed in only this much source. A large checkout takes long."""
+_FIRST_PATH = tuple(sys.path)
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -64,8 +69,8 @@ class JobCode(msgspec.Struct, frozen=True):
     def capture(job_file: str, text: bytes) -> "JobCode":
         """Collects the source of a job that was built from `text` under `keeping_source`.
 
-        A module that was imported before that can only be read from the disk now. So can one that a function in the
-        job's folder will import when it is called.
+        A module that was imported before that can only be read from the disk now. So can one that a function will
+        import when it is called.
         """
         path, modules = Path(job_file).resolve(), {}
         for name, spec in _loaded_specs().items():
@@ -75,9 +80,12 @@ class JobCode(msgspec.Struct, frozen=True):
                 modules[name] = SourceFile.read(file)
         own = SourceFile.of(path, text)
         unread = [*modules.items(), ("", own)]
+        room = MOST_FOLLOWED_BYTES
         while unread:
             importer, source = unread.pop()
-            names = _names_imported_by(importer, source) if Path(source.path).is_relative_to(path.parent) else set()
+            if not Path(source.path).is_relative_to(path.parent) and (room := room - len(source.text)) < 0:
+                continue
+            names = _names_imported_by(importer, source)
             for name in sorted(names - modules.keys() - sys.modules.keys()):
                 if file := _users_file(name, _find_without_importing(name)):
                     modules[name] = SourceFile.read(file)
@@ -105,6 +113,7 @@ class JobCode(msgspec.Struct, frozen=True):
     def install(self) -> None:
         """Makes this process's later imports use the frozen modules."""
         sys.meta_path.insert(0, _FrozenFinder(self))
+        serve({file.path: file.text for file in (self.job_file, *self.modules.values())})
 
 
 def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:
@@ -121,6 +130,7 @@ def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:
 @contextlib.contextmanager
 def keeping_source() -> Iterator[None]:
     """Runs a block in which each module of the user's that is imported keeps the text that it ran."""
+    serve(submitted_code().texts)
     sys.meta_path.insert(0, finder := _RecordingFinder())
     try:
         yield
@@ -198,10 +208,7 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
             return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
         spec = _find(fullname, path)
         if on_disk := _users_file(fullname, spec):
-            is_jobs = fullname.partition(".")[0] in code.modules or on_disk.is_relative_to(
-                Path(code.job_file.path).parent
-            )
-            if is_jobs and on_disk.stat().st_mtime > code.frozen_at:
+            if on_disk.stat().st_mtime > code.frozen_at and self._is_jobs(fullname, on_disk):
                 raise RuntimeError(
                     f"{on_disk} has been edited since the command began, and its earlier text is not known. "
                     f"Run the command again. To be able to edit it meanwhile, write `import {fullname}` in the job."
@@ -213,6 +220,20 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
                 )
         return spec
 
+    def _is_jobs(self, name: str, file: Path) -> bool:
+        """Tells the user's modules from those that a library writes, in a folder that it adds to the path itself."""
+        code = self._code
+        if name.partition(".")[0] in code.modules or file.is_relative_to(Path(code.job_file.path).parent):
+            return True
+        known = {_import_root(each, Path(source.path)) for each, source in code.modules.items()}
+        added = {os.path.abspath(each) for each in sys.path if each not in _FIRST_PATH}
+        return _import_root(name, file) not in added - known
+
+
+def _import_root(name: str, file: Path) -> str:
+    """Returns the folder from which a module's name leads to its file."""
+    return os.path.abspath(file.joinpath(*[".."] * (name.count(".") + 1 + (file.stem == "__init__"))))
+
 
 class _FrozenLoader(importlib.machinery.SourceFileLoader):
     """Keeps the module's real path, so that `__file__` still leads to the data beside it."""
@@ -222,6 +243,7 @@ class _FrozenLoader(importlib.machinery.SourceFileLoader):
         self.file = file
 
     def get_code(self, fullname: str) -> CodeType:
+        served_text(self.file.path)  # The job may have come by another path than the one that was submitted.
         return compile(self.file.text, self.file.path, "exec", dont_inherit=True)
 
 

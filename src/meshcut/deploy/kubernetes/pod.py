@@ -47,7 +47,8 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
         return subprocess.Popen([*MESHCUT, *command])
     packed = {file: args.secret_file.with_name(source_key(number)) for number, file in enumerate(args.source)}
     texts = {file: gzip.decompress(path.read_bytes()) for file, path in packed.items()}
-    code = SubmittedCode(texts, args.submitted_at, tuple(args.folder), dict(each.split("=") for each in args.digest))
+    digests = dict(each.rsplit("=", 1) for each in args.digest)
+    code = SubmittedCode(texts, args.submitted_at, tuple(args.folder), digests)
     submitted = code.offer() | Mandate(args.run_id, _mark(args)).offer()
     with open_listener(Address(host, Address.parse(own).port)) as listener:
         environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}

@@ -1,0 +1,125 @@
+"""No edit reaches a run through a reader of source that goes past Python's usual import."""
+
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from meshcut.deploy.mandate import Mandate, Planned
+from meshcut.job.submitted import SubmittedCode
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.runtime.commands import eventually, train
+
+pytestmark = pytest.mark.processes
+
+JOB = """
+import importlib.machinery, importlib.util, inspect, multiprocessing, os, runpy, sys, time
+import jax.numpy as jnp, numpy as np, meshcut
+
+HERE = os.path.dirname(__file__)
+FILE = HERE + "/settings.py"
+RATE, late = 1, lambda: 1
+{}
+
+def batch(number):
+    while number == 3 and not os.path.exists(HERE + "/edited"):
+        time.sleep(0.02)
+    return np.int32(late() if number == 3 else 1)
+
+def build(mesh):
+    return meshcut.Job(mesh, lambda key: jnp.int32(0), batch, lambda x, b: (x + RATE * b, dict(sum=x + RATE * b)))
+"""
+IN_A_CHILD = """
+import settings
+def late():
+    with multiprocessing.get_context({!r}).Pool(1) as pool:
+        return pool.apply(settings.rate)
+"""
+WITH_A_HOOK = """
+class Loader(importlib.machinery.SourceFileLoader): pass
+spec = importlib.util.spec_from_loader("settings", Loader("settings", FILE))
+sys.modules["settings"] = settings = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(settings)
+RATE = settings.RATE
+"""
+
+
+def settings(rate):
+    return f"RATE = {rate}\r\ndef rate():\r\n    return {rate}\r\n"
+
+
+def edited_while_running(folder, text, file):
+    (folder / "job.py").write_text(JOB.format(text))
+    file.write_text(settings(1))
+    run = train(folder / "run", job=folder / "job.py", mesh="d=1", steps=4)
+    eventually(lambda: run.events("step") or run.process.poll() is not None)
+    file.write_text(settings(1000))
+    (folder / "edited").touch()
+    return run
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_process_that_the_job_starts_imports_the_frozen_text(method, tmp_path):
+    with edited_while_running(tmp_path, IN_A_CHILD.format(method), tmp_path / "settings.py") as run:
+        run.result()
+        assert run.events("step")[-1]["metrics"]["sum"] == 4
+
+
+@pytest.mark.parametrize("statement", ["import settings", "settings = __import__('settings')"])
+def test_an_edit_does_not_reach_a_late_import_outside_the_jobs_folder(statement, tmp_path, monkeypatch):
+    for name in ("jobs", "src"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "src" / "data.py").write_text(f"def late():\n    {statement}\n    return settings.RATE")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "src"), prepend=os.pathsep)
+    with edited_while_running(tmp_path / "jobs", "from data import late", tmp_path / "src" / "settings.py") as run:
+        if "__import__" in statement:
+            assert "settings.py has been edited" in run.refusal(1)
+        else:
+            run.result()
+            assert run.events("step")[-1]["metrics"]["sum"] == 4
+
+
+def submitted(folder, text):
+    """Plans the job as a launcher does, and returns a function that starts it as one does."""
+    (folder / "job.py").write_text(JOB.format(text))
+    (folder / "settings.py").write_text(settings(1))
+    (folder / "edited").touch()
+    command, reply = ("train", folder / "job.py", "--mesh", "d=1", "--run-dir", folder / "run"), folder / "planned"
+    given = SubmittedCode({}, time.time(), (str(folder),)).offer() | Mandate(code_path=str(reply)).offer()
+    meshcut(*command, "--steps", 4, "--dry-run", environment=os.environ | given)
+    code = msgspec.msgpack.decode(Path(reply).read_bytes(), type=Planned).code
+    environment = os.environ | code.offer() | Mandate(submission="mark").offer()
+
+    def start(steps=4, exit_code=0):
+        said = meshcut(*command, "--steps", steps, environment=environment, exit_code=exit_code)
+        return said if exit_code else meshcut_json("status", folder / "run")["metrics"]["sum"]
+
+    return start
+
+
+@pytest.mark.parametrize(
+    "text",
+    [WITH_A_HOOK, "import settings; exec(inspect.getsource(settings.rate)); RATE = rate()", "LOG = open(FILE).read()"],
+    ids=["import hook", "getsource", "only read"],
+)
+def test_a_queued_job_trains_the_submitted_text(text, tmp_path):
+    start = submitted(tmp_path, text)
+    (tmp_path / "settings.py").write_text(settings(1000))
+    assert start() == 4
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["RATE = runpy.run_path(FILE)['RATE']", "exec(open(FILE).read())", WITH_A_HOOK + "del sys.modules['settings']"],
+    ids=["runpy", "exec", "spec"],
+)
+def test_a_file_that_is_run_by_its_path_must_be_as_submitted_until_the_first_commit(text, tmp_path):
+    start = submitted(tmp_path, text)
+    (tmp_path / "settings.py").write_text(settings(1000))
+    assert "settings.py, which the job runs, has been edited" in start(exit_code=2)
+    (tmp_path / "settings.py").write_text(settings(1))
+    assert start() == 4
+    (tmp_path / "settings.py").write_text(f"{settings(1)}OTHER_EXPERIMENT = 2")
+    assert start(steps=5) == 5
