@@ -75,8 +75,15 @@ def _in_step(gather: Callable[[jax.Array], jax.Array]) -> Callable[[jax.Array], 
     return gather_and_meet
 
 
+def allow_promotions() -> None:
+    """Lets Meshcut's own jobs broadcast and mix types as JAX does by default, whatever the user's variables forbid."""
+    jax.config.update("jax_numpy_rank_promotion", "allow")
+    jax.config.update("jax_numpy_dtype_promotion", "standard")
+
+
 def build(mesh: dict[str, int]) -> Job:
     """Returns the job. A step's batch holds the repeats of each probe, which are zero for all but one."""
+    allow_promotions()
     chosen = list(probes(mesh).values())
 
     def batch(step: int) -> np.ndarray:

@@ -16,7 +16,7 @@ import numpy as np
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.calibration.probes import AXES, BETWEEN, INSIDE
+from meshcut.calibration.probes import AXES, BETWEEN, INSIDE, allow_promotions
 from meshcut.doctor import attention
 from meshcut.ir import constrain
 from meshcut.job import Job
@@ -35,6 +35,7 @@ def build(mesh: Mapping[str, int], gathered_bytes: str = "4096", repeats: str = 
 
     A step that times a link gathers `gathered_bytes` on every device, as often as `repeats` says for that axis.
     """
+    allow_promotions()
     devices = math.prod(mesh.values())
     counts = dict(zip((INSIDE, BETWEEN), map(int, repeats.split(",")), strict=True))
 
