@@ -21,6 +21,7 @@ STORE_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
 """The scheme of each kind of bucket, and the prefix of the variables that configure its client."""
 BUCKET_CLIENT_BYTES = 32 << 20
 """What a bucket adds to a worker: the client's code and buffers, and one part of blocks that have to be copied."""
+SLURM_SCRIPT = "job.sbatch"
 HOSTS_NOTE = "hosts.json"
 """The file that `meshcut submit --hosts` leaves in the directory of a run that is kept on other machines."""
 
@@ -114,6 +115,26 @@ def refuse_if_on_hosts(run_dir: str | Path) -> None:
             f"The run in {run_dir} is kept on the hosts that {note} names. "
             "Resume it with `meshcut submit --hosts`, or choose another --run-dir."
         )
+
+
+def refuse_if_log_is_elsewhere(run_dir: str | Path) -> None:
+    """Raises BadInput if a directory with no log stands for a submitted run, which would seem to have no commits."""
+    if bucket_url(run_dir) or os.path.exists(Path(run_dir, "log")):
+        return
+    if os.path.exists(note := Path(run_dir, HOSTS_NOTE)):
+        raise BadInput(
+            f"The commits of {run_dir} are on the hosts that {note} names, where only `meshcut submit --hosts`, "
+            "`status` and `export` reach them. Export the step that you need, and give that file to --init-from."
+        )
+    if script_names_etcd(run_dir):
+        raise BadInput(f"The commit log of {run_dir} is in etcd. Give the --etcd flags that its {SLURM_SCRIPT} has.")
+
+
+def script_names_etcd(run_dir: str | Path) -> bool:
+    """Returns whether a run's batch script keeps the commit log in etcd."""
+    with contextlib.suppress(OSError):
+        return bool(re.search(rb" '?--etcd[ =]", Path(run_dir, SLURM_SCRIPT).read_bytes()))
+    return False
 
 
 def drive_of(path: str | Path) -> str:

@@ -100,3 +100,18 @@ def test_a_run_on_local_disks_is_found_by_what_the_hosts_hold(hosts, tmp_path):
     assert "a: has no" in refusal(hosts, "a,b,c", run="first")
     assert "a: has no" in meshcut("status", hosts.disk / "first", exit_code=1)
     assert not list(hosts.folder.glob("[ab]/first"))
+
+
+@needs_hosts
+@pytest.mark.needs("etcd")
+def test_a_run_on_the_hosts_disks_can_go_back_and_no_reader_takes_it_for_empty(hosts, tmp_path):
+    run_dir, flags = hosts.disk / "run", ("--ssh", hosts.ssh, "--hosts", "a,b,c", "--commit-every", 2)
+    with submit(run_dir, *flags, steps=4) as run:
+        digest = run.result()["state_digest"]
+    with submit(tmp_path / "fork", "--fork-from", f"{run_dir}@2", "--dry-run") as run:
+        assert "are on the hosts" in run.refusal()
+    with submit(run_dir, *flags, "--from-step", 2, steps=2) as run:
+        run.result()
+    assert meshcut_json("status", run_dir)["committed_step"] == 2
+    with submit(run_dir, *flags, steps=4) as run:
+        assert run.result()["state_digest"] == digest

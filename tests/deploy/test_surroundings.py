@@ -163,8 +163,10 @@ def test_on_the_login_node_status_finds_the_etcd_of_a_slurm_job(stand_in, tmp_pa
         status = meshcut_json("status", tmp_path / "login")
         assert (status["committed_step"], status["live"]) == (2, None)
         assert checkpoint.remembered_etcd(tmp_path / "login")
+        assert "--secret-file" in meshcut("submit", *flags[:5], "--run-dir", tmp_path / "login", exit_code=2)
         (tmp_path / "login" / "etcd.json").unlink()
         assert "last commit  unknown" in meshcut("status", tmp_path / "login", exit_code=1)
+        assert "Give the --etcd flags" in meshcut("export", tmp_path / "login", tmp_path / "a.safetensors", exit_code=2)
 
 
 def test_the_status_of_a_fork_counts_only_its_own_steps(tmp_path):
@@ -254,3 +256,9 @@ def test_a_run_goes_on_when_a_coordinators_port_is_taken_while_its_host_is_away(
             run.process.resume()
             hurry.touch()
             assert run.result()["committed_step"] == STEPS
+
+
+def test_the_doctor_passes_under_strict_promotion(monkeypatch):
+    monkeypatch.setenv("JAX_NUMPY_RANK_PROMOTION", "raise")
+    monkeypatch.setenv("JAX_NUMPY_DTYPE_PROMOTION", "strict")
+    assert meshcut_json("doctor", "--workers-per-machine", 2)["ok"]

@@ -1,6 +1,7 @@
 """`meshcut submit` and `meshcut status`, against a real Slurm of four nodes."""
 
 import contextlib
+import functools
 import json
 import os
 import tempfile
@@ -124,6 +125,19 @@ def test_a_queued_job_trains_the_text_and_the_run_that_were_submitted(slurm, tmp
     assert edited.status()["committed_step"] == 2
     assert unmounted.state == "FAILED" and "does not hold the run" in (tmp_path / "unmounted.log").read_text()
     assert not list(unmounted.run_dir.iterdir())
+
+
+def test_a_job_can_go_back_and_an_array_trains_the_text_that_was_submitted(slurm, tmp_path):
+    (job := tmp_path / "job.py").write_text(JOB.read_text())
+    submitted = functools.partial(Submitted, slurm, tmp_path / "run", *MESH, "--spares", 0, job=job)
+    array = submitted("--commit-every", 2, "--sbatch=--hold", "--sbatch=--array=1-2%1", steps=4)
+    job.write_text("half an edit")
+    slurm.run("scontrol", "release", array.job)
+    eventually(lambda: not slurm.run("squeue", "--noheader") or time.sleep(0.3))
+    assert set(slurm.run("squeue", "--noheader", "--states=all", "--format=%T").split()) == {"COMPLETED"}, array.output
+    assert array.status()["committed_step"] == 4
+    job.write_text(JOB.read_text())
+    assert submitted("--from-step", 2, steps=2).result()["committed_step"] == array.status()["committed_step"] == 2
 
 
 def test_a_run_in_a_bucket_keeps_its_script_in_the_working_directory(slurm, bucket, tmp_path, monkeypatch):

@@ -16,7 +16,7 @@ import msgspec
 import typer
 
 from meshcut.api.plan_options import engine_of
-from meshcut.checkpoint import Etcd, default_etcd_name, storage_of
+from meshcut.checkpoint import Etcd, default_etcd_name, remembered_etcd, storage_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.deploy.mandate import Mandate, Planned, begin_run
@@ -49,7 +49,6 @@ _REFUSED = {
     **dict.fromkeys(("--listen", "--coordinators", "--workers", "--machine", "--host"), _SET_BY_LAUNCHER),
     "--drain-wait": "No new machine joins a submitted job, so there is none to wait for. Leave it out.",
     "--on-sigterm": "It sets that as {launcher} needs it. Leave it out.",
-    "--from-step": "A requeued job would go back again. Go back first: meshcut train ... --from-step N --steps N",
 }
 _ONLY_FOR = {
     "sbatch": [_SLURM],
@@ -132,6 +131,11 @@ class SubmitFlags:
         self.run_dir, self.code = locate(self.run_dir), _code_at_start(self.arguments)
         for flag in filter(self.has, _REFUSED):
             raise BadInput(f"`meshcut submit` does not take {flag}. {_REFUSED[flag].format(launcher=self.launcher)}")
+        if (step := flag_value(self.arguments, "--from-step")) and step != flag_value(self.arguments, "--steps"):
+            raise BadInput(
+                f"A restarted job would go back again. So first submit with --from-step {step} --steps {step}, which "
+                "only goes back, and then without --from-step."
+            )
         for name, launchers in _ONLY_FOR.items():
             if getattr(self, name) and self.launcher not in launchers:
                 flag, others = name.replace("_", "-"), " or ".join(launchers)
@@ -161,7 +165,7 @@ def submit(flags: SubmitFlags) -> None:
 
 
 def _with_slurm(flags: SubmitFlags) -> None:
-    if flags.has("--etcd"):
+    if flags.has("--etcd") or remembered_etcd(flags.run_dir):
         queueing.check_for_local_disks(flags.secret_file, flags.sbatch or ())
     if not flags.dry_run:
         queueing.refuse_if_queued(flags.run_dir)

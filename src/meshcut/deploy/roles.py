@@ -195,6 +195,11 @@ def flag_value(arguments: Sequence[str], flag: str) -> str | None:
     return value
 
 
+def coordinators_for(train_arguments: Sequence[str]) -> int:
+    """Returns how many machines run `meshcut train`. A run goes back to an earlier commit without a standby."""
+    return COORDINATORS if flag_value(train_arguments, "--from-step") is None else 1
+
+
 def with_own_domain(flags: Sequence[str]) -> list[str]:
     """Returns the flags with the value of --failure-domain, such as `$(cat /etc/rack)`, expanded on this machine."""
     expanded = list(flags)

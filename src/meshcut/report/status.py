@@ -13,6 +13,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
 from meshcut.runtime.telemetry.usage import Usage
+from meshcut.storage import script_names_etcd
 
 RECENT_FAILURES = 5
 
@@ -71,7 +72,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     jobs, is_in_etcd = _slurm_jobs(run_dir) if was_submitted else None, _has_etcd(run_dir, etcd)
-    if was_submitted and not (run or problem or is_in_etcd) and slurm.script_names_etcd(run_dir):
+    if was_submitted and not (run or problem or is_in_etcd) and script_names_etcd(run_dir):
         is_in_etcd, problem = True, f"The commit log is in etcd. Give the --etcd flags that {slurm.SCRIPT_NAME} has."
     if is_in_etcd and not live and jobs != [] and (jobs or not history.recent_steps):
         live = None

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from meshcut.deploy.kubernetes import pod
-from meshcut.deploy.roles import COORDINATORS, Submission, job_name
+from meshcut.deploy.roles import Submission, coordinators_for, job_name
 from meshcut.deploy.variables import public
 from meshcut.errors import BadInput
 from meshcut.rpc import Secret
@@ -134,7 +134,7 @@ class Workload:
             "completions": self.pods,
             "parallelism": self.pods,
             "backoffLimitPerIndex": MOST_FAILURES,
-            "maxFailedIndexes": min(self.pods - self.run.fewest_machines, COORDINATORS - 1),
+            "maxFailedIndexes": min(self.pods - self.run.fewest_machines, len(self._coordinators()) - 1),
             "podFailurePolicy": {"rules": rules},
             "successPolicy": {"rules": [{"succeededIndexes": leaders, "succeededCount": 1}]},
             "template": {"metadata": {"labels": self._labels()}, "spec": self._pod()},
@@ -169,7 +169,7 @@ class Workload:
         return {"name": self.name, **namespace, "labels": self._labels()}
 
     def _coordinators(self) -> list[str]:
-        indexes = range(min(COORDINATORS, self.pods))
+        indexes = range(min(coordinators_for(self.run.train_arguments), self.pods))
         return [f"{self.name}-{index}.{self.name}:{FIRST_PORT + index}" for index in indexes]
 
     def _pod(self) -> Manifest:

@@ -17,6 +17,7 @@ No commit depends on this list. The commit log fences an old coordinator in any 
 import argparse
 import contextlib
 import itertools
+import os
 import re
 import sys
 import time
@@ -172,6 +173,11 @@ class Allocation(msgspec.Struct):
     """Whether the job's list of required nodes is Meshcut's to set."""
     record_at: int | None = None
 
+    @property
+    def queued_as(self) -> str:
+        """The number that sbatch gave, which all tasks of an array share."""
+        return self.job.partition("_")[0]
+
     def begin(self) -> None:
         """Appends this allocation's record. It raises MeshcutError if the job must end instead."""
         records, step = self.run.open_records(), self.run.committed_step()
@@ -279,6 +285,15 @@ class Allocation(msgspec.Struct):
         """Returns the job's state, or None if it has left this allocation behind."""
         state = _ask(self.job)
         return state if state and state.restarts == self.restarts else None
+
+
+def own_job() -> str:
+    """Returns this job's number, or "17_2" in an array, whose last task has the number that also stands for all."""
+    job = os.environ["SLURM_JOB_ID"]
+    if "SLURM_ARRAY_TASK_ID" not in os.environ:  # If it is there, sbatch may merely have inherited it.
+        return job
+    listed = _insist(lambda: slurm.ask_slurm("squeue", "--noheader", f"--jobs={job}", "--format=%A %i"))
+    return dict(line.split() for line in listed.splitlines()).get(job, job)
 
 
 def restarts_of(job: str) -> int:

@@ -4,7 +4,6 @@ Slurm only queues and places the run. Detecting faults and recovering stay with 
 where Slurm takes minutes. The script only runs job.py, which starts Meshcut on every node.
 """
 
-import contextlib
 import os
 import re
 import secrets
@@ -22,9 +21,9 @@ from meshcut.deploy.roles import Submission, job_name
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import may_write_to
 from meshcut.rpc.trust import TRUST_VARIABLE, trusts_network
-from meshcut.storage import REHEARSAL_VARIABLE, bucket_url, is_rehearsal
+from meshcut.storage import REHEARSAL_VARIABLE, SLURM_SCRIPT, bucket_url, is_rehearsal
 
-SCRIPT_NAME = "job.sbatch"
+SCRIPT_NAME = SLURM_SCRIPT
 WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
 """The script sets this when it runs job.py a second time, only to send the job back to the queue."""
 
@@ -75,13 +74,6 @@ def folder_of(run_dir: str | Path) -> Path:
 def path_hash(run_dir: str | Path) -> str:
     """Returns a word that follows from the path alone, whatever is mounted there."""
     return f"{zlib.crc32(os.fsencode(run_dir)):08x}"
-
-
-def script_names_etcd(run_dir: str | Path) -> bool:
-    """Returns whether a run's batch script keeps the commit log in etcd."""
-    with contextlib.suppress(OSError):
-        return bool(re.search(rb" '?--etcd[ =]", (folder_of(run_dir) / SCRIPT_NAME).read_bytes()))
-    return False
 
 
 def batch_script(request: Request) -> str:

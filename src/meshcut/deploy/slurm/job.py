@@ -28,9 +28,9 @@ from typing import TypeVar
 import msgspec
 
 from meshcut import checkpoint
-from meshcut.deploy.roles import COORDINATORS, Report, Roles, say
+from meshcut.deploy.roles import Report, Roles, coordinators_for, say
 from meshcut.deploy.slurm import node as slurm_node
-from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, restarts_of
+from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, own_job, restarts_of
 from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm, path_hash
 from meshcut.deploy.slurm.node import Orders
 from meshcut.deploy.slurm.submitted import Submitted
@@ -111,7 +111,7 @@ class _Script:
     def __init__(self, args: argparse.Namespace) -> None:
         self._args, self._was_signalled = args, False
         signal.signal(signal.SIGTERM, self._on_signal)
-        job, nodes = os.environ["SLURM_JOB_ID"], tuple(ask_slurm("scontrol", "show", "hostnames").split())
+        job, nodes = own_job(), tuple(ask_slurm("scontrol", "show", "hostnames").split())
         run = SubmittedRun.of(args.train, args.run_dir, args.secret_file)
         self._allocation = Allocation(run, job, restarts_of(job), nodes, bool(run.etcd) and not args.keep_nodelist)
         self._roles = Roles(tuple(args.train), args.run_dir, args.engine, args.workers)
@@ -150,7 +150,7 @@ class _Script:
         run = self._allocation.run
         if self._args.submitted_as == path_hash(run.run_dir):
             storage = checkpoint.storage_of(run.run_dir, run.etcd)
-            self._submitted = Submitted.read(storage, self._args.secret_file, self._allocation.job)
+            self._submitted = Submitted.read(storage, self._args.secret_file, self._allocation.queued_as)
             run.check_is(self._submitted.run_id)
 
     def _on_signal(self, *_: object) -> None:
@@ -200,7 +200,8 @@ class _Script:
 
     def _coordinator_addresses(self) -> dict[str, str]:
         """Returns the HOST:PORT of each candidate that answers. Each picks its own port, so jobs can share a node."""
-        candidates, deadline = self._steps[:COORDINATORS], time.monotonic() + STOP_PATIENCE_S
+        candidates = self._steps[: coordinators_for(self._args.train)]
+        deadline = time.monotonic() + STOP_PATIENCE_S
         while any(one.address is None and not one.has_exited for one in candidates) and time.monotonic() < deadline:
             self._pause()
         if addresses := {step.node: address for step in candidates if (address := step.address)}:

@@ -89,7 +89,7 @@ class _Node:
         arguments, submitted = orders.arguments, orders.submitted
         given = {}
         if submitted:
-            mark = f"{self._allocation.job}-{submitted.code.time}"
+            mark = f"{self._allocation.queued_as}-{submitted.code.time}"
             given = submitted.code.offer() | Mandate(submitted.run_id, mark, waits=False).offer()
         with listener or contextlib.nullcontext():
             fds = [listener.fileno()] if listener and arguments[0] == "train" else []

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from meshcut import checkpoint
 from meshcut.checkpoint.locks import in_use
 from meshcut.deploy.mandate import Mandate, only_submission, refuse_another_run, supersede
-from meshcut.deploy.roles import COORDINATORS, Report, Submission, flag_value, say
+from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_value, say
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
@@ -80,7 +80,7 @@ class Launch:
             why = f"One host alone cannot show whether the hosts share {run_dir}."
             refuse((host, f"{problem} {why}") for host, problem in found.silent.items())
         self._hosts = (*found.hosts, *found.silent)
-        leaders = list(found.facts.items())[:COORDINATORS]
+        leaders = list(found.facts.items())[: coordinators_for(wishes.arguments)]
         self._coordinators = {host: str(Address(facts.address, facts.port)) for host, facts in leaders}
         self._listening = list(self._coordinators.values())
         """The same addresses, in the one list that the orders of etcd's members hold."""
@@ -314,7 +314,9 @@ def check_count(run: Submission, hosts: int) -> None:
 def describe(run: Submission, hosts: Sequence[Host], variables: Mapping[str, str]) -> str:
     """Returns what each host would run. It calls none of them, so their addresses and ports are not known."""
     check_count(run, len(hosts))
-    coordinators = {host: f"{host.address or host.name}:PORT" for host in hosts[:COORDINATORS]}
+    coordinators = {
+        host: f"{host.address or host.name}:PORT" for host in hosts[: coordinators_for(run.train_arguments)]
+    }
     lines = [
         f"# Each host gets its command, the secret and these variables on standard input: {' '.join(variables) or '-'}",
         "# If the hosts do not share the run directory, the first three also run `meshcut etcd`.",
