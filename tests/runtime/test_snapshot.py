@@ -1,7 +1,14 @@
-"""A worker's snapshot takes no memory until it is written, whatever loading the code has left in the heap."""
+"""A worker's snapshot takes no memory until it is written, and is restored only while it is unchanged."""
 
+import queue
 import subprocess
 import sys
+from unittest.mock import MagicMock, Mock
+
+from meshcut.checkpoint import Checkpoint, Commit, SavedLeaf, Schema
+from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.runtime.worker.state_loader import StateLoader
+from meshcut.sharding import Mesh, Sharding
 
 SCRIPT = """
 import ctypes
@@ -31,3 +38,14 @@ assert blocks[1].flags.aligned and not blocks[1].any()
 def test_it_does_not_reuse_and_clear_what_the_heap_has_free():
     done = subprocess.run([sys.executable, "-c", SCRIPT], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
+
+
+def test_a_snapshot_that_has_decayed_is_not_taken_for_its_commit():
+    schema = Schema(Mesh.of({"x": 1}), (SavedLeaf("w", (4,), "int8", Sharding(((),))),))
+    shards, device, latest = Mock(), Mock(put=list), Checkpoint(Commit(1, 10, b""), schema)
+    shards.restore.side_effect = lambda _, __, rank, blocks, secret: blocks[0].fill(2)
+    snapshot = Snapshot(schema, shards, Mock(), Mock(), Mock(take=queue.Queue.get))
+    loader = StateLoader(MagicMock(), device, Mock(), schema, snapshot, shards, Mock(), Mock())
+    assert loader.load(2, 0, latest) == loader.load(3, 0, latest) == [[2] * 4] and shards.restore.call_count == 1
+    snapshot.blocks[0][1] ^= 1
+    assert loader.load(4, 0, latest) == [[2] * 4]

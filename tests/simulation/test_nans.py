@@ -109,3 +109,10 @@ def test_nans_that_go_on_spreading_after_a_recovery_are_not_reported_again(recov
     assert len(world.events("resume")) == 2
     assert reported(world) == ([(15, "w"), (39, "w")] if recovers_at else [(15, "w")])
     assert kept_steps(world) == ([10, 30, 80] if recovers_at else [10, 80])
+
+
+def test_an_error_of_pytorchs_ends_a_run_that_goes_on_after_nans():
+    world = Scripted(last_step=30, stops_on_nan=False)
+    world.nan_changes = {(5, 0): {"checks/own_leaf": 1}, (15, 0): {"a": 1, "checks/an index is out of range": 1}}
+    world.run(10)
+    assert world.commits == [10, 14] and "step 15: an index is out of range" in world.outcome(0).error

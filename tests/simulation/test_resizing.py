@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshcut.checkpoint import Unreachable
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
@@ -14,7 +15,7 @@ from tests.simulation import faults
 from tests.simulation.faults import Strike
 from tests.simulation.network import Condition
 from tests.simulation.oracle import Violation
-from tests.simulation.resizing import ResizingSetup, ResizingWorld, play_resizing_seed
+from tests.simulation.resizing import ResizingSetup, ResizingWorker, ResizingWorld, play_resizing_seed
 
 FOUR = ResizingSetup(ranks=4, hosts=4, slots=1, min_workers=2, step_s=1.0, commit_every=5, tick_s=0.25)
 DETECTION_S = 5.5
@@ -208,3 +209,19 @@ def test_the_leaders_work_grows_only_as_the_machines_do():
 
     for few, many in zip(lines(21), lines(85), strict=True):
         assert many <= 1.1 * few
+
+
+def test_it_goes_on_without_a_machine_that_cannot_read_the_commit(monkeypatch):
+    run_generation = ResizingWorker._run_generation
+
+    def unless_on_host3(worker: ResizingWorker, *arguments) -> None:
+        if worker.machine.name == "host3":
+            raise Unreachable("its mount has died")
+        run_generation(worker, *arguments)
+
+    with ResizingWorld(FOUR) as world:
+        world.run(20)
+        monkeypatch.setattr(ResizingWorker, "_run_generation", unless_on_host3)
+        world.running_workers()[0].kill()
+        world.run(20)
+        assert world.sizes == [3] and is_committing(world)

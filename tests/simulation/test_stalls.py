@@ -3,6 +3,9 @@
 import pytest
 
 from meshcut.runtime.protocol.events import Stop
+from tests.simulation.agent import AgentProcess
+from tests.simulation.copies import SimulatedPeers
+from tests.simulation.kernel import sleep
 from tests.simulation.schedules import play_stall_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
@@ -215,3 +218,24 @@ def test_an_agent_leaves_at_the_stall_limit_although_every_machine_is_stuck():
     assert not world.events("agent_quit")
     world.run(3)
     assert [event["host"] for event in world.events("agent_quit")] == ["host0"]
+
+
+def test_a_disk_that_is_stuck_as_its_copies_are_counted_only_delays(monkeypatch):
+    world, show = running(copies=2), SimulatedPeers.show
+    began_at = world.kernel.now
+
+    def show_unless_stuck(peers: SimulatedPeers, machine, request):
+        if machine.name == "host1" and world.kernel.now < began_at + 16:
+            sleep(5)
+            return "host1 does not answer"
+        return show(peers, machine, request)
+
+    def disk_call_s(agent: AgentProcess) -> float:
+        age_s = world.kernel.now - began_at
+        return age_s if agent.machine.name == "host1" and age_s < 16 else 0.0
+
+    monkeypatch.setattr(SimulatedPeers, "show", show_unless_stuck)
+    monkeypatch.setattr(AgentProcess, "disk_call_s", property(disk_call_s))
+    world.run(25)
+    assert not world.events("abort")
+    assert_goes_on(world)

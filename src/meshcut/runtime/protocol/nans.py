@@ -56,6 +56,12 @@ class NanTracker:
         self._history = {step: self.excess_after(step), **later}
 
 
+def find_failed_check(changes: NanChanges) -> str | None:
+    """Returns an error that eager PyTorch would have raised. Each has a leaf, named by a sentence, which turns NaN."""
+    failed = (leaf for leaf, change in changes.items() if change > 0 and leaf.startswith("checks/") and " " in leaf)
+    return min((leaf.removeprefix("checks/") for leaf in failed), default=None)
+
+
 def explain_stop(step: int, leaf: str, committed: int | None) -> str:
     """Returns the message with which `--on-nan stop` ends a run."""
     kept = "No step was committed before it." if committed is None else f"Step {committed} is committed, and is kept."

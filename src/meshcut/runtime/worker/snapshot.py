@@ -2,8 +2,8 @@
 
 To save, the worker copies its state into the snapshot and goes on training, while a helper thread writes the copy to
 disk. The same memory is the buffer for restoring, so the memory bound has to count only one copy. After an abort, a
-worker whose snapshot still holds the latest commit restores it without reading the disk. A step that is repeated
-starts again from the snapshot too.
+worker whose snapshot still holds the latest commit unchanged restores it without reading the disk. A step that is
+repeated starts again from the snapshot too.
 """
 
 import contextlib
@@ -91,6 +91,7 @@ class Snapshot:
         self._on_saved = on_saved
         self._watchdog = watchdog
         self._holds: tuple[int, Save] | None = None
+        self._held_hash: int | None = None
         self._jobs: queue.Queue[Callable[[], None]] = queue.Queue()
         self._is_prepared = sum(block.nbytes for block in self.blocks) < _POPULATE_BYTES
         self._copiers = ThreadPoolExecutor(_COPY_THREADS)
@@ -106,9 +107,13 @@ class Snapshot:
         """Returns whether the blocks are this rank's part of this save."""
         return self._holds == (rank, save)
 
+    def holds_intact(self, rank: int, save: Save) -> bool:
+        """Is like `holds`, but also checks that no bit has changed while the blocks lay idle."""
+        return self.holds(rank, save) and hash_blocks(self.blocks) == self._held_hash
+
     def forget(self) -> None:
         """Marks the blocks as holding no save. Call it before using them as a buffer for something else."""
-        self._holds = self.expected_hash = None
+        self._holds = self._held_hash = self.expected_hash = None
 
     def keep(self, state: Iterable[np.ndarray]) -> None:
         """Copies the state into the blocks."""
@@ -144,7 +149,7 @@ class Snapshot:
         """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
         self.forget()
         self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
-        self._holds = rank, checkpoint.commit.save
+        self._holds, self._held_hash = (rank, checkpoint.commit.save), hash_blocks(self.blocks)
 
     def _work_forever(self) -> None:
         while True:
@@ -154,6 +159,7 @@ class Snapshot:
         rank, cpu_began_s = writer.rank, self._shards.cpu_s()
         try:
             with self._recorder.span("write", save.step):
+                self._held_hash = hash_blocks(self.blocks)  # First, so that no change since the write can hide.
                 checksum, reused = writer.write(save, self.blocks)
                 share = digest.partial_digest(self._schema, rank, self.blocks)
                 held = replicas.hash_replicated(self._schema, rank, self.blocks)

@@ -78,7 +78,7 @@ class StateLoader:
     def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
         if not self._schema.by_name.keys() <= _restored_leaves(latest):
             return self._adopt(generation, rank, latest, self._shards)
-        if not self._snapshot.holds(rank, latest.commit.save):
+        if not self._snapshot.holds_intact(rank, latest.commit.save):
             with self._reading(generation):
                 self._snapshot.read(rank, latest, self._secret)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]

@@ -40,7 +40,7 @@ class Supply:
         """Deals with the batch that is being made as a generation ends. One that has taken `limit_s` is stuck."""
         set_began_at = progress.sets.began_at if progress.sets.is_making else now
         if max(progress.batch_delay_s(now), now - set_began_at) >= limit_s:
-            self._restart_loader(now, progress)  # Otherwise the next generation's batches would queue behind it.
+            self.restart_loader(now, progress)  # Otherwise the next generation's batches would queue behind it.
         elif progress.is_making_batch and (loader := self._processes.loader):
             loader.old_batch_began_at = progress.batch_began_at
 
@@ -73,9 +73,11 @@ class Supply:
         limit_s = stall_limit_s * (2 ** (progress.loader_restarts + 1) - 1) + HAND_OVER_S
         if (progress.awaits_batch or progress.sets.is_awaited) and now - progress.moved_at > limit_s:
             progress.loader_restarts += 1
-            self._restart_loader(now, progress)
+            self.restart_loader(now, progress)
 
-    def _restart_loader(self, now: float, progress: MachineProgress) -> None:
+    def restart_loader(self, now: float, progress: MachineProgress | None) -> None:
+        """Ends the loader. The next one is asked for whatever it still owed."""
         if self._processes.loader:
             self._processes.dismiss(now, self._processes.loader)
+        if progress:
             progress.loader_replaced()

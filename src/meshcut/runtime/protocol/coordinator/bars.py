@@ -33,6 +33,7 @@ class Bars:
     def adopt(self, logged: tuple[Bar, ...], config: CoordinatorConfig) -> bool:
         """Takes the log's bars as a generation begins, and returns whether the command lifts any of them."""
         self._membership.set_bars(bars := tuple(bar for bar in logged if bar not in config.lifted_bars))
+        self._unrecorded = {bar: each for bar, each in self._unrecorded.items() if bar not in logged}
         for bar in set(logged) - set(bars):
             self._effects.append(s.Record("readmitted", {"host": bar.machine, "step": bar.step}))
         if bars != logged:

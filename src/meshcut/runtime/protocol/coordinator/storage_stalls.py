@@ -22,6 +22,8 @@ class StorageStalls:
     def __init__(self, lead: Leadership, membership: Membership, log_queue: LogWriteQueue) -> None:
         self.worst: Slowdown | None = None
         """That wait as of the last tick, if it had lasted long enough to report."""
+        self.disk_stuck_at = float("-inf")
+        """When a working machine last reported such a wait for its disk."""
         self._lead, self._membership, self._log_queue = lead, membership, log_queue
 
     def has_lasted(self, seconds: float, since: float) -> bool:
@@ -32,6 +34,8 @@ class StorageStalls:
         """Finds the longest wait, and ends a stop that it has held up for too long."""
         lead = self._lead
         waits = [stall for member in self._membership.working if (stall := member.status.disk_stall)]
+        if waits:
+            self.disk_stuck_at = lead.now
         if (log_s := self._log_queue.stuck_s(lead.now)) >= lead.config.timing.slow_s:
             waits.append(Slowdown("the coordinator has waited for the commit log", log_s, is_stuck=True))
         self.worst = max(waits, key=lambda wait: wait.lasted_s, default=None)

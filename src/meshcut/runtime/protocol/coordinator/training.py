@@ -23,6 +23,7 @@ from meshcut.runtime.protocol.coordinator.slow_machines import SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
+from meshcut.runtime.protocol.nans import find_failed_check
 
 
 class Training:
@@ -111,6 +112,8 @@ class Training:
         self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics, is_repeated: bool
     ) -> None:
         """Records a step that every worker has finished, unless it is bad and has to be run again first."""
+        if not config.stops_on_nan and (error := find_failed_check(state.nan_changes(done.step))):
+            done = msgspec.structs.replace(done, failed_check=error)
         step, nan = done.step, state.find_nan(done.step)
         if done.first_nans:
             self._record("first_nans", step=step, found=msgspec.to_builtins(done.first_nans))

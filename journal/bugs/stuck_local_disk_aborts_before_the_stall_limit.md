@@ -1,0 +1,13 @@
+# A stuck local disk aborted a step before the stall limit
+
+**Found by** an independent test of the core.
+
+**How it showed.** A disk that hung just as its copies were counted gave an abort after 10.6 s.
+
+**Cause.** A machine that did not show its copies was given 5 s, whatever the reason.
+
+**Fix.** Those count only from the last report of a stuck disk, which the stall limit deals with.
+
+**Test.** `test_a_disk_that_is_stuck_as_its_copies_are_counted_only_delays` in tests/simulation/test_stalls.py.
+
+**Cost.** None.
