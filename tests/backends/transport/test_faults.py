@@ -22,6 +22,7 @@ from meshcut.backends.cpu.transport.connect import CHALLENGE_BYTES, GREETING, SI
 from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
 from meshcut.backends.cpu.transport.transport import Aborted, Transport, TransportFault
 from meshcut.backends.executable import Bucket, Move
+from meshcut.rpc import tcp
 from meshcut.rpc.tcp import own_connections
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
 from meshcut.target import Target
@@ -305,7 +306,31 @@ def test_a_short_outage_only_delays():
         assert all((future.result(timeout=60) == 2).all() for future in futures)
 
 
-def test_a_peer_that_computes_for_long_is_not_taken_for_a_cut_link():
+def do_without_linux_6_15(monkeypatch) -> None:
+    for option in ("_TCP_RTO_MAX_MS", "_TCP_RTO_MIN_US"):
+        monkeypatch.setattr(tcp, option, 9999)
+
+
+def test_a_cut_is_found_on_an_older_kernel_although_both_windows_are_full(monkeypatch):
+    do_without_linux_6_15(monkeypatch)
+    with connected(PAIR, 1, summing(PAIR.sub_axes, 8)) as ranks:
+        for (link,) in (transport._links for transport in ranks.transports):
+            while (info := tcp.tcp_info(link.socket)).unsent_bytes == 0 or info.unacked_segments:
+                with contextlib.suppress(BlockingIOError):
+                    link.socket.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+        time.sleep(16)  # The kernel's next probe of the window is then 10 s away.
+        assert not any(transport.fault() for transport in ranks.transports)
+        for sock in own_connections():
+            with contextlib.suppress(OSError):
+                if {sock.getsockname()[1], sock.getpeername()[1]} & {address.port for address in ranks.addresses}:
+                    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, drop_all_filter())
+        wait_until(lambda: all(transport.fault() for transport in ranks.transports))
+
+
+@pytest.mark.parametrize("is_kernel_old", [False, True])
+def test_a_peer_that_computes_for_long_is_not_taken_for_a_cut_link(monkeypatch, is_kernel_old):
+    if is_kernel_old:
+        do_without_linux_6_15(monkeypatch)
     bucket = summing(
         FOUR.sub_axes, 1 << 24
     )  # The others' windows fill in both directions while they wait for its terms.
