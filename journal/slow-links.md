@@ -182,4 +182,4 @@ can thus push one healthy peer out for a spare, but then has two failed links to
   to look so. Windows shrink only after a round trip, which is too late for what was in flight. The only cure is to keep less in flight on every fast link, in case it turns slow.
 - A false abort on an overflowing link is improbable, not impossible. Each further second of silence was about five times rarer.
 - Nothing was measured at 64 machines, where a capped link would shrink the windows further.
-- Before Linux 6.15 the backoff cannot be limited, so silence is not counted on a connection that waits for room in its peer's window. No such kernel was tried.
+- Before Linux 6.15 the backoff cannot be limited, so [a full window needs other signs of life](bugs/k35_full_window_hides_a_cut.md). No such kernel was tried.

@@ -17,5 +17,7 @@ tiny queues, the new limit took at most 1.2 s off a lease, where the older ones 
 
 **What failed.** Any congested delivery starts the 9 s again, and a worker that wakes from a pause often causes one. So the attack's own case, which used a pause to
 keep the step going, was in time in only 5 of 14 later runs, and took up to 11.1 s in the others. In at least one of those no large packet was sent in the first 3 s.
-Ending leases 5.5 s after the last congestion would cure most of the rest. It was not built, since it would shorten them just where [their margin is too thin
-already](slow_link_deep_queue_false_abort.md). `test_lost_data_aborts_in_time_although_congestion_…` is expected to fail.
+Leases now end 5.5 s after the last congestion if data is still unanswered, which makes `test_lost_data_aborts_in_time_although_congestion_…` pass.
+
+Congestion of over 5 s still delays the abort. We tried giving up any data that is unanswered for 8.5 s. That abort then came in time, but a link that was only
+starved aborted too (`test_data_that_is_only_late_…`), since both report the same. Only a probe with large packets, beside small ones, could tell them apart.

@@ -6,7 +6,7 @@
 
 **Fix.** None.
 
-**Test.** `test_a_slow_link_behind_a_tiny_queue_only_delays` runs that scenario, and is expected to fail. It takes many minutes, so it runs only with `--runxfail`. Eleven smaller set-ups, with six or twelve workers and queues of one to twelve packets, aborted nothing.
+**Test.** `test_a_slow_link_behind_a_tiny_queue_only_delays` starves one link in the simulator, and is expected to fail. For the real scenario, give the checker `CHECKER_LOADED_KBIT_S=10000`. Eleven smaller set-ups, with six or twelve workers and queues of one to twelve packets, aborted nothing.
 
 **Cost.** None.
 

@@ -27,4 +27,7 @@ We first wrote that no cure is possible, because the others hear just what they 
 pauses the machine sends statuses, which wait for the leader, and its workers talk to their peers. Only 10 s in which nothing that a
 machine sends arrives anywhere cannot be told from a cut. A cure would need the leader to send assignments unasked, so that a waking
 machine can date its status, and a worker that wakes past its limit to wait for news before it aborts. The second changes the native
-transport's own deadline, and has not been tried.
+transport's own deadline.
+
+Both were tried in the simulator. With unasked assignments alone, the machine still aborted as it woke. With half a second's grace as well, the chain only delayed.
+That was not kept. The simulator has no transport whose deadline passes inside a collective, and lifting that deadline would let a worker send after its lease's limit.

@@ -7,16 +7,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from checker import report
-from checker.campaign import run_campaign
-from checker.schedule import draw_scenarios
-from checker.system import System
 from meshcut import rpc
 from meshcut.backends.accelerator import cuda
 from meshcut.hardware import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.runtime.commands import Command, eventually, train
-from tests.support.needs import needs_checker
+from tests.simulation.test_outages import lose_data
+from tests.simulation.test_scripted_faults import Scripted
 from tests.support.ports import free_ports
 from tests.support.without_compiler import PREFIX
 
@@ -76,11 +73,14 @@ def test_a_gpu_workers_host_memory_is_checked_unasked(monkeypatch):
     assert guard.overrun(2 << 40)
 
 
-@needs_checker
-@pytest.mark.timeout(1200)
-@pytest.mark.xfail(reason="a known issue, which takes many minutes to show: give --runxfail", run=False)
-def test_a_slow_link_behind_a_tiny_queue_only_delays(tmp_path, monkeypatch):
-    monkeypatch.setenv("CHECKER_LOADED_KBIT_S", "10000")
-    scenarios = draw_scenarios(rounds=1, seed=0, only=["overflowing-link"], layouts=None, engine="jax")
-    verdict = run_campaign(System(cache=str(tmp_path / "cache"), engine="jax"), scenarios, tmp_path, 1)
-    assert not verdict.violations, report.violations(verdict)
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
+def test_a_slow_link_behind_a_tiny_queue_only_delays(monkeypatch):
+    """One connection loses every retransmission for 8 s, while the others deliver through the queue that they fill."""
+    with Scripted(step_s=40.0) as world:
+        world.run(3)
+        world.data_plane.cut(world.machines["host0"], lose_data(world, monkeypatch, others_deliver_s=8))
+        world.run(8)
+        monkeypatch.undo()
+        world.data_plane.mend(world.machines["host0"])
+        world.run(10)
+        assert not world.events("abort")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+import time
 from types import SimpleNamespace
 
 import msgspec
@@ -16,6 +17,7 @@ from meshcut.runtime.launch.plans import certify_smaller
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.other_plans import describe_cost
+from meshcut.runtime.services import plan_keeper
 from meshcut.runtime.services.plan_keeper import PlanKeeper
 from tests.checkpoint.support import run_of
 from tests.simulation.arithmetic import schema
@@ -26,6 +28,7 @@ from jax.sharding import PartitionSpec as P
 
 def build(mesh, quirk=""):
     assert quirk != "refuses" or mesh["data"] == 4
+    assert quirk != "outage" or "OUTAGE" not in os.environ
     if quirk == "crashes" and mesh["data"] == 3:
         os._exit(1)
     rows = 3 * mesh["data"] if quirk == "batch" else 12
@@ -108,6 +111,30 @@ def test_the_keeper_outlasts_its_planner_and_its_coordinator_and_follows_the_log
         rivals = msgspec.structs.replace(plan.stored, plan_hash="another coordinator's")
         asyncio.run(keep(file.path, may_plan=False, course=Course(plans=(rivals,))))
         assert not offers[-1].ready and offers[-1].pending == ((0, 2),)
+
+
+def test_a_mesh_that_a_passing_error_left_without_a_plan_gets_one_when_it_is_needed(tmp_path, monkeypatch):
+    run, fits = prepared(tmp_path, "outage", min_workers=3), []
+    monkeypatch.setenv("OUTAGE", "1")
+    monkeypatch.setattr(plan_keeper, "RETRY_S", 0.0, raising=False)
+
+    def record(event) -> None:
+        fits.append(event.fields["fits"])
+        monkeypatch.delenv("OUTAGE", raising=False)
+
+    async def keep(path: str) -> None:
+        plans = msgspec.structs.replace(run.plans, results_path=path)
+        setup = SimpleNamespace(plans=plans, policy=run.policy, program=msgspec.msgpack.encode(run.program), machine="")
+        keeper = PlanKeeper(setup, SimpleNamespace(feed=print, perform=record, done=asyncio.Future()))
+        coordinator = SimpleNamespace(may_plan_ahead=True, slots=3, plan=SimpleNamespace(workers=4))
+        task, deadline = asyncio.create_task(keeper.keep_planning(coordinator)), time.monotonic() + 240
+        while not (any(fits) or task.done()) and time.monotonic() < deadline:
+            await asyncio.sleep(0.05)
+        keeper.close()
+
+    with contextlib.closing(MemoryFile("plans")) as file:
+        asyncio.run(keep(file.path))
+    assert fits == [False, True]
 
 
 @pytest.mark.parametrize("goes_back", [True, False])

@@ -124,7 +124,6 @@ def test_lost_data_aborts_other_machines_in_time_although_the_senders_last_repor
     assert aborted_ranks(world, began + 10) == [2, 3]
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_lost_data_aborts_in_time_although_congestion_and_then_the_loss_of_the_leader_delay_it(monkeypatch):
     world = Scripted(step_s=40.0)
     world.run(3)

@@ -64,6 +64,8 @@ class Certified(msgspec.Struct, frozen=True):
     plan: Plan | None = None
     bundle: bytes = b""
     refusal: str = ""
+    may_pass: bool = False
+    """Whether the refusal may be due to a passing error, such as a file that `build` could not read."""
 
     def answers(self, order: PlanOrder) -> bool:
         """Returns whether this is what the order would give. Another coordinator may have planned differently."""

@@ -179,7 +179,7 @@ def certify_smaller(program: Program, encoded_recipe: bytes, orders: Iterable[Pl
             with on_host(), going_on_from(leaf.name for leaf in program.bundle.state):
                 bundle = recipe.runnable(compiled := _compile_on_other_mesh(build, recipe, order))
         except MeshcutError as refusal:
-            yield Certified(order, refusal=str(refusal))
+            yield Certified(order, refusal=str(refusal), may_pass=not isinstance(refusal, DoesNotFit))
         else:
             plan = describe_plan(bundle, order.after, order.until, compiled.plan_file)
             yield Certified(order, plan, msgspec.msgpack.encode(bundle))

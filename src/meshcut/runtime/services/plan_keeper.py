@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import socket
 import struct
+import time
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
@@ -29,6 +30,8 @@ from meshcut.threads import in_background
 PLANNER = "meshcut.runtime.launch.planner"
 MOST_DEATHS = 3
 """A mesh gets no plan if the planner has died this often over it, as when it runs out of memory."""
+RETRY_S = 30.0
+"""While the machines that are left have no plan, one that an error has prevented is tried again this often."""
 _LENGTH = struct.Struct("<Q")
 
 T = TypeVar("T")
@@ -87,6 +90,7 @@ class PlanKeeper:
         self._orders = setup.plans.orders(setup.policy.min_workers, setup.plans.course, setup.plans.step)
         self._planner: _Planner | None = None
         self._results: list[Certified] = []
+        self._reported_errors: list[dict[str, object]] = []
         if path := self._plans.results_path:
             with open(path, "r+b") as file:
                 ends = [0]
@@ -107,10 +111,12 @@ class PlanKeeper:
 
     async def keep_planning(self, coordinator: Coordinator) -> None:
         """Runs the planner whenever plans are missing."""
-        deaths = Counter[tuple[int, int]]()
+        deaths, planned_at = Counter[tuple[int, int]](), time.monotonic()
         self._offer()
         while True:
             await asyncio.sleep(TICK_S)
+            if self._orders and time.monotonic() - planned_at >= RETRY_S:
+                self._forget_errors(coordinator)
             if self._service.done.done() or not (self._missing and coordinator.may_plan_ahead):
                 continue
             planner = self._planner = _Planner(PlannerSetup(self._setup.program, self._plans.recipe))
@@ -122,6 +128,15 @@ class PlanKeeper:
                 if result is None:
                     break
             planner.close()
+            planned_at = time.monotonic()
+
+    def _forget_errors(self, coordinator: Coordinator) -> None:
+        """Has the meshes planned again that the run is waiting for, unless they can never have a plan."""
+        if any(each.may_pass for each in self._results) and (slots := coordinator.slots) < coordinator.plan.workers:
+            kept = [one for one in self._results if not (one.may_pass and one.order and one.order.workers <= slots)]
+            if len(kept) < len(self._results):
+                self._results = kept
+                self._offer()
 
     def close(self) -> None:
         """Ends the planner, so that it does not outlive the command even for a moment."""
@@ -151,4 +166,6 @@ class PlanKeeper:
         await asyncio.to_thread(keep)
         self._results.append(result)
         self._offer()
-        self._service.perform(s.Record("planned", {"host": self._setup.machine, **result.figures}))
+        if result.figures not in self._reported_errors:
+            self._service.perform(s.Record("planned", {"host": self._setup.machine, **result.figures}))
+            self._reported_errors += [result.figures] if result.may_pass else []
