@@ -79,6 +79,14 @@ def batch_reads_an_array_that_the_step_writes():
     return with_a_buffer_on(priorities, lambda own, x: own.add_(x.mean()), batch=lambda n: batch(n) * priorities[0])
 
 
+@matches
+def batch_measures_an_array_that_the_step_writes():
+    table = np.ones(2, np.float32)
+    return with_a_buffer_on(
+        table, lambda own, x: own.add_(x.mean() / table.size), batch=lambda n: batch(n) / len(table)
+    )
+
+
 @refused("weights")
 def batch_writes_the_array_behind_a_buffer():
     weights = np.ones(1, np.float32)
@@ -145,14 +153,17 @@ REFUSED["scheduler_sets_autocast"] = lambda: job(schedule=by_lambda(lambda n: SE
 
 
 @matches
-def first_step_turns_autocast_on():
+def first_step_changes_a_setting():
     def turns_on(model, optimizer, x):
         model.calls = getattr(model, "calls", 0) + 1
-        factor = 1 + torch.is_autocast_enabled("cuda")
-        torch.set_autocast_enabled("cuda", True)
+        factor = 1 + (torch.get_autocast_dtype("cuda") == torch.bfloat16)
+        torch.set_autocast_dtype("cuda", torch.bfloat16)
         return step(model, optimizer, x, factor / model.calls)
 
     return job(step=turns_on)
+
+
+REFUSED["step_turns_cudas_autocast_on"] = lambda: job(lambda: torch.set_autocast_enabled("cuda", True) or 1), "by hand"
 
 
 # Schedules.
@@ -221,6 +232,13 @@ def step_counts_in_a_generators_seed():
 REFUSED["step_asks_for_pytorchs_seed"] = lambda: job(lambda: 1 + (torch.initial_seed() == 1)), "initial_seed"
 MATCHING["step_prints_the_seed"] = lambda: job(prints_the_seed)
 MATCHING["step_asks_for_its_own_seed"] = lambda: job(lambda: torch.Generator().manual_seed(2).initial_seed())
+
+
+@matches
+def both_sides_seed_one_generator():
+    shared = torch.Generator()
+    draw = lambda n: torch.randn(8, 4, generator=shared.manual_seed(n))
+    return job(lambda: 1 + (draw(0) > 9).sum(), batch=draw)
 
 
 def prints_the_seed():

@@ -133,7 +133,7 @@ def batch_freezes_a_weight():
     return job(make=lambda: made.extend(make()) or tuple(made), batch=freezes)
 
 
-@refused("config.weight")
+@matches
 def batch_overrides_what_make_has_set():
     config = SimpleNamespace(weight=2.0)
     sets = after(lambda n: setattr(config, "weight", 2.0))

@@ -39,7 +39,7 @@ def with_pytorchs_globals_put_back(monkeypatch):
     monkeypatch.setattr(torch.nn.functional, "softsign", hidden_state_jobs.SOFTSIGN)  # The eager loops undo nothing.
     with mock.patch.dict(torch.nn.modules.module._global_forward_hooks):
         yield
-    torch.set_autocast_enabled("cuda", False)
+    torch.set_autocast_dtype("cuda", torch.float16)
 
 
 @pytest.mark.parametrize("name", MATCHING)

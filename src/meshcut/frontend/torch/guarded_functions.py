@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 from jax.extend import source_info_util
+from torch import is_autocast_enabled
 from torch.overrides import handle_torch_function
 
 from meshcut.frontend.torch import private, refusals
@@ -44,6 +45,9 @@ class GuardedFunctions(Unpatched, Functions):
     """Never gives a real tensor the `data` of a traced one, which has no memory."""
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+        if is_autocast_enabled("cuda") and refusals.lines_of_the_job():
+            refusal = refusals.Untraceable("CUDA's autocast was turned on by hand.", "Use `with torch.autocast(...)`.")
+            raise refusal.at(source_info_util.current().traceback)
         sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
         if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
             args = args[0], self._as_real(*args)

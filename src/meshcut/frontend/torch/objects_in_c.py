@@ -30,11 +30,11 @@ class _Small(io.BytesIO):
 
 @cache
 def may_change_unseen(kind: Any) -> bool:
-    """Tells whether a class in C is none of a function, a descriptor and a value such as a date."""
+    """Tells whether a class in C has public methods, and is no function, descriptor or value such as a date."""
     names = {name for each in kind.__mro__ for name in vars(each)}
     is_value = kind.__hash__ not in (None, object.__hash__)
     is_trusted = str(kind.__module__).partition(".")[0] in _TRUSTED
-    return not (is_trusted or is_value or names & {"__call__", "__get__"})
+    return any(name[0] != "_" for name in names) and not (is_trusted or is_value or names & {"__call__", "__get__"})
 
 
 def state_in_c(thing: Any) -> bytes | str | None:

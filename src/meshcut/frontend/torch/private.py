@@ -215,3 +215,8 @@ def radam_in_float64() -> AbstractContextManager[Any]:
 def version_of(tensor: torch.Tensor) -> int | None:
     """Returns how often a real tensor has been written to, if PyTorch counts that."""
     return None if tensor.is_inference() else int(tensor._version)
+
+
+def identity_of(generator: torch.Generator) -> int:
+    """Returns a number that stands for a generator. An operator gets another Python object for it."""
+    return int(generator._cdata)  # type: ignore[attr-defined]

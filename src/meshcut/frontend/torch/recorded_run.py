@@ -67,7 +67,7 @@ class RecordedRun:
                 rewinding.restore()
             if not (is_done := is_done and self._follow_skipped_steps()):
                 rewinding.rewind()
-        self.memory = self._replay.memory
+        self.memory, self.is_reseeded = self._replay.memory, self._replay.is_reseeded
         with self.variables.shown():
             self._name_results()
             self._require_deaf_to_evaluations()

@@ -236,7 +236,7 @@ class Recorder:
         memory, alarms = self._replay.memory, list[Alarm]()
 
         def forbid(places: list[Place]) -> None:
-            alarms.append(Alarm())
+            alarms.append(Alarm(tells_shapes=True))
             stack.enter_context(wired(places, alarms[-1]))
 
         def forbid_outdated() -> None:

@@ -64,6 +64,8 @@ class Replay(Interpreter):
         """What the batches of the present step have in common."""
         self.memory = SharedMemory()
         self.scaling = Scaling()
+        self.is_reseeded: dict[int, bool] = {}
+        """For each of the user's generators, whether the recorded code has always seeded it before drawing."""
         self._from_layout: dict[Value, Array | None] = {}
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
@@ -331,6 +333,8 @@ class Replay(Interpreter):
 
     def draw(self, arguments: Sequence[Any]) -> Value:
         number, is_fixed = self._random.next(arguments)
+        for generator in (private.identity_of(each) for each in arguments if isinstance(each, torch.Generator)):
+            self.is_reseeded[generator] = is_fixed and self.is_reseeded.get(generator, True)
         with jax.core.eval_context():
             key = values.given(jax.random.key(0)) if is_fixed or not self.key else self.key
         return self.fold_in(key, number)

@@ -181,7 +181,9 @@ class Schedule:
                 path = copied.group.owner.path if (copied := new.outermost_copy) else new.path
                 reason = f"The job's `schedule` changes `{path}`, which cannot be put back when a run goes back."
                 remedy = "Compute the optimizer's settings from the number of the step, and change no tensor."
-                raise BadInput("\n".join([reason, *definition_of(self._step), *definition_of(self.function), remedy]))
+                raise BadInput(
+                    "\n".join([reason, *(definition_of(self._step) or definition_of(self.function)), remedy])
+                )
 
     def _go_to(self, step: int) -> None:
         if self._can_jump and step:

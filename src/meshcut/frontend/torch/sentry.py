@@ -41,7 +41,9 @@ class Stale(NamedTuple):
 class Sentry:
     """Watches all that some `roots` reach. `repeats` records the code again, and tells if the graph is the same."""
 
-    def __init__(self, roots: dict[str, Any], repeats: Callable[[], bool]) -> None:
+    def __init__(self, roots: dict[str, Any], repeats: Callable[[], bool], left_out: Sequence[Any] = ()) -> None:
+        """The code is known not to read the contents of the objects that are `left_out`."""
+        self._left_out = left_out
         self._roots, self._repeats, self._alarm = roots, repeats, Alarm()
         self._unread: list[Place] = []
         self._read: dict[str, Stale] = {}
@@ -64,6 +66,7 @@ class Sentry:
             return None
         now = self._look()
         changes = [each for each in self._seen.changes_until(now) if not each.after.group.is_in_cache]
+        changes = [each for each in changes if id(each.after.group.owner.thing) not in map(id, self._left_out)]
         places = [place for change in changes for place in _assigned(change, now)]
         if known := next((self._read[place.path] for place in places if place.path in self._read), None):
             return known
@@ -94,7 +97,7 @@ class Sentry:
         self._seen = self._look()
         self._names = {id(x): path for path, x in self._seen.tensors.items() if isinstance(x, torch.nn.Parameter)}
         self._tried.update(map(self._identity_in, self._unread))
-        self._watch = Watch(self._seen)
+        self._watch = Watch(self._seen, self._left_out)
 
     def _identity_in(self, place: Place) -> Hashable:
         """Returns what code could find out about a place's value unheard, with `is` or `len`. Each needs a trial."""

@@ -5,6 +5,8 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
+
 from meshcut.frontend.torch import callers, refusals
 from meshcut.frontend.torch.refusals import Crossing
 
@@ -16,7 +18,9 @@ _OTHER_USES = """int float complex index neg pos abs invert round trunc floor ce
 class Alarm:
     """Notes the first use of any of its tripwires, so that it counts even if the code catches the exception."""
 
-    def __init__(self, hears_all_threads: bool = False) -> None:
+    def __init__(self, hears_all_threads: bool = False, tells_shapes: bool = False) -> None:
+        self.tells_shapes = tells_shapes
+        """Whether it guards only the elements of a NumPy array."""
         self._hears_all_threads, self._thread = hears_all_threads, 0
         self.lengths: dict[str, int] = {}
         """The length that code may find for a variable without ringing, since it has always had that one."""
@@ -58,7 +62,11 @@ class Tripwire:
         return self._real
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._use(), name)
+        is_free = name in ("shape", "ndim", "size", "dtype") and self._tells_shape()
+        return getattr(self._real if is_free else self._use(), name)
+
+    def _tells_shape(self) -> bool:
+        return self._alarm.tells_shapes and isinstance(self._real, np.ndarray)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in Tripwire.__slots__:
@@ -70,7 +78,7 @@ class Tripwire:
         if self._path in self._alarm.lengths and len(self._real) == self._alarm.lengths[self._path]:
             self._alarm.measured.add(self._path)
             return len(self._real)
-        return len(self._use())
+        return len(self._real if self._tells_shape() else self._use())
 
     def __bool__(self) -> bool:
         return bool(self._use())

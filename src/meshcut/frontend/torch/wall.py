@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import torch
 
 from meshcut.data import Rows
-from meshcut.frontend.torch import changes
+from meshcut.frontend.torch import changes, private
 from meshcut.frontend.torch.batch_memory import BatchMemory
 from meshcut.frontend.torch.batches import Batches, DerivedRows
 from meshcut.frontend.torch.heap import Place, Snapshot
@@ -73,7 +73,7 @@ class Wall:
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
         self._lock, self._refusal = threading.RLock(), ""
         self._with_flags = {tuple[str, ...](): recorded_run}
-        self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True))
+        self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True, tells_shapes=True))
         self._of_batch = _Fence("`batch`", Alarm())
         self._reset_by_step = _Fence("the step", Alarm(), may_be_set=True)
         self._batch_memory: dict[Batches, BatchMemory] = {}
@@ -86,11 +86,13 @@ class Wall:
             for place in reached.numbers.values():
                 self._of_step.add([place] if place.is_variable else reached.places_of(place.group.owner.thing))
             self._of_step.add(recorded_run.recorder.noted + recorded_run.recorder.varying)
+            generators = reached.instances(torch.Generator)
+            reseeded = [each for each in generators if recorded_run.is_reseeded.get(private.identity_of(each))]
             sources = recorded_run.start.batches.function, self._schedule and self._schedule.function
             reached = Snapshot({"batch": [*_behind(sources)]} if recorded_run.memory else {}, most_items=LEAST_DATASET)
             self._of_step.add(recorded_run.memory.outdated_in(reached))
             self._changed_array = recorded_run.memory.watch(reached)
-            self._sentry = Sentry(roots, partial(recorded_run.repeats, self._reset_by_step.add))
+            self._sentry = Sentry(roots, partial(recorded_run.repeats, self._reset_by_step.add), reseeded)
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
             self._of_batch.alarm.lengths = reached.lengths()
             self._of_scheduler = Watch(reached, [*large_objects(reached), *reached.instances(TracedTensor)])
