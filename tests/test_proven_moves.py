@@ -61,6 +61,16 @@ def test_a_function_goes_on_in_its_tokens_at_another_length(tmp_path, change):
         change(tokens(file, 2, 2, seed=0), 4, tokens(file, 1, 4, seed=0), 1)
 
 
+@pytest.mark.parametrize("length", [2, 8])
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_a_corpus_has_one_place_whatever_lengths_it_has_had(tmp_path, length, is_scheduled):
+    np.save(file := tmp_path / "tokens.npy", np.arange(1000))
+    run, stages = PaperRun(), {0: tokens(file, 1, 2), 4: tokens(file, 1, 4)}
+    for stage in stages.values():
+        run.train(Schedule(stages) if is_scheduled else stage, 4)
+    assert run.train(tokens(file, 1, length), 1)[0][0] == 24
+
+
 @both
 @pytest.mark.parametrize("at", [15, 35])
 def test_files_may_be_added_only_after_the_place(tmp_path, change, at):

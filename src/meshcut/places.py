@@ -128,7 +128,10 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def after(self, reached: Iterable[Place]) -> "Record":
         """Returns the record after one more batch."""
-        places = furthest([*self.reached, *(replace(x, is_unproven=False) if x.is_unproven else x for x in reached)])
+        kept = (replace(each, is_unproven=False) if each.is_unproven else each for each in reached)
+        if len(self.reached) > MOST_PLACES // 4:  # A commit must fit in one request to etcd.
+            kept = (replace(each, order=replace(each.order, kin=each.order.kin[:1])) for each in kept)
+        places = furthest([*self.reached, *kept])
         is_whole = self.is_whole and len(places) <= MOST_PLACES
         return Record(places[-MOST_PLACES:], self.hand_over, is_whole, self.disabled_features)
 

@@ -126,7 +126,7 @@ class TokenFiles(Source):
         passes, token = self._passes_at(place, firsts[-1])
         file = bisect.bisect_right(firsts, max(min(token, firsts[-1]) - 1, 0), hi=len(self._files)) - 1
         is_renamed = place.order.length == firsts[-1]
-        if place.order.kin[2:] not in ((), (self._mark(file),)) and not is_renamed and token <= firsts[-1]:
+        if place.order.kin[2:3] not in ((), (self._mark(file),)) and not is_renamed and token <= firsts[-1]:
             raise BadInput(
                 f"Files have been added or removed before {self._paths[file]}, where the run's place now lies, so it "
                 "would repeat or skip tokens. List the old files first, in their old order, and then the new ones."

@@ -203,7 +203,10 @@ class Turn:
         """Returns its place once it has had the calls before this number."""
         source = self.source
         position = min(int(offset.position(calls) * source.example_size), _FURTHEST)
-        return Place(self.key, source.order_at(position), position, calls, is_threaded, is_unproven)
+        order = source.order_at(position)
+        if self.earlier and (before := self.earlier[0].turn.source.order.hash) != order.hash:
+            order = replace(order, kin=(*order.kin, before))  # That shows which place it has taken over.
+        return Place(self.key, order, position, calls, is_threaded, is_unproven)
 
 
 def _in_stage(key: Key, begins: int) -> Key:

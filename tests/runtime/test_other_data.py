@@ -128,6 +128,16 @@ def test_an_evaluation_does_not_mix_the_machines_files(tmp_path, start):
     assert [event["step"] for event in run.events("commit")] == [2] and not run.events("eval")
 
 
+def test_a_new_loader_leaves_out_a_file_that_was_added_during_the_run(tmp_path, start):
+    run, data = start(kind="tokens", waits_at=3), tmp_path / "data"
+    eventually(lambda: (data / "loader").exists() and (data / "loader").read_text())
+    np.save(data / "tokens2.npy", np.arange(5000))
+    (data / "go").touch()
+    os.kill(int((data / "loader").read_text()), signal.SIGKILL)
+    run.result()
+    assert not run.events("failure")
+
+
 def test_machines_whose_numpy_rounds_differently_train_together(tmp_path, start):
     features = np._core._multiarray_umath
     if not features.__cpu_features__.get("AVX2"):

@@ -255,6 +255,10 @@ class _Survey:
         converted = {each: source for source in sources for each in turns.stored_in_format_2(source, stored)}
         old = [Turn(source).place(each, each.calls) for each, source in converted.items()]
         left = _by_order(old) | _by_order(_not_taken_over(record)) | _by_order(record.reached)
+        last = {place.order.hash: at for at, place in enumerate(record.reached)}
+        for at, place in enumerate(record.reached):  # A later stage of a schedule may have taken a place over too.
+            for name in (each for each in place.order.kin if last.get(each, at) < at):
+                left.pop(name, None)
         unclaimed = [each for each in stored.offsets if each not in converted]
         edited = self._edited_since_format_2([each for each in sources if each.order.hash not in left], unclaimed)
         left = _by_order(edited.values()) | left

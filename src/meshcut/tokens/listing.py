@@ -1,9 +1,10 @@
 """Turns the patterns, prefixes and folders that a user names into the files of a corpus."""
 
+import contextlib
 import glob
 import itertools
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,27 @@ from meshcut.tokens.kinds import require_one_kind
 Patterns = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 
+_listings: list[tuple[frozenset[str], float]] = []
+
+
+@contextlib.contextmanager
+def as_listed(paths: Iterable[str], at: float) -> Iterator[None]:
+    """Runs a block in which patterns leave out the files that were added after a command had found these."""
+    _listings.append((frozenset(paths), at))
+    try:
+        yield
+    finally:
+        _listings.pop()
+
+
+def _as_listed(paths: list[str]) -> list[str]:
+    """An older file stays, since it shows that the command's machine lacks part of the corpus."""
+    for listed, at in _listings:
+        if not listed.isdisjoint(paths):
+            return [path for path in paths if path in listed or not (bucket_url(path) or os.lstat(path).st_ctime > at)]
+    return paths
+
+
 def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
     """Describes the files that the patterns name, in their order. An index stands for its file, and not for another."""
     declared = _integer_dtype(dtype)
@@ -26,7 +48,8 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
         if url:
             from meshcut.tokens.in_bucket import find_in_bucket  # It needs an extra.
 
-            files += find_in_bucket(url, declared) * len(list(group))
+            found = {file.path: file for file in find_in_bucket(url, declared)}
+            files += [found[path] for path in _as_listed(list(found))] * len(list(group))
         else:
             files += _find_on_disk(group, declared)
     if declared and files and all(file.dtype.itemsize != declared.itemsize for file in files):
@@ -38,7 +61,7 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    matches = [(text := os.fspath(pattern), matching_files(_completed(text))) for pattern in patterns]
+    matches = [(text := os.fspath(pattern), _as_listed(matching_files(_completed(text)))) for pattern in patterns]
     present = {path for _, named in matches for path in named}
     files: list[TokenFile] = []
     for pattern, named in matches:

@@ -52,11 +52,11 @@ class Auditor:
         source, code, secret = self._program.job, self._program.code, self._setup.secret
         with orphans.ended_with_this_process(), recording_sources() as sources:
             try:
-                job = build_job(replace(source, mesh=order.mesh), code, secret)
+                job = build_job(replace(source, mesh=order.mesh), code, secret, self._program.token_files)
             except BadInput:  # As in the command, a job that no longer takes the commit's mesh is compared as it is.
                 if source.mesh == order.mesh:
                     raise
-                job = build_job(source, code, secret)
+                job = build_job(source, code, secret, self._program.token_files)
         if change := find_change(order.record.identity, totals_of(hashing.identify(job, sources)), order.first):
             raise BadInput(change)
         return job

@@ -21,6 +21,7 @@ from meshcut import checkpoint
 from meshcut.backends.registry import worker_environment
 from meshcut.checkpoint.records import SlurmAllocation
 from meshcut.corpus import Source, recording_sources
+from meshcut.data import TokenFiles
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hand_over, hashing
 from meshcut.job.data_sample import DataSample
@@ -59,6 +60,8 @@ class DataCheck:
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
         self._job, self._sources, self._has_file = job, [*sources, *called], bool(training.job_file)
+        files = (path for each in self._sources if isinstance(each, TokenFiles) for path in each._paths)
+        self.token_files = tuple(dict.fromkeys(files)) if self._has_file else ()
         recorded = beginning.run if training.from_step else log.run
         self._recorded_hash = recorded.invocation.data_hash if recorded else ""
         self._start = beginning.checkpoint
