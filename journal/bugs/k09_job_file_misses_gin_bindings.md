@@ -12,4 +12,4 @@ A fork cannot compile once JAX has started, so the job is then built inside the 
 
 **Test.** `test_a_binding_is_refused_unless_the_job_makes_it_too`, and tests/api/test_library_settings.py.
 
-**Cost.** Each call from Python with a job file builds and traces it twice more.
+**Cost.** Each call from Python with a job file builds and traces it twice more. Planning the quickstart took 4.5, 3.4 and 4.0 s in the last release, and takes 6.2, 5.5 and 5.4 s, on a loaded machine.

@@ -37,6 +37,12 @@ def test_a_setting_that_changes_the_job_is_refused(tmp_path, line):
         assert plan(tmp_path, "").plan_hash
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A fork cannot compute a JAX array.")
+def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(tmp_path):
+    with np.printoptions(precision=3), pytest.raises(meshcut.BadInput):
+        plan(tmp_path, "RATE = np.get_printoptions()['precision'] * float(TABLE[1])")
+
+
 def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):
     assert plan(tmp_path, "START = np.random.default_rng().random()").plan_hash
 
