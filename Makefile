@@ -31,6 +31,7 @@ MAKEFLAGS += --no-print-directory
 
 .PHONY: demo quick test test-releases durations clean lint ruff-check ruff-format mypy lint-imports system-packages
 .PHONY: test-oldest test-newest test-all-on-newest test-between test-accelerators run-between
+.PHONY: test-torch-on-newest run-torch-on-newest
 
 demo: $(INSTALLED_FOR_DEMO)
 	rm -rf $(DEMO_RUN)
@@ -53,7 +54,7 @@ test:
 
 # What `make test` leaves out of JAX's other releases. Run it before a release of Meshcut.
 test-releases: system-packages
-	$(call make-all,test-all-on-newest test-between,1)
+	$(call make-all,test-all-on-newest test-between test-torch-on-newest,1)
 
 # This rewrites tests/durations.txt, by which the longest tests start first, from the last `make test` or `.ci/run`.
 durations: $(INSTALLED)
@@ -105,6 +106,14 @@ test-newest:
 
 test-all-on-newest:
 	$(call with-newest-python,all-on-newest-processes all-on-newest-idle)
+
+test-torch-on-newest:
+	$(call with-newest-python,run-torch-on-newest)
+
+# This takes about 5 GB where pip has only PyTorch's CUDA build, so `make test` leaves it out.
+run-torch-on-newest: $(NEWEST_INSTALLED)
+	$(NEWEST)/bin/pip install -q -c constraints-newest.txt $$(grep '^torch==' constraints.txt)
+	$(NEWEST)/bin/pytest -q -n $(JOBS) tests/torch
 
 # The cross-section on each release in between. RELEASES="0.11.0 0.12.1" chooses some.
 test-between:

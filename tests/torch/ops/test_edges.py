@@ -244,3 +244,17 @@ def test_ctc_loss_takes_a_class_that_is_masked_out(labels):
         return F.ctc_loss(logits, torch.tensor(labels), [5, 4], [2, 2], reduction="none")
 
     assert_same(loss, draw(5, 2, 4))
+
+
+def test_ctc_loss_takes_the_mean_with_lengths_in_lists():
+    loss = with_gradients(lambda x: F.ctc_loss(x.log_softmax(-1), torch.tensor([[1, 2], [2, 1]]), [5, 4], (2, 1)))
+    assert_same(loss, draw(5, 2, 4))
+
+
+def test_a_quotient_by_a_tiny_epsilon_has_a_finite_gradient():
+    assert_same(with_gradients(lambda x, total: x / (total + 1e-20)), torch.zeros(3), torch.zeros(3))
+
+
+def test_a_mask_of_integers_is_not_added_to_the_scores():
+    with pytest.raises(RuntimeError, match=r"mask\.bool"):
+        replayed(lambda x, mask: F.scaled_dot_product_attention(x, x, x, mask), draw(1, 2, 2), torch.eye(2).long())

@@ -5,6 +5,7 @@ functions, and attention, which PyTorch would break up before the interpreter sa
 """
 
 import contextlib
+import inspect
 import operator
 from collections.abc import Callable
 from typing import Any, Protocol, Self
@@ -99,6 +100,9 @@ class Functions(devices.OnCpu):
             return _address(args[0].untyped_storage()) + args[0].storage_offset() * args[0].itemsize
         elif name == "bincount" and not self._knowledge.is_known(args[0]):
             return _count_bins(*args, **kwargs)
+        elif function is torch.nn.functional.ctc_loss:  # Its mean would write lists of lengths into a traced tensor.
+            kwargs = dict(zip(inspect.signature(function).parameters, args, strict=False)) | kwargs
+            args, kwargs = (), {key: torch.as_tensor(x) if key.endswith("_lengths") else x for key, x in kwargs.items()}
         elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
         if name.startswith("_foreach_"):

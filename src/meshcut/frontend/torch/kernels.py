@@ -136,6 +136,7 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
     routine = Routine(compute, [*types, key] if key else types, is_wide)
     if private.schema(op).name.removesuffix("_") in ("aten::add", "aten::sub", "aten::rsub"):
         routine.is_sum = isinstance(args[1], torch.Tensor) or args[1] != 0
+    routine.is_quotient = private.schema(op).name.removesuffix("_") == "aten::div" and len(types) == 2
     return Kernel(routine, returned, list(changed), messages)
 
 

@@ -28,6 +28,8 @@ class Routine:
 
     is_sum = False
     """Whether it adds or subtracts two terms. If it has one operand, the other term is a number."""
+    is_quotient = False
+    """Whether it divides one tensor by another."""
 
     def __init__(self, function: Callable[..., Sequence[Any]], types: Iterable[Any], is_wide: bool = False) -> None:
         """`types` has each operand's shape and dtype. `is_wide` says that a result has 64 bits."""
@@ -138,13 +140,16 @@ def run(call: Call, operands: Sequence[Any]) -> Any:
 
     XLA would turn `1 - p + 1e-8` into `(1 + 1e-8) - p`. So a computed term is rounded before a constant is added to it.
     That changes no value, and XLA fuses it, but does not see through it. It would flush float16's subnormal numbers.
+    The same keeps `a / b / b`, which is in the gradient of a quotient, from becoming `a / (b * b)`.
     """
     assert call.routine
     arrays = list(operands)
     unknown = [at for at, operand in enumerate(call.operands) if not operand.is_known]
-    if call.routine.is_sum and len(unknown) == 1:
-        term = call.operands[at := unknown[0]]
-        if term.call.routine and term.dtype in (np.float32, np.float64, jnp.bfloat16):
+    for at in unknown:
+        term = call.operands[at]
+        if not term.call.routine or term.dtype not in (np.float32, np.float64, jnp.bfloat16):
+            continue
+        if (call.routine.is_sum and len(unknown) == 1) or (call.routine.is_quotient and term.call.routine.is_quotient):
             arrays[at] = jax.lax.reduce_precision(arrays[at], jnp.finfo(term.dtype).nexp, jnp.finfo(term.dtype).nmant)
     return call.routine.run(*arrays)
 

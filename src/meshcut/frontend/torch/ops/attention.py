@@ -40,6 +40,8 @@ def scaled_dot_product_attention(
         query, key, value, attn_mask = (_autocast(each) for each in (query, key, value, attn_mask))
     if not query.dtype == key.dtype == value.dtype:
         raise RuntimeError(f"Attention needs one dtype, but has {query.dtype}, {key.dtype} and {value.dtype}.")
+    if attn_mask is not None and not (attn_mask.dtype == torch.bool or attn_mask.is_floating_point()):
+        raise RuntimeError(f"Attention's mask has {attn_mask.dtype}. Give it `mask.bool()`, or floats to add.")
     rank = max(query.ndim, key.ndim, value.ndim)
     q, k, v = (x[(None,) * (max(rank, 3) - x.ndim)] if x.ndim < max(rank, 3) else x for x in (query, key, value))
     if enable_gqa and k.shape[-3] != v.shape[-3]:
