@@ -12,6 +12,7 @@ import pytest
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
+from meshcut.corpus import recording_sources  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402, F401
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
@@ -150,6 +151,12 @@ def test_each_evaluation_starts_from_the_trained_model():
 def test_each_batch_of_an_evaluation_draws_its_own_numbers():
     job = built(evaluations={"noise": Evaluation(lambda model, x: {"drawn": torch.rand(())}, [batch(0)] * 4)})
     assert len({float(each["drawn"]) for each in evaluated(job, "noise")}) == 4
+
+
+def test_an_evaluations_dataset_is_among_the_corpora_by_which_stored_runs_know_their_data():
+    with recording_sources() as sources:
+        built(evaluations={"valid": Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(0)), batch_size=4)})
+    assert len(sources) == 1
 
 
 def test_an_evaluation_keeps_its_samplers_order():

@@ -135,8 +135,8 @@ class _Translation:
         """
         make, length = one_pass(given, name)
         first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, length - 1))
-        if isinstance(given.data, Source):  # A run's hash of its corpora has the sources that its job's `build` calls.
-            first.prepare()
+        if given.batch_size or isinstance(given.data, Source):
+            first.raw(0)  # A run's hash of its corpora has the sources that its job's `build` calls.
         name = SET_PREFIX + name
         self.evaluations |= {name: (given.evaluate, first), name + LAST_BATCH: (given.evaluate, last)}
 
