@@ -170,6 +170,12 @@ def test_a_move_excuses_the_reports_of_a_fault_only_if_it_comes_in_time():
     assert not late(115) and late(121)
 
 
+def test_a_fault_before_the_first_step_of_a_new_mesh_must_be_reported_too():
+    resize = {"resized": event(109, "resized", step=2, mesh={"data": 3}), "began": event(109, "resume", step=2)}
+    for changes, is_late in (({}, False), ({"abort1": None}, True)):
+        assert any(each.promise == "abort" for each in judge(history(**resize, **changes)).violations) == is_late
+
+
 def test_reports_are_timed_on_the_true_clock():
     jump = {"fault": "clock-jump", "time": 108, "until": 125, "offset_s": -86_400}
     assert judge(history(jump=jump, abort1=abort(116 - 86_400, 1)), UNDISTURBED).abort_s == {"pause-worker": [6]}

@@ -1,7 +1,9 @@
 """A later command keeps what the user means it to keep, and changes no backup."""
 
+import errno
 import os
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -49,3 +51,15 @@ def test_status_shows_no_step_that_was_given_up(tmp_path):
     assert (run_status(tmp_path).step, run_status(tmp_path).metrics) == (2, None)
     append_lines(tmp_path, encode_event("step", {"step": 3, "metrics": {"loss": 4}}))
     assert (run_status(tmp_path).step, run_status(tmp_path).metrics) == (3, {"loss": 4})
+
+
+def test_a_lock_on_a_disk_that_has_been_remounted_is_given_up_quietly(tmp_path, monkeypatch):
+    def close(file, close=os.close):
+        close(file)
+        raise OSError(errno.ENOTCONN, os.strerror(errno.ENOTCONN))
+
+    with monkeypatch.context() as patch, locks.lock_run(tmp_path):
+        pin = locks.SavePin(tmp_path)
+        patch.setattr(locks, "os", SimpleNamespace(close=close))
+        pin.close()
+    assert not pin.holds and not locks.is_live(tmp_path)
