@@ -209,3 +209,10 @@ def test_an_array_that_is_not_sequences_of_the_length_is_refused(array, cause):
     np.save("tokens.npy", array)
     with pytest.raises(BadInput, match=cause):
         sequences("tokens.npy")
+
+
+def test_rows_that_are_padded_on_the_left_are_not_taken_for_a_mask(tmp_path):
+    rows = np.random.default_rng(0).integers(1, 50_000, (8, 2049), np.int32)
+    np.save(tmp_path / "wiki.npy", rows)
+    np.save(tmp_path / "chat.npy", padded := np.where(np.arange(2049) < 1700, 0, rows))
+    np.testing.assert_array_equal(TokenFiles(tmp_path, 8, 2048, seed=None)(0)["inputs"][:], padded[:, :-1])

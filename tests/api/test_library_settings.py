@@ -4,6 +4,7 @@ import decimal
 import importlib
 import subprocess
 import sys
+from pathlib import Path
 
 import jax.numpy as jnp
 import numpy as np
@@ -69,3 +70,19 @@ def test_a_scripts_flags_are_refused_before_a_run_is_made(tmp_path):
     script = flags.format(["sweep", "--rate=3"]) + call
     done = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, check=False)
     assert "has told a library" in done.stderr and not list(tmp_path.glob("run/*.json"))
+
+
+def test_a_setting_that_shows_only_in_the_second_batch_is_refused(tmp_path):
+    (tmp_path / "job.py").write_text(JOB.format("").replace("(ROW)", "(n * decimal.getcontext().prec)"))
+    with decimal.localcontext(prec=5), pytest.raises(meshcut.BadInput, match="has told a library"):
+        meshcut.plan(tmp_path / "job.py", {"x": 1})
+
+
+def test_the_comparison_runs_none_of_the_callers_finalizers(tmp_path, monkeypatch):
+    (tmp_path / "scratch_paths.py").write_text("import tempfile\nSCRATCH = tempfile.TemporaryDirectory()")
+    monkeypatch.syspath_prepend(tmp_path)
+    folder = Path(importlib.import_module("scratch_paths").SCRATCH.name)
+    try:
+        assert plan(tmp_path, "").plan_hash and folder.exists()
+    finally:
+        sys.modules.pop("scratch_paths").SCRATCH.cleanup()

@@ -24,6 +24,8 @@ from meshcut.own_code import is_users_code, loaded_namespaces
 from meshcut.rules import decomposition_for
 
 _SEED = 0x6D657368
+_BATCHES = 3
+"""A warm-up or a decay, which a PyTorch job's batches carry, does not show in the first."""
 
 
 def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tuple[str, list[bytes]]:
@@ -41,6 +43,9 @@ def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tu
     def everything() -> list[Any]:
         job: Job = built or load.load_job(spec, mesh)
         state = jax.jit(job.init)(jax.random.key(0))
+        with contextlib.suppress(Exception):  # The data may end there.
+            for number in range(1, _BATCHES):
+                batch_like(job.batch(number))
         calls = [(job.step, job.batch), *((each.evaluate, each.batches[0]) for each in job.evaluations.values())]
         calls += [(job.evaluate, job.eval_batch)] if job.evaluate and job.eval_batch else []
         return jax.tree.leaves([state, *(jax.jit(function)(state, batch_like(make(0))) for function, make in calls)])

@@ -9,6 +9,7 @@ instead: a fork of the caller and a fresh process each build the job, and trace 
 
 import contextlib
 import contextvars
+import gc
 import os
 import signal
 import sys
@@ -32,6 +33,8 @@ CONFIRMATIONS = 2
 """So many more fresh processes must agree with the first, since a job may be random in any process."""
 TOLERANCE = 1e-5
 """The two may round differently, since their libraries have other numbers of threads."""
+_inherited: list[object] = []
+"""Keeps all of the caller's objects alive in its fork, since freeing one could delete or flush the caller's files."""
 
 
 class Outline(NamedTuple):
@@ -93,6 +96,8 @@ def _outline_here(build: bytes, surroundings: Surroundings, builds_in_trace: boo
 
         return Outline(*outline_of(build, surroundings.jax_settings, builds_in_trace))
 
+    gc.unfreeze()
+    _inherited.extend(gc.get_objects())
     sys.stdout = sys.stderr = open(os.devnull, "w")  # noqa: SIM115  (the job's own process shows what it prints)
     for descriptor in (1, 2):
         os.dup2(sys.stdout.fileno(), descriptor)

@@ -106,7 +106,7 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
         with (source := listed or any_path(path)).open("rb") as file:
             head, size = file.read(_HEAD_BYTES), size_of(source)
             if head.startswith(np.lib.format.MAGIC_PREFIX):
-                return _with_likeness(_numpy(path, file, size), head)
+                return _with_likeness(_numpy(path, file, size), head, source)
         sniffing.refuse_placeholder(head)
         if int.from_bytes(head[:4], "little") in _LLMC_MAGICS:
             return _llmc(path, head, size)
@@ -114,15 +114,23 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
             found = _megatron(path, index, size, dtype) if path.endswith(".bin") else _dolma(path, index, size)
             if found:
                 return found
-        return _with_likeness(_raw(path, head, size, dtype), head)
+        return _with_likeness(_raw(path, head, size, dtype), head, source)
     except (OSError, ValueError) as error:
         raise BadInput(f"Cannot read tokens from {path}: {error}.") from None
 
 
-def _with_likeness(file: TokenFile, head: bytes) -> TokenFile:
-    data = head[file.offset :]
-    first = np.frombuffer(data, file.dtype, len(data) // file.dtype.itemsize)
-    return file._replace(likeness=sniffing.likeness(first, math.prod(file.shape)) if file.order == "C" else "")
+def _with_likeness(file: TokenFile, head: bytes, source: "AnyPath") -> TokenFile:
+    """The head may be all padding, so a file that looks like no text is judged by much more of it."""
+
+    def likeness(data: bytes) -> str:
+        data = data[file.offset :]
+        first = np.frombuffer(data, file.dtype, len(data) // file.dtype.itemsize)
+        return sniffing.likeness(first, math.prod(file.shape))
+
+    if file.order != "C" or not likeness(head):
+        return file
+    with source.open("rb") as stream:
+        return file._replace(likeness=likeness(stream.read(256 * _HEAD_BYTES)))
 
 
 def _numpy(path: str, file: BinaryIO, size: int) -> TokenFile:
