@@ -8,6 +8,6 @@
 
 **Fix.** It is refused.
 
-**Test.** `tests/known_issues/test_odd_input.py::test_an_absurd_amount_of_memory_is_refused`.
+**Test.** `tests/test_odd_input.py::test_an_absurd_amount_of_memory_is_refused`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is escaped, and cut to 8,000 characters.
 
-**Test.** `tests/known_issues/test_odd_input.py::test_any_error_of_the_jobs_fits_in_a_message`.
+**Test.** `tests/test_odd_input.py::test_any_error_of_the_jobs_fits_in_a_message`.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 """Builds a job in a process that is thrown away afterwards, and says what it computes (see library_settings.py)."""
 
+import contextlib
 import hashlib
 import pickle
 import random

@@ -60,7 +60,8 @@ def likeness(first: np.ndarray, count: int) -> str:
         return "offsets" if len(first) > 4 and first[0] == 0 and (first[1:] > first[:-1]).all() else ""
     if (distinct := len(np.unique(first))) <= 2:
         return "a mask"
-    if np.mean(first[1:] >= first[:-1]) > 0.9 and np.mean(first == first[-1]) < 0.5:  # Padding does not rise.
+    rises, falls = np.sum(first[1:] > first[:-1]), np.sum(first[1:] < first[:-1])
+    if rises > 9 * falls and np.mean(first == first[-1]) < 0.5:  # Padding does not rise.
         return "offsets"
     return "a shuffle" if distinct == len(first) and first.max() < count < 1.05 * (int(first.max()) + 1) else ""
 

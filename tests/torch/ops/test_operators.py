@@ -138,7 +138,7 @@ ONCE_WRONG = r"grid_sampler?(_2d)?$|multi.*margin|max_pool[12]d$|smooth_l1|ctc_l
 
 @pytest.mark.parametrize("edge", DEPEND_ON_THE_KERNEL)
 def test_the_layers_of_networks_treat_an_edge_as_eager_pytorch_does(edge):
-    layers = [name for name in opinfo.database() if name.startswith("nn.")][:: 2 if edge == "nan" else 5]
+    layers = [name for name in opinfo.database() if name.startswith("nn.")][:: 1 if edge == "nan" else 5]
     names = {*layers, *(name for name in opinfo.database() if re.search(ONCE_WRONG, name))}
     names = sorted(name for name in names if not re.search(DEPEND_ON_THE_KERNEL[edge], name))
     verdicts = [(name, *verdict) for name in names for verdict in opinfo.run(name, torch.float32, 1, edge)[0]]

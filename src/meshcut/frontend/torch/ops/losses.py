@@ -93,7 +93,8 @@ translation("_ctc_loss_backward")(lambda gradient, *rest: gradient[:, None] * re
 
 @translation("_cdist_forward")
 def distances(x: Array, y: Array, p: float, compute_mode: Any = None) -> Array:
-    return vector_norm(widened(x)[..., :, None, :] - widened(y)[..., None, :, :], p, -1)
+    difference = widened(x)[..., :, None, :] - widened(y)[..., None, :, :]
+    return vector_norm(difference, p, -1) if p else jnp.sign(jnp.abs(difference)).sum(-1)  # A norm would count a NaN.
 
 
 @translation("_cdist_backward")

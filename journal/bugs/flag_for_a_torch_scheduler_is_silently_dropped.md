@@ -1,0 +1,13 @@
+# A caller's flag for a PyTorch scheduler was dropped
+
+**Found by** an independent test of the fixes to the data feed.
+
+**How it showed.** `--warmup=100` was neither used nor refused, and the run had ten times the rate.
+
+**Cause.** Only the first batch was compared, where a warm-up's rate is 0 either way.
+
+**Fix.** Three batches are compared. That is not the whole kind: a setting that shows only later is still missed, and so are two that trade values. We did not compare constants in order, since a job that iterates over a set would then be refused by chance.
+
+**Test.** `test_a_setting_that_shows_only_in_the_second_batch_…` in `tests/api/test_library_settings.py`.
+
+**Cost.** Two more batches in each of two processes.
