@@ -311,40 +311,53 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 ## Found at 1bebcaf0 or later
 
 - [`--memory 1e99GB` ended with a traceback](absurd_memory_cap_gives_a_traceback.md)
+- [An adapter was exported for a base that the run did not use](adapter_is_exported_for_a_base_that_init_from_replaced.md)
+- [A file that sorted before the place sent the run back](added_shard_10_sends_unshuffled_files_back.md)
 - [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
 - [All of etcd is put in one declared rack](all_of_etcd_is_put_in_one_declared_rack.md)
 - [An assertion on a comparison is refused on Python 3.13](assert_on_a_comparison_is_refused_on_python_313.md)
 - [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
 - [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
-- [A base that is lost at a change of shapes loses the run](base_lost_at_a_change_of_shapes_loses_the_run.md)
+- [A bar was lost with its leader, or escaped by a restarted agent](bar_is_lost_or_escaped.md)
+- [A base that was lost at a planned restart left no readable commit](base_lost_at_a_change_of_shapes_loses_the_run.md)
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
+- [`batch` was called before `make`](batch_is_called_before_make_and_its_cache_stays.md)
 - [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
+- [`batch` set autocast, or read a flag that the step resets](batch_sets_autocast_or_reads_a_reset_flag.md)
 - [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
 - [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
 - [A call before the first step sees what that step creates](call_before_the_first_step_sees_its_state.md)
 - [A called function freezes Python's random numbers](called_function_freezes_pythons_random_numbers.md)
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
 - [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
+- [Charts lacked the steps of a killed command](charts_lack_a_killed_commands_steps.md)
 - [A check in a differentiated scan was never made](check_in_a_scanned_layer_is_never_made.md)
 - [`check` of a PyTorch job object could deadlock in its fork](check_of_a_job_object_deadlocks_in_its_fork.md)
 - [`check` passes wrong PyTorch jobs](check_passes_wrong_pytorch_jobs.md)
+- [SIGHUP ended `train` with no commit](closed_terminal_commits_nothing.md)
 - [A coin from a fresh generator is tossed once](coin_from_a_fresh_numpy_generator_is_tossed_once.md)
 - [Collection emptied a linked backup](collection_deletes_a_linked_backup.md)
 - [A coordinator refused the change that its twin had just recorded](coordinator_refuses_its_twins_identical_change.md)
+- [A coordinator's port that is taken during `submit --hosts` keeps its host out](coordinators_port_is_taken_during_a_submission.md)
 - [A copy from a bucket lost its history](copy_from_a_bucket_loses_its_history.md)
 - [A copy on another disk passed for a moved directory](copy_on_another_disk_retires_the_originals_commits.md)
+- [A corpus could not be extended twice](corpus_cannot_be_extended_twice.md)
 - [A counter behind a library's registry is frozen](counter_behind_a_librarys_registry_is_frozen.md)
 - [A counter in a frozen dataclass with slots crashes](counter_in_a_frozen_slots_dataclass_crashes.md)
 - [A counter in a hook's object is recorded for ever](counter_in_a_hook_is_recorded_for_ever.md)
 - [A counter in a parameter's private attribute is frozen](counter_in_a_parameters_private_attribute_is_frozen.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
+- [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
 - [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
 - [`device_map` and generators need a GPU](device_map_and_generators_need_a_gpu.md)
 - [A noise scheduler that `batch` shares is refused](diffusers_noise_scheduler_shared_with_batch_is_refused.md)
+- [`doctor` fails a healthy machine under strict promotion](doctor_fails_a_healthy_machine_with_strict_jax_settings.md)
 - [`doctor` fails a healthy machine with 64-bit types](doctor_fails_a_healthy_machine_with_x64.md)
 - [`doctor` hangs if a machine cannot save](doctor_hangs_if_a_machine_cannot_save.md)
 - [An edit during planning is trained](edit_during_planning_is_trained.md)
+- [An edit reaches a module outside the job's folder that is imported late](edit_reaches_a_module_that_is_imported_late.md)
+- [An edit reaches a running job through its loader's spawned workers](edit_reaches_a_running_job_through_spawned_workers.md)
 - [An edited module is trained after a lost connection](edited_module_is_trained_after_a_lost_connection.md)
 - [An endless run on a terminal ended with a traceback](endless_run_on_a_terminal_ends_with_a_traceback.md)
 - [`log(1 - p + 1e-8)` lost its epsilon](epsilon_in_log_of_one_minus_p_is_optimized_away.md)
@@ -360,22 +373,29 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An export gives the local trial in place of the submitted run](export_after_submit_gives_the_earlier_local_trial.md)
 - [An export cuts 64-bit tensors to 32](export_cuts_64_bit_tensors_to_32.md)
 - [An export has another model's tokenizer](export_has_another_models_tokenizer.md)
+- [An export lacked some of its tokenizer's files](export_lacks_a_tokenizers_files.md)
 - [An export leaves out a model that the step freezes in turn](export_leaves_out_a_model_that_the_step_freezes_in_turn.md)
 - [The export of a renamed run gives another run's weights](export_of_a_renamed_run_gives_another_runs_weights.md)
+- [`export` says that an older Slurm run on local disks has no commit](export_of_an_older_slurm_run_says_nothing_is_committed.md)
 - [An export paired a commit with another command's config](export_pairs_a_commit_with_another_jobs_config.md)
 - [An export that waited five minutes called its commit damaged](export_that_waits_five_minutes_calls_its_commit_damaged.md)
 - [An export that was cut short looked whole](export_to_a_url_writes_its_config_too_early.md)
 - [An exported adapter loses its seeded indices](exported_adapter_loses_its_seeded_indices.md)
+- [An extended dataset lost its place after the first pass](extended_dataset_loses_its_place_after_the_first_pass.md)
 - [A failed export to a URL deleted the earlier one](failed_export_to_a_url_destroys_the_earlier_export.md)
 - [Failed saves after a lost base dropped the only whole state](failed_saves_after_a_lost_base_drop_the_only_state.md)
 - [The first batch of each loader gets other augmentations](first_batch_of_each_loader_gets_other_augmentations.md)
+- [A caller's flag for a PyTorch scheduler was dropped](flag_for_a_torch_scheduler_is_silently_dropped.md)
 - [Attention that was cast to float32 ran in bfloat16](float32_attention_is_computed_in_bfloat16.md)
 - [A PyTorch job's float32 matmuls would have run in TF32 on GPUs](float32_matmuls_of_pytorch_ran_in_tf32.md)
 - [Float64 weights are loaded through float32](float64_weights_are_loaded_through_float32.md)
 - [A softmax with floors lost its rows of zeros](floored_softmax_loses_its_zero_rows.md)
 - [Fork after given batches goes back in the data](fork_after_given_batches_goes_back_in_the_data.md)
+- [A fork in a long first epoch took rows beyond it](fork_in_a_long_first_epoch_leaves_its_rows.md)
 - [A fork of a commit of format 1 skipped examples](fork_of_an_old_run_skips_examples.md)
 - [A fork after a schedule's change skipped or repeated examples](fork_or_resume_after_a_schedule_loses_the_place.md)
+- [A fork began lazy state at zero](fork_starts_lazy_optimizer_state_at_zero.md)
+- [A dataset whose first example changed began a new pass](fork_that_adds_a_column_starts_the_dataset_over.md)
 - [Fork to new data is refused if its first label is the same](fork_to_new_data_is_refused_if_its_first_label_is_the_same.md)
 - [FP8 weights were loaded without their scales](fp8_weights_load_without_their_scales.md)
 - [A full disk at a change of shapes ended the run](full_disk_at_a_change_of_shapes_ends_the_run.md)
@@ -386,13 +406,22 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [XLA could drop a job's rounding on GPUs](gpu_drops_a_jobs_rounding.md)
 - [A skipped step is counted](grad_scaler_counts_a_skipped_step_in_param_groups.md)
 - [A skipped step runs its hooks](grad_scaler_runs_the_hooks_of_a_skipped_step.md)
+- [The gradient of `x / (total + 1e-20)` was NaN at zero](gradient_of_a_quotient_by_an_epsilon_is_nan.md)
+- [A fork to another slice of a Grain source began in its middle](grain_fork_to_another_slice_starts_in_its_middle.md)
+- [`grid_sample` and the margin losses had wrong gradients at their kinks](grid_sample_has_a_gradient_at_the_border.md)
 - [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
-- [A hand-over during a long evaluation commits nothing](hand_over_during_a_long_evaluation_commits_nothing.md)
+- [A hand-over during a long evaluation committed nothing](hand_over_during_a_long_evaluation_commits_nothing.md)
+- [A backup of hard links shared the run's history](hard_linked_backup_shares_its_history.md)
 - [A host with a new address cannot resume](host_with_a_new_address_cannot_resume.md)
+- [`--hosts` takes `alpha:8` and `node[01-02]` for names](hosts_of_mpich_and_slurm_are_taken_for_names.md)
+- [`--init-from` mistook the first step](init_from_mistakes_the_first_step.md)
+- [A mask of integers was added to attention's scores, and `ctc_loss` refused lists](integer_mask_is_added_to_attention.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
 - [`meshcut.jit` mixed the processes' own NumPy batches](jit_splits_each_process_own_numpy_batch.md)
+- [A Slurm array trains an edit, and its last task fails](job_array_trains_an_edit.md)
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
+- [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
 - [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
 - [On GPUs, fused attention made and lost NaNs](k07_cudnn_moves_nans.md)
 - [A job file trained without its caller's Gin bindings](k09_job_file_misses_gin_bindings.md)
@@ -408,40 +437,72 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A lifecycle rule deleted commits unannounced](k21_lifecycle_rule_deletes_commits_unannounced.md)
 - [A restored directory went back silently](k21_restored_directory_goes_back_silently.md)
 - [A stranger's file or module is trained](k23_strangers_file_or_module_is_trained.md)
+- [A message between workers can be altered together with its checksum](k24_arrays_and_metrics_are_open.md)
 - [A disk with no free block committed nothing more](k25_disk_with_no_free_block_commits_nothing_more.md)
+- [A full etcd committed nothing more](k25_full_etcd_commits_nothing_more.md)
 - [A standby that was still starting missed the stop](k26_standby_that_is_starting_misses_the_stop.md)
+- [`calibrate` waits for ever, and a pod that keeps failing is replaced for ever](k31_calibrate_and_failing_pods_never_end.md)
 - [Two fuzzed models raised an error](k32_model_seed_raises_an_error.md)
-- [A machine whose NumPy rounds differently ends the run (open)](k34_last_bit_of_one_machines_batch_ends_the_run.md)
+- [A machine whose NumPy rounded differently ended the run](k34_last_bit_of_one_machines_batch_ends_the_run.md)
+- [Before Linux 6.15, a full window hid a cut](k35_full_window_hides_a_cut.md)
 - [A slow store deposed the leader](k38_slow_store_deposes_the_leader.md)
+- [A wrong clock blocked commits to a bucket](k38_wrong_clock_blocks_commits.md)
 - [Steps that fit were refused](k40_steps_that_fit_are_refused.md)
+- [A paused leader repeated a `commit` line](k41_paused_leader_repeats_a_commit_line.md)
 - [An export with no right to write lost its commit](k41_read_only_export_loses_its_commit.md)
+- [`machine_sent_bytes` was too low on the jax engine](k42_machine_sent_bytes_is_too_low.md)
+- [`--keep-every` on a resume deleted the multiples that existed](keep_every_on_a_resume_deletes_the_multiples_that_exist.md)
 - [A lab's etcd with an open peer port is accepted](labs_etcd_has_an_open_peer_port.md)
+- [A resume jumped over a lambda's late milestone](lambda_with_a_late_milestone_forgets_it.md)
+- [The large Slurm test raced with its own job](large_slurm_test_races_with_its_job.md)
+- [A late upload overwrote a committed shard](late_upload_overwrites_a_retried_save.md)
 - [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
+- [A leader with a stuck disk reported nothing anywhere](leader_with_a_stuck_disk_reports_nothing_anywhere.md)
 - [The length of a dataset that reshuffles is refused](len_of_a_dataset_that_caches_or_reshuffles_is_refused.md)
-- [A hook that logs ends the run if the first step is skipped](logging_hook_ends_the_run_when_scaler_skips_step_1.md)
+- [What a skipped step would have made was NaN, or ended the run](logging_hook_ends_the_run_when_scaler_skips_step_1.md)
 - [A lone host's disk is taken for a shared directory](lone_first_host_keeps_one_copy_and_shuts_the_others_out.md)
 - [A fork with a longer length repeated its parent's tokens](long_context_fork_trains_on_the_parents_tokens_again.md)
+- [A long export did not wait out a short outage](long_export_does_not_wait_out_a_short_outage.md)
+- [The manual's recipe for adding LoRA to a fork was refused](lora_fork_by_the_manuals_recipe_is_refused.md)
+- [A machine that could not read held up a run that might have shrunk](machine_that_cannot_read_blocks_a_run_that_may_shrink.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
-- [A NaN reaches other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
+- [A move to a computed "cpu" made no copy](move_to_a_computed_cpu_makes_no_copy.md)
+- [Naming a job file deleted the caller's temporary folder](naming_a_job_file_deletes_the_callers_temporary_folder.md)
+- [A NaN or an infinity reached other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
 - [A new shape forgets what the first step noted](new_batch_size_forgets_what_the_first_step_noted.md)
+- [A new corpus was parted from rows of the same step](new_corpus_is_parted_from_rows_of_the_same_step.md)
 - [New labels are parted from their inputs](new_labels_are_parted_from_their_inputs.md)
+- [A new run inside a nodes' `--volume` starts over on a node that lacks the mount](new_run_on_a_nodes_volume_starts_over.md)
+- [A new shard and a lost loader ended the run](new_shard_and_a_lost_loader_end_the_run.md)
 - [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
 - [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
+- [An observer drew a job object's random numbers](observer_runs_beside_a_job_objects_batch.md)
+- [Odd values ended with a traceback](odd_values_end_with_a_traceback.md)
+- [Old code's bundles were cached for the new release](old_code_is_cached_under_the_new_codes_name.md)
 - [An earlier commit could not be forked once a leaf had been loaded](old_commit_cannot_be_forked_after_leaves_were_loaded.md)
 - [Old shards were loaded in place of a newer `model.safetensors`](old_shards_win_over_a_newer_single_file.md)
 - [One NaN spoilt a whole interpolated image](one_nan_spoils_a_whole_interpolated_image.md)
 - [One stuck host hangs `submit`](one_stuck_host_hangs_submit.md)
+- [An open run's loop did not see what `make` had set](open_loop_does_not_see_what_make_has_set.md)
 - [`run.step()` on a cluster ignored the place](open_on_a_cluster_forgets_the_place_in_the_data.md)
 - [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
+- [Two exports to one URL could mix their shards](overlapping_exports_to_one_url_leave_no_weights.md)
+- [A padded token file was taken for a mask](padded_token_file_is_taken_for_a_mask.md)
+- [A passing error in the planner kept a run from ever shrinking](passing_read_error_in_the_planner_ends_shrinking.md)
 - [A pod trains the image's job](pod_trains_the_images_job_instead_of_the_volumes.md)
 - [A source that a thread called lost its place](prefetch_thread_skips_data_after_batch_change.md)
 - [The release of format 1 deleted an upgraded run's commits](previous_release_deletes_an_upgraded_runs_commits.md)
 - [A print in `batch` ended the run once its reader had left](print_in_batch_ends_the_run_when_its_reader_leaves.md)
 - [Prints piled up in `train` on a terminal](prints_pile_up_in_train_on_a_terminal.md)
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
+- [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
+- [A rare source among thousands lost its place](rare_source_of_thousands_loses_its_place.md)
+- [A rare source's own shift was undone](rare_sources_own_shift_is_undone.md)
 - [A reboot before the mount starts a submitted run over](reboot_before_the_mount_starts_the_run_over.md)
+- [A recovery restored a snapshot in which a bit had flipped](recovery_restores_a_decayed_snapshot_twice.md)
 - [A refused submission breaks the export](refused_submission_breaks_export.md)
+- [A remounted disk ended `train` with a traceback](remounted_disk_ends_train_with_a_traceback.md)
 - [A reopened run took wrong learning rates](reopened_torch_run_takes_a_wrong_learning_rate.md)
 - [A reopened run changed its loop's random numbers](reopened_torch_run_tampers_with_the_loops_random_numbers.md)
 - [A date or a `Decimal` that counts looks unchanged](replaced_object_in_c_looks_unchanged.md)
@@ -453,16 +514,25 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
 - [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
+- [Retired commits stayed in a bucket](retired_commits_stay_in_a_bucket.md)
+- [A batch that had raised was tried again in the same process](retry_of_a_batch_that_raised_trains_on_stale_data.md)
+- [A return to an earlier length went back in the corpus](return_to_an_earlier_length_goes_back_in_the_corpus.md)
 - [Copies of a row got different bits](routed_experts_break_ties_between_copies.md)
 - [Run call keeps the first steps done](run_call_keeps_the_first_steps_done.md)
 - [Run call misses values read by a constructor](run_call_misses_values_read_by_a_constructor.md)
-- [A run in a bucket fills the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)
+- [A run in a bucket filled the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)
+- [A submitted run on local disks cannot go back, and seems to have no commits](run_on_hosts_can_neither_go_back_nor_fork.md)
 - [`safetensors.torch.load_model` failed in `make`](safetensors_load_model_fails_in_make.md)
 - [A saturated float32 head got noise for its gradient](saturated_head_gets_noise_for_a_gradient.md)
 - [Schedule of epochs trains on held out rows](schedule_of_epochs_trains_on_held_out_rows.md)
+- [A mixture's stage with a longer length repeated tokens](schedule_of_mixtures_with_a_longer_length_repeats_tokens.md)
+- [A schedule started a rare source over](schedule_starts_a_rare_source_over.md)
+- [A stage that added files started the corpus over](schedule_that_adds_files_starts_the_corpus_over.md)
+- [A scheduled integer above 2^24 was rounded](scheduled_integer_is_rounded.md)
 - [A scheduler sees the step's counter stand still](scheduler_reads_a_counter_of_the_step.md)
 - [A variable that a scheduler anneals is ignored](scheduler_that_anneals_a_variable_is_ignored.md)
-- [Schedules probe fills a cache with a streams first batch](schedules_probe_fills_a_cache_with_a_streams_first_batch.md)
+- [A schedule's probe filled a cache with a stream's first batch](schedules_probe_fills_a_cache_with_a_streams_first_batch.md)
+- [A second call of `make` skipped a new token's row](second_call_of_make_skips_the_new_tokens_init.md)
 - [A schedule's second corpus began in its middle](second_corpus_of_a_schedule_starts_in_its_middle.md)
 - [A second `doctor` on local disks never ends](second_doctor_on_local_disks_never_ends.md)
 - [A second evaluation sees the first one's flags](second_evaluation_sees_the_first_ones_flags.md)
@@ -480,18 +550,31 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
 - [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
+- [`status` showed a step that was given up](status_shows_a_step_that_was_given_up.md)
+- [State in a package's registry or in C was frozen](step_counts_where_no_snapshot_looks.md)
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
+- [`is_compiling()` was true in the user's step](step_that_asks_is_compiling_goes_the_compiled_way.md)
 - [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
-- [A stop during the replay of a NaN drops reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
+- [A step's write to a slice of the data was lost](step_writes_to_a_tensor_that_batch_reuses.md)
+- [A stop during the replay of a NaN dropped reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
-- [A stop skips an evaluation for good](stop_skips_an_evaluation_for_good.md)
+- [A stop gave up on a store that answered slowly](stop_gives_up_on_a_store_that_answers_slowly.md)
+- [An upload on a slow link began again for ever](stop_never_ends_on_a_slow_link_to_the_store.md)
+- [A stop skipped an evaluation for good, and a drain dropped steps](stop_skips_an_evaluation_for_good.md)
+- [A `train` that was stopped as it started did not say that its disk must be kept](stopped_command_does_not_say_to_keep_its_disk.md)
 - [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
 - [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
+- [A stranger's link to a folder chooses the job's data](strangers_link_to_a_folder_chooses_the_jobs_data.md)
 - [A Stream of `BatchEncoding`s lost its place](stream_of_batch_encodings_loses_its_place.md)
 - [A stuck loader was not replaced during an evaluation](stuck_loader_is_not_replaced_during_an_evaluation.md)
+- [A stuck local disk aborted a step before the stall limit](stuck_local_disk_aborts_before_the_stall_limit.md)
 - [A job that is submitted from an interactive one never trains](submit_from_an_interactive_slurm_job_never_trains.md)
 - [A submitted fork begins at another step](submitted_fork_begins_at_another_step.md)
+- [A queued job trains an edit of a file that it runs by its path](submitted_job_trains_an_edit_of_a_file_run_by_path.md)
+- [A queued job trains an edit of a `torch.jit.script` function](submitted_job_trains_an_edit_of_a_scripted_function.md)
+- [A queued job trains an edit of a module under jaxtyping's import hook](submitted_job_trains_an_edit_under_jaxtyping.md)
+- [The singular vectors of a matrix with an infinity were never found](svd_of_an_infinity_never_ends.md)
 - [A taken port locks a run out](taken_etcd_port_locks_a_run_out.md)
 - [A tensor that was moved to the CPU was not a copy](tensor_moved_to_the_cpu_is_not_a_copy.md)
 - [TensorBoard lost steps when the lead came back](tensorboard_loses_steps_when_the_lead_comes_back.md)
@@ -500,13 +583,16 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A called function keeps an old setting](torch_call_keeps_an_old_sampling_setting.md)
 - [A variable that a later batch sets is ignored](torch_curriculum_set_by_batch_is_ignored.md)
 - [A float64 batch is rounded](torch_float64_batch_is_rounded.md)
+- [A called PyTorch function kept an old `steps_done`](torch_run_call_keeps_an_old_steps_done.md)
 - [A step can tell its tensors from real ones](traced_tensors_are_told_from_real_ones.md)
 - [Two submissions share one run](two_submissions_share_one_run.md)
 - [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
 - [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
+- [A base that gave read errors was dropped with no event](unreadable_base_is_dropped_silently.md)
 - [Upgrade cannot resume a schedule that adds a source](upgrade_cannot_resume_a_schedule_that_adds_a_source.md)
 - [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
-- [Upgrade with a grown dataset starts it over](upgrade_with_a_grown_dataset_starts_it_over.md)
+- [A dataset that had grown since format 2 began again](upgrade_with_a_grown_dataset_starts_it_over.md)
 - [Waiting for a shard's only copies ended the run](waiting_for_the_only_copies_ends_the_run.md)
 - [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
+- [A write to a tensor missed its NumPy array](write_to_a_tensor_misses_its_numpy_array.md)
 - [Rows that the code sets to zero became NaN](zeroed_rows_of_attention_become_nan.md)

@@ -127,7 +127,7 @@ def test_a_draw_has_eagers_distribution(name):
 
 
 DEPEND_ON_THE_KERNEL = {
-    "nan": r"conv_transpose|hardswish|hardtanh|relu6|hardshrink|softshrink",
+    "nan": r"conv_transpose|hardswish|hardtanh|relu6|hardshrink|softshrink|scaled_dot_product",
     "inf": r"conv_transpose|\.soft_margin_loss|ctc_loss",
     "-inf": r"conv_transpose",
     "whole": r"$^",
