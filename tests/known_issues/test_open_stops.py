@@ -3,32 +3,26 @@
 import contextlib
 import socket
 
-import jax.numpy as jnp
-import numpy as np
 import pytest
 
-import meshcut
-from meshcut import checkpoint
 from meshcut.rpc import tcp
 from meshcut.rpc.links import Link
 from tests.rpc.test_links import fill_window, make_deaf, silences_s
 from tests.rpc.test_tcp import connected_pair
+from tests.simulation.test_planned_ends import ENDS, has_left, last_step, run_until, with_spare
 
 pytestmark = pytest.mark.processes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step that is committed cannot be saved again whole.")
-def test_a_new_function_right_after_a_commit_needs_no_base(tmp_path):
-    def init(_):
-        return {"w": 0, "frozen": jnp.arange(100_000)}
-
-    job = meshcut.Job({"x": 1}, init, np.int32, lambda state, x: (state | {"w": state["w"] + x}, {}))
-    with meshcut.open(job, run_dir=tmp_path) as run:
-        for _ in range(2):
-            run.step()
-            run.commit()
-        run.call(lambda state: state["w"])
-        assert not checkpoint.open_log(tmp_path).latest.bases
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A whole commit needs one more step.")
+def test_a_drain_beside_a_stuck_batch_needs_no_base():
+    with with_spare(periods=(1000,)) as world:
+        for machine in world.machines.values():
+            machine.stuck_batch = 46
+        run_until(world, lambda: last_step(world) == 45)
+        ENDS["drain"](world)
+        run_until(world, lambda: has_left(world))
+        assert not world.open_log().latest.bases
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Before Linux 6.15, nothing is sent on such a link.")

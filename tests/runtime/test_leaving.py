@@ -4,8 +4,11 @@ import contextlib
 import os
 import signal
 
+import jax.numpy as jnp
+import numpy as np
 import pytest
 
+import meshcut
 from meshcut import checkpoint, rpc
 from tests.runtime.commands import Command, eventually, train
 from tests.support.ports import free_ports
@@ -53,6 +56,28 @@ def test_the_commit_at_a_change_of_shapes_needs_no_earlier_file(job, tmp_path):
         run.result()
         bases = {each.step: [base.step for base in each.bases] for each in checkpoint.open_log(run.run_dir).commits}
         assert bases == {2: [], 4: [2], 6: [], 8: [6]} and committed_w(run) == 6 * 4 + 2 * 8
+
+
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_a_new_function_keeps_the_state_although_a_base_is_lost(tmp_path, is_committed):
+    def init(key):
+        return {"w": 0, "frozen": jnp.arange(100_000), "empty": jnp.zeros(0)}
+
+    job = meshcut.Job({"x": 2}, init, np.int32, lambda state, x: (state | {"w": state["w"] + x}, {}))
+    with meshcut.open(job, run_dir=tmp_path, commit_every=100) as run:
+        for _ in range(2):
+            run.step()
+            run.commit()
+        assert run.call(lambda state: state["w"]) == 1 and not list(tmp_path.glob("shards/*/.reserve*"))
+        run.step()
+        if is_committed:
+            run.commit()
+        for base in tmp_path.glob("shards/step-000000001*/rank-*"):
+            base.unlink()
+        assert run.call(lambda state: state["w"] + state["frozen"][-1]) == 3 + 99_999
+        run.step()
+    with checkpoint.read_saved(tmp_path) as reader:
+        assert reader.read_whole("w") == 6 and np.array_equal(reader.read_whole("frozen"), np.arange(100_000))
 
 
 @contextlib.contextmanager

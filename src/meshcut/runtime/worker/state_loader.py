@@ -13,6 +13,7 @@ from meshcut.checkpoint.disk import Disk
 from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
 from meshcut.runtime.worker.agent_link import AgentLink
+from meshcut.runtime.worker.reserve import Reserve
 from meshcut.runtime.worker.snapshot import Snapshot
 
 
@@ -80,8 +81,22 @@ class StateLoader:
             return self._adopt(generation, rank, latest, self._shards)
         if not self._snapshot.holds_intact(rank, latest.commit.save):
             with self._reading(generation):
-                self._snapshot.read(rank, latest, self._secret)
+                self._read(rank, latest)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]
+
+    def _read(self, rank: int, latest: checkpoint.Checkpoint) -> None:
+        """Fills the snapshot from the commit, or else from the reserve that the rank's last worker has left."""
+        if not (self._program.caller_port and latest.commit.bases):
+            return self._snapshot.read(rank, latest, self._secret)
+        reserve = Reserve(self._shards, self._schema, latest.commit.save, rank)
+        try:
+            self._snapshot.read(rank, latest, self._secret)
+        except checkpoint.Damaged as damage:
+            if not reserve.read(self._snapshot.blocks):
+                raise
+            self._agent_link.record("damaged", {"step": latest.commit.step, "reason": str(damage).splitlines()[0]})
+        else:
+            reserve.delete()
 
     def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""

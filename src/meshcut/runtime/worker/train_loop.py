@@ -36,12 +36,15 @@ from meshcut.runtime.worker.nan_search import NanSearch
 from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
+from meshcut.runtime.worker.reserve import Reserve
 from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 from meshcut.runtime.worker.state_loader import StateLoader
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
+
+Turn = Literal["save", "step", "again", "reserve"] | m.Returned
 
 
 class Worker(Participant):
@@ -53,6 +56,7 @@ class Worker(Participant):
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._feed_file = os.open(setup.feed_path, os.O_RDONLY)
         self._first_nans: tuple[FirstNan, ...] = ()
+        self._reserved_in = 0
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -97,6 +101,8 @@ class Worker(Participant):
                     save = checkpoint.Save(generation, step)
                     writer.saves_whole = self._agent_link.lease.saves_whole(step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
+            elif turn == "reserve":
+                self._write_reserve(generation, join, step)
             elif turn == "again":
                 self._repeater.run_third(step)
             elif isinstance(turn, m.Returned):
@@ -126,10 +132,18 @@ class Worker(Participant):
 
     def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
         """Has the snapshot hold the state, which is that of this step."""
-        snapshot, restored = self._snapshot, join.start.checkpoint if step == join.start.step else None
-        if not snapshot.holds(join.rank, restored.commit.save if restored else checkpoint.Save(generation, step)):
+        snapshot = self._snapshot
+        if not snapshot.holds(join.rank, _save_of(generation, join.start, step)):
             self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
             snapshot.keep(map(self._device.view, self._state))
+
+    def _write_reserve(self, generation: int, join: m.Join, step: int) -> None:
+        self._keep_state(generation, join, step)
+        reserve = Reserve(self._shards, self._schema, _save_of(generation, join.start, step), join.rank)
+        with self._agent_link.blocking_io():
+            reserve.write(self._snapshot.blocks)
+        self._reserved_in = generation
+        self._agent_link.tell(m.Reserved(generation))
 
     def _restore_kept_state(self) -> None:
         self._state = []  # It is freed first, so that the memory bound holds.
@@ -163,19 +177,21 @@ class Worker(Participant):
         network_wait_s = self._device.network_wait_s()
         return (0.0, 0.0) if network_wait_s is None else (time.monotonic() - network_wait_s, network_wait_s)
 
-    def _await_turn(self, generation: int, step: int) -> Literal["save", "step", "again"] | m.Returned:
+    def _await_turn(self, generation: int, step: int) -> Turn:
         """Waits until the lease lets the worker save `step`, if that is due, or else make a call or run the next step.
 
         For a call it returns the report that is to follow it.
         """
         lease = self._agent_link.lease
 
-        def turn() -> Literal["save", "step", "again"] | m.Returned | None:
+        def turn() -> Turn | None:
             now = time.monotonic()
             if step in lease.repeats.steps:  # The leader has yet to judge it.
                 return "again" if self._repeater.owes_third_run(step, lease.repeats) else None
             if lease.owes_save(step):
                 return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
+            if lease.current and lease.current.wants_reserve and self._reserved_in < generation:
+                return "reserve"
             if call := lease.due_call(now, generation):
                 return m.Returned(generation, call)
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
@@ -272,6 +288,12 @@ class Worker(Participant):
         self._check_memory(saved.generation, saved.report.process_bytes)
         self._agent_link.tell(saved)
         self._agent_link.wake()
+
+
+def _save_of(generation: int, start: m.Start, step: int) -> checkpoint.Save:
+    """Returns the save that holds the state after a step, if any does."""
+    restored = start.checkpoint if step == start.step else None
+    return restored.commit.save if restored else checkpoint.Save(generation, step)
 
 
 def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:

@@ -33,7 +33,12 @@ class Driving:
         window.last_step = min(window.last_step, wishes.last_step)
         state.may_commit_until = window.run_until if is_stopping else wishes.heard
         if wishes.program not in ("", config.program) and not is_stopping:
-            yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
+            needs_reserve = self._commits.has_bases and not config.copies and window.run_until == self._commits.step
+            if not (needs_reserve and state.without_reserve):
+                yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
+            elif not window.wants_reserve:
+                window.wants_reserve = True
+                yield Tell.WORKING
             return
         if state.healing_fault and wishes.save == self._commits.step and not self._commits.is_reported:
             yield Abort(state.healing_fault)  # The caller waits for these copies, and no save will try them again.

@@ -43,6 +43,7 @@ from meshcut.runtime.protocol.messages.within_machine import (
     NeedsRestart,
     OverBound,
     Ready,
+    Reserved,
     Returned,
     Saved,
     SetBatchReady,

@@ -106,6 +106,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     saves: tuple[SaveReport, ...] = ()
     save_retries: int = 0
     """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
+    has_reserve: bool = False
+    """Whether all its workers have answered `Grant.wants_reserve`."""
     is_healed: bool = False
     """Whether the machine has verified or restored its copies of the kept commits on its local disk."""
     healing_fault: Fault | None = None
@@ -149,6 +151,8 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     sets: SetGrant = SetGrant()
     whole: tuple[int, ...] = ()
     """Those of the `saves` that are to use no base."""
+    wants_reserve: bool = False
+    """Whether the workers are to leave their state, which is committed, for those that replace them."""
 
 
 class Heirs(msgspec.Struct, frozen=True):

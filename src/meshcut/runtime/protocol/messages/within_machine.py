@@ -37,6 +37,7 @@ class Lease(Message, frozen=True):
     sets: SetGrant = SetGrant()
     whole: tuple[int, ...] = ()
     """The `Grant.whole`."""
+    wants_reserve: bool = False
 
 
 class Join(Message, frozen=True):
@@ -160,6 +161,12 @@ class Saved(Message, frozen=True):
     report: SaveReport
 
 
+class Reserved(Message, frozen=True):
+    """Reports that the worker has tried to write its reserve (see worker/reserve.py)."""
+
+    generation: int
+
+
 class Failed(Message, frozen=True):
     """Reports a fault that the worker found itself. It has aborted already."""
 
@@ -222,6 +229,7 @@ FromChild = (
     | ExtraRunDone
     | Returned
     | Saved
+    | Reserved
     | Failed
     | OverBound
     | BatchesReady
