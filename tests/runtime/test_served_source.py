@@ -118,8 +118,36 @@ def test_a_queued_job_trains_the_submitted_text(text, tmp_path):
 def test_a_file_that_is_run_by_its_path_must_be_as_submitted_until_the_first_commit(text, tmp_path):
     start = submitted(tmp_path, text)
     (tmp_path / "settings.py").write_text(settings(1000))
-    assert "settings.py, which the job runs, has been edited" in start(exit_code=2)
+    assert "settings.py, which configures the job, has been edited" in start(exit_code=2)
     (tmp_path / "settings.py").write_text(settings(1))
     assert start() == 4
     (tmp_path / "settings.py").write_text(f"{settings(1)}OTHER_EXPERIMENT = 2")
     assert start(steps=5) == 5
+
+
+@pytest.mark.parametrize("name", ["config.yaml", "../other/model.toml", "config.json", "configs/a.json", "rate.txt"])
+def test_a_queued_job_does_not_train_an_edited_configuration(name, tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    (file := folder / name).parent.mkdir(exist_ok=True)
+    file.write_text("1")
+    start = submitted(folder, f"RATE = int(open(HERE + '/{name}').read())")
+    file.write_text("1000")
+    assert f"{file.name}, which configures the job, has been edited" in start(exit_code=2)
+
+
+READING_OTHER_FILES = """
+for name in ("data/index.json", "data/part.txt", ".cache/hub/config.yaml", "starts.json"):
+    open(f"{HERE}/{name}").read()
+open(HERE + "/starts.json", "a").write("1")
+"""
+
+
+def test_growing_data_caches_and_the_jobs_own_logs_are_no_configuration(tmp_path):
+    files = [tmp_path / name for name in ("data/index.json", "data/part.txt", ".cache/hub/config.yaml", "starts.json")]
+    for file in files:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text("1")
+    start = submitted(tmp_path, READING_OTHER_FILES)
+    for file in files:
+        file.write_text("2")
+    assert start() == 4

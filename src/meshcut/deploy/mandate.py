@@ -23,7 +23,7 @@ from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Parent
 from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job.files_run import FilesRun
+from meshcut.job.configuration import Configuration
 from meshcut.job.frozen import JobCode
 from meshcut.job.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
@@ -37,8 +37,8 @@ LOOK_EVERY_S = 1.0
 _PROGRESS_BYTES = 128
 _SUBMISSION_FILE = "submission"
 _PERMISSION_FILE = "allowed-at"
-_RUN_BY_PATH = "./"
-"""Among the digests, this begins the name of a file that the job runs by its path."""
+_CONFIGURATION = "file:"
+"""Among the digests, this begins the name of a configuration file."""
 _PARENT = "<parent>"
 """The name of a fork's first commit among the digests of what was submitted."""
 
@@ -67,7 +67,7 @@ class Mandate(msgspec.Struct):
     """Where the command keeps its `Progress`, which so outlives a command that is killed."""
     parent: Parent | None = None
     progress: Progress = msgspec.field(default_factory=Progress)
-    files_run: FilesRun | None = None
+    configuration: Configuration | None = None
     """Only the command itself has this, and only while the submitted files must be compared."""
 
     def offer(self) -> dict[str, str]:
@@ -78,8 +78,8 @@ class Mandate(msgspec.Struct):
     def take() -> "Mandate":
         """Returns this command's. The commands that the job may start do not get it."""
         mandate = msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
-        if mandate.code_path or any(name.startswith(_RUN_BY_PATH) for name in submitted_code().digests):
-            mandate.files_run = FilesRun()
+        if mandate.code_path or any(name.startswith(_CONFIGURATION) for name in submitted_code().digests):
+            mandate.configuration = Configuration()
         return mandate
 
     def for_trial(self, training: Training, cluster: Cluster) -> Training:
@@ -102,9 +102,9 @@ class Mandate(msgspec.Struct):
                     raise BadInput(f"{parent.run_dir} no longer has the commit at which this fork was submitted.")
             if (training.allow_changes or training.readmit) and self._has_committed(storage):
                 training = dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset())
-            if self.files_run and not training.allow_changes and storage.open_log(skip_damaged=True).latest:
-                self.files_run.digests()
-                self.files_run = None  # The commit now holds the run to its program and data, so other edits are free.
+            if self.configuration and not training.allow_changes and storage.open_log(skip_damaged=True).latest:
+                self.configuration.stop()
+                self.configuration = None  # The commit now holds the run to its program and data.
         return training
 
     def _has_committed(self, storage: checkpoint.Storage) -> bool:
@@ -155,23 +155,24 @@ class Mandate(msgspec.Struct):
         digests = {name: hashlib.sha256(file.text).hexdigest()[:16] for name, file in files.items()}
         for name in (name for name, digest in digests.items() if submitted.digests.get(name, digest) != digest):
             raise BadInput(f"This machine has another {files[name].path} than was submitted. Give it the same code.")
-        digests |= self._vet_files_run(code)
+        digests |= self._vet_configuration(code)
         if self.code_path:
             digests |= {_PARENT: _name_of(self.parent)} if self.parent else {}
             planned = replace(submitted, texts={file.path: file.text for file in files.values()}, digests=digests)
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
 
-    def _vet_files_run(self, code: JobCode) -> dict[str, str]:
-        """Returns the digests of the files that the job has run by their paths, or refuses one that has changed."""
+    def _vet_configuration(self, code: JobCode) -> dict[str, str]:
+        """Returns the digests of the job's configuration files, or refuses one that has changed."""
         frozen, folder, digests = set(map(os.path.realpath, code.paths)), os.path.dirname(code.job_file.path), {}
-        for path, digest in self.files_run.digests().items() if self.files_run else ():
-            if path not in frozen:
-                digests[name := _RUN_BY_PATH + os.path.relpath(path, folder)] = digest
+        for path, digest in self.configuration.digests(folder).items() if self.configuration else ():
+            if os.path.realpath(path) not in frozen:
+                is_near = Path(path).is_relative_to(os.getcwd())  # An image has these under its own directory.
+                digests[name := _CONFIGURATION + (os.path.relpath(path) if is_near else path)] = digest
                 if submitted_code().digests.get(name, digest) != digest:
                     raise BadInput(
-                        f"{path}, which the job runs, has been edited since it was submitted. Submit the run again. "
-                        "To be able to edit the file meanwhile, import it."
+                        f"{path}, which configures the job, has been edited since the run was submitted, or differs "
+                        "on this machine. Submit the run again, with a file of its own or with its values in --set."
                     )
         return digests
 
