@@ -1,6 +1,7 @@
 """Storage that is slow, away, or has gone back is not taken for damage, and is not passed over in silence."""
 
 import asyncio
+import errno
 import itertools
 import os
 import shutil
@@ -159,9 +160,12 @@ def test_a_save_whose_commit_may_have_landed_is_never_discarded(job, tmp_path):
         assert count_in(tmp_path / "run", 2) == 2 and run.events("failure")
 
 
-def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path):
+@pytest.mark.parametrize("can_pin", [True, False])
+def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path, monkeypatch, can_pin):
     save_step(start_run(run_dir := tmp_path / "run", small_schema()), checkpoint.Shards(run_dir), 1)
-    locks.allow_pins(run_dir)
+    monkeypatch.setattr(os, "preadv", mock.Mock(side_effect=OSError(errno.ESTALE, "Stale file handle")))
+    if can_pin:
+        locks.allow_pins(run_dir)
     with pytest.raises(checkpoint.Unreachable, match="directory back"), checkpoint.read_saved(run_dir) as reader:
         run_dir.rename(tmp_path / "away")
         reader.verify()
@@ -293,3 +297,20 @@ def test_a_commit_that_gets_further_on_a_slow_store_does_not_count_as_unanswered
         return await keeper.ask(request, lambda: (queue.advanced(50), has_advanced.set()))
 
     assert isinstance(asyncio.run(lead()), s.Committed) and queue.unanswered_s(70) == 20
+
+
+def test_a_replaced_leader_does_not_call_a_collected_commit_damaged(tmp_path):
+    log, storage = start_run(tmp_path, small_schema()), checkpoint.storage_of(tmp_path)
+    setup = mock.Mock(storage=storage, welcome=log, machine="a", run_key=None, proposal_at=None, others=())
+    setup.events_dir = str(tmp_path)
+
+    async def lead():
+        generation = (await (keeper := LogKeeper(setup, bool)).ask(s.BeginGeneration("", True))).generation
+        saves = [write_step(storage.shards(), small_schema(), checkpoint.Save(generation, step)) for step in (1, 2)]
+        await keeper.ask(s.WriteCommit(1, tuple(saves[0]), ""))
+        (successor := checkpoint.open_log(tmp_path)).begin_generation("b")
+        save_step(successor, storage.shards(), 3, keep=1)
+        return await keeper.ask(s.WriteCommit(2, tuple(saves[1]), ""))
+
+    answer = asyncio.run(lead())
+    assert not history_of(tmp_path).lines() and isinstance(answer, s.Fenced)

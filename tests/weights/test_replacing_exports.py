@@ -8,6 +8,7 @@ import pytest
 from meshcut import checkpoint
 from meshcut.checkpoint.formats import huggingface
 from meshcut.checkpoint.formats.uploads import Upload
+from meshcut.checkpoint.storages import leases
 from meshcut.cloud.bucket import Bucket
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
@@ -114,3 +115,20 @@ def test_a_second_export_to_a_url_is_refused_while_one_is_under_way(run, bucket,
     monkeypatch.setattr(Upload, "_switch", switch_after_a_rival)
     export(run, 1, f"{bucket}/out")
     assert contents(f"{bucket}/out") == contents(f"{bucket}/alone") and len(Bucket(bucket).walk()) == 10
+
+
+def test_an_export_whose_lease_was_taken_for_dead_leaves_its_successors_folder_alone(run, bucket, monkeypatch):
+    def switch_after_a_rival(upload, fixed, switch=Upload._switch):
+        monkeypatch.setattr(Upload, "_switch", switch)
+        export(run, 2, f"{bucket}/out")
+        seen.append(contents(f"{bucket}/out"))
+        upload._switch(fixed)
+
+    seen = []
+    monkeypatch.setattr(leases, "WATCH_S", 0)
+    monkeypatch.setattr(leases, "RENEW_EVERY_S", 600)
+    export(run, 2, f"{bucket}/out")
+    monkeypatch.setattr(Upload, "_switch", switch_after_a_rival)
+    with pytest.raises(MeshcutError, match="Another export"):
+        export(run, 1, f"{bucket}/out")
+    assert [contents(f"{bucket}/out")] == seen

@@ -13,9 +13,9 @@ from meshcut.checkpoint.formats.export import RUN_FILES, Content, safetensors_co
 from meshcut.checkpoint.formats.orbax import TREE_FILE, export_orbax
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, Selection
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.storages.leases import Leases
+from meshcut.checkpoint.storages.leases import Lease, Leases
 from meshcut.checkpoint.storages.upload_progress import watch_uploads
-from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Bytes, Parts
+from meshcut.cloud.bucket import READER_PATIENCE_S, Bucket, Bytes, Parts, Patience
 from meshcut.cloud.client import Refusal, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
@@ -31,6 +31,7 @@ class Upload:
     def __init__(self, url: str) -> None:
         self._path, self._bucket = ObjectPath(url), Bucket(url)
         self._bucket.is_sending = watch_uploads()
+        self._lease: Lease | None = None
         with self._bucket.first_contact():
             self._taken = self._bucket.walk() if self._path.name else self._bucket.names()
             for entry in (self._path, *self._path.parents):
@@ -66,7 +67,7 @@ class Upload:
                 self._switch(fixed)
             for name in self._taken:
                 if name not in files:
-                    self._bucket.delete(name)
+                    self._delete(name)
 
     @contextlib.contextmanager
     def _alone(self) -> Iterator[None]:
@@ -75,10 +76,24 @@ class Upload:
             try:
                 with contextlib.suppress(Refusal):
                     leases = Leases(Bucket(f"{self._bucket.url}.exporting", self._bucket.patience))
-                    stack.enter_context(leases.training(shared=False))
+                    self._lease = stack.enter_context(leases.training(shared=False, is_revocable=True))
             except BadInput:
                 raise BadInput(f"Another export is writing {self._path}. Wait for it, or name another place.") from None
             yield
+
+    def _confirm_lease(self) -> None:
+        """Comes just before each attempt to change the folder, since an outage may have cost this export its lease."""
+        if self._lease and self._lease.is_revoked():
+            raise MeshcutError(
+                f"Another export took over {self._path} while this one could not reach the store. Run it again."
+            )
+
+    def _delete(self, name: str) -> None:
+        def attempt() -> None:
+            self._confirm_lease()
+            Bucket(self._bucket.url, Patience(0)).delete(name)
+
+        self._bucket.patience.outlast(attempt)
 
     def _put_shards(self, shards: Mapping[str, Content]) -> None:
         """Uploads files that no index lists yet. Those that a kill or an outage leaves go with the next export."""
@@ -87,7 +102,7 @@ class Upload:
                 self._put(name, content)
         except MeshcutError:
             for name in shards:
-                self._bucket.delete(name)
+                self._delete(name)
             raise
 
     def _holds(self, name: str, copy: Path) -> bool:
@@ -101,7 +116,7 @@ class Upload:
             configs = {name: copy for name, copy in fixed.items() if _LAST_FILES.get(Path(name).name) == _CONFIG}
             changed = {**changed, **configs}
             for name in configs.keys() & self._taken:
-                self._bucket.delete(name)
+                self._delete(name)
         for name in sorted(changed, key=_turn):
             self._put(name, functools.partial(_content_of, changed[name]))
 
@@ -125,6 +140,7 @@ class Upload:
             for piece in content():
                 pieces_taken += 1
                 yield piece
+            self._confirm_lease()
 
         self._bucket.patience.outlast(lambda: self._bucket.put(name, counted()), lambda: pieces_taken)
 

@@ -53,9 +53,11 @@ class _Holder(msgspec.Struct):
 class Lease:
     """A lease of this process, which a thread renews until it is closed. It is also a `Pin`."""
 
-    def __init__(self, folder: Bucket, kind: str) -> None:
+    def __init__(self, folder: Bucket, kind: str, is_revocable: bool = False) -> None:
         self.name = f"{kind}-{secrets.token_hex(8)}"
         self.holds = False
+        self._is_revocable = is_revocable
+        """Whether it stays lost once a rival has taken it for dead, and deleted it."""
         self._folder = folder
         self._holder = _Holder(os.getpid(), _pid_space())
         self._is_closed = threading.Event()
@@ -68,6 +70,10 @@ class Lease:
             self.holds = True
         finally:
             self._thread.start()
+
+    def is_revoked(self) -> bool:
+        """Returns whether a rival has deleted it, or raises OSError."""
+        return self.name not in self._folder.names()
 
     def narrow(self, saves: Iterable[Save]) -> None:
         self._holder.saves = tuple(saves)
@@ -82,6 +88,8 @@ class Lease:
         while not self._is_closed.wait(RENEW_EVERY_S):
             self._holder.renewals += 1
             with contextlib.suppress(OSError):
+                if self._is_revocable:
+                    folder.find(self.name)
                 folder.write(self.name, msgspec.json.encode(self._holder))
                 self.holds = True
         with contextlib.suppress(OSError):
@@ -97,15 +105,15 @@ class Leases:
         self._dead: list[str] = []
 
     @contextlib.contextmanager
-    def training(self, shared: bool) -> Iterator[None]:
+    def training(self, shared: bool, is_revocable: bool = False) -> Iterator[Lease]:
         """Holds a command's lease, or raises BadInput. It looks for rivals after writing, so no two both miss."""
-        with contextlib.closing(Lease(self._folder, "standby" if shared else "train")) as lease:
+        with contextlib.closing(Lease(self._folder, "standby" if shared else "train", is_revocable)) as lease:
             lease.take()
             if self.is_any_live(("train",) if shared else ("train", "standby"), lease.name, is_final=True):
                 raise in_use(self._folder.url.rpartition("/")[0])
             for name in self._dead:
                 self._folder.delete(name)
-            yield
+            yield lease
 
     def is_any_live(self, kinds: tuple[str, ...] = ("train", "standby"), but: str = "", is_final: bool = False) -> bool:
         """Returns whether any lease of these kinds is being renewed.

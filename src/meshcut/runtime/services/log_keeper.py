@@ -136,6 +136,7 @@ class LogKeeper:
         try:
             for part in parts:
                 if missing := self._shards.find_missing(part.save, part.by_rank):
+                    log.confirm_lead()  # A successor may have collected it.
                     self._report_damage(part.step, missing[1])
                     return True
         except LogUnavailable:
