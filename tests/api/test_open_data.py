@@ -81,7 +81,7 @@ def test_a_job_objects_stuck_batch_is_tried_again_and_does_not_go_on_when_it_wak
     def batch(n):
         tries.append(n)
         if n == 1:
-            is_retried.set() if tries.count(1) > 1 else is_retried.wait(60)
+            is_retried.set() if tries.count(1) > 1 else is_retried.wait(8)
         made.append(n)
         return np.int32([n])
 

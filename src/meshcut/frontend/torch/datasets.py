@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from meshcut import generators
 from meshcut.corpus import hash_dataset
 from meshcut.data import Examples, Schedule, shuffled
 from meshcut.errors import BadInput
@@ -114,6 +115,7 @@ def _with_arrays(example: Any) -> Any:
 @contextlib.contextmanager
 def _seeded(seed: int) -> Iterator[None]:
     states = random.getstate(), np.random.get_state(), torch.get_rng_state()
+    generators.note_loan()
     random.seed(seed)
     np.random.seed(seed % 2**32)
     torch.default_generator.manual_seed(seed)

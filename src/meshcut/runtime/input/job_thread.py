@@ -20,6 +20,8 @@ class JobThread:
     """Runs functions in order. It is always the same thread, since a job may hold a connection that is tied to one."""
 
     def __init__(self) -> None:
+        self.has_woken = False
+        """Whether it has left the call that was last given up."""
         self._calls = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None]()
         self._thread = threading.Thread(target=self._run, name="meshcut-batch", daemon=True)
         self._thread.start()
@@ -48,17 +50,23 @@ class JobThread:
         self._calls.put(None)
 
     def give_up(self) -> None:
-        """Ends the thread by an exception as soon as it wakes, so that it runs none of the job's code but clean-ups."""
+        """Ends the call by an exception as soon as it wakes, so that it runs none of the job's code but clean-ups."""
+        self.has_woken = False
         ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(self._thread.ident or 0), ctypes.py_object(_GivenUp))
-        self.close()
+        self.submit(bool)  # The call may just have ended.
 
     def _run(self) -> None:
-        with contextlib.suppress(_GivenUp):
-            for result, function in iter(self._calls.get, None):
-                if result.set_running_or_notify_cancel():
-                    try:
-                        result.set_result(function())
-                    except _GivenUp:
-                        raise
-                    except BaseException as error:
-                        result.set_exception(error)
+        while True:
+            with contextlib.suppress(_GivenUp):
+                return self._serve()
+            self.has_woken = True
+
+    def _serve(self) -> None:
+        for result, function in iter(self._calls.get, None):
+            if result.set_running_or_notify_cancel():
+                try:
+                    result.set_result(function())
+                except _GivenUp:
+                    raise
+                except BaseException as error:
+                    result.set_exception(error)

@@ -1,21 +1,17 @@
 """Has the observers of `train` and the `batch` of a job object take turns, as they would in a loop.
 
 They share a process, and may share anything in it. But an observer may also be slow, or wait for the run, and a batch
-may be stuck. So each waits only briefly for the other, unless the batches use a global generator of random numbers.
+may be stuck. So each waits only briefly for the other, unless one uses a global generator of random numbers.
 """
 
 import contextlib
 import math
-import pickle
-import random
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
-import numpy as np
-
+from meshcut import generators
 from meshcut.runtime.input.pauses import PATIENCE_S
 
 LINGER_S = 0.005
@@ -31,7 +27,8 @@ class Observing:
         self._observers_until = 0.0
         self._observer_began_at = 0.0
         self._batch: tuple[float, Callable[[], bool]] | None = None
-        self._are_batches_random = False
+        self._during_observer: tuple[float, object] = math.inf, None
+        self._uses_generators = False
 
     @contextlib.contextmanager
     def observer(self) -> Iterator[None]:
@@ -54,29 +51,30 @@ class Observing:
         """Runs a block in which the job's code does. Observers wait for it only while somebody wants its result."""
         with self._changed:
             while (left_s := self._observers_until - time.monotonic()) > 0 and is_wanted():
+                self._watch_observer()
                 if not self._is_waited_for(self._observer_began_at):
                     break
                 self._changed.wait(min(left_s, _POLL_S))
             own = self._batch = time.monotonic(), is_wanted
-        before = None if left_s > 0 or self._are_batches_random else (self._observer_began_at, _generators())
+        before = None if left_s > 0 or self._uses_generators else (self._observer_began_at, generators.states())
         try:
             yield
         finally:
             with self._changed:
                 if before and self._observer_began_at in (before[0], math.inf):
-                    self._are_batches_random |= before[1] != _generators()
+                    self._uses_generators |= before[1] != generators.states()
                 self._batch = None if self._batch is own else self._batch
                 self._changed.notify_all()
 
+    def _watch_observer(self) -> None:
+        """Notes if a global generator has changed during this call of the observers."""
+        began_at, states = self._during_observer
+        self._during_observer = self._observer_began_at, generators.states()
+        if began_at == self._observer_began_at < math.inf:
+            self._uses_generators |= states != self._during_observer[1]
+
     def _is_waited_for(self, began_at: float) -> bool:
-        return self._are_batches_random or time.monotonic() - began_at < PATIENCE_S
-
-
-def _generators() -> object:
-    """Returns the states of the global generators."""
-    generator = getattr(sys.modules.get("torch"), "default_generator", None)
-    of_numpy = pickle.dumps(np.random.get_state(legacy=False))
-    return random.getstate(), of_numpy, generator and generator.get_state().numpy().tobytes()
+        return self._uses_generators or time.monotonic() - began_at < PATIENCE_S
 
 
 of_observers: ContextVar[Observing | None] = ContextVar("observing", default=None)

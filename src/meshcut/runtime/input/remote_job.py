@@ -57,6 +57,8 @@ class Reply(msgspec.Struct):
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
     reached: tuple[places.Place, ...] = ()
+    may_pass: bool = False
+    """Whether the error is an OSError."""
 
 
 class RemoteJob:
@@ -113,8 +115,15 @@ class _Maker:
         self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
         self._turn, self._waiting = asyncio.Lock(), 0
         self._given_up: list[JobThread] = []
-        self._error: str | None = None
-        """The first that the job has raised. It is final, since the job may have left its caches half updated."""
+        self._last_good: Request | None = None
+        self._errors: dict[str, tuple[int, Reply]] = {}
+        """For each function, the number at which it has raised. That may have left its caches half updated, so the
+        error answers for the later numbers too. An OSError is forgotten once an earlier batch has put them right."""
+
+    def close(self) -> None:
+        """Ends each thread once it is idle."""
+        for thread in (self.thread, *self._given_up):
+            thread.close()
 
     async def answer(self, channel: rpc.Channel) -> None:
         """Serves one loader, which sends nothing while it waits for a reply, unless it hangs up."""
@@ -146,18 +155,38 @@ class _Maker:
 
     async def _undisturbed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         """Makes the reply again if a thread that was given up has woken meanwhile, or may be why it failed."""
-        while is_wanted() and not self._error:
-            before = [each.worked_ns() for each in self._given_up]
+        failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
+        while is_wanted() and request.step < failed_at:
+            before = self._sleepers()
             reply = await self._unless_stuck(request, is_wanted)
-            while reply.error and any(before) and is_wanted() and self._have_slept(before):
+            while reply.error and any(before) and is_wanted() and before == self._sleepers():
                 await asyncio.sleep(POLL_S)
-            if self._have_slept(before):
-                self._error = reply.error
+            if reply.error and await self._go_back_to_a_woken_thread(is_wanted):
+                continue
+            if before == self._sleepers():
+                if reply.error:
+                    self._errors[request.function] = request.step, reply
+                elif reply.arrays:
+                    self._last_good = request
+                    if failure.may_pass:
+                        del self._errors[request.function]
                 return reply
-        return Reply({}, self._error)
+        return failure
 
-    def _have_slept(self, before: list[int | None]) -> bool:
-        return before == [each.worked_ns() for each in self._given_up]
+    def _sleepers(self) -> list[int | None]:
+        """Returns the processor time of each thread that was given up, or None for one that has left its batch."""
+        return [None if each.has_woken else each.worked_ns() for each in self._given_up]
+
+    async def _go_back_to_a_woken_thread(self, is_wanted: Callable[[], bool]) -> bool:
+        """The job may hold a connection that is tied to it. Making the last good batch again puts its caches right."""
+        if not (woken := next((each for each in self._given_up if each.has_woken), None)):
+            return False
+        self._given_up.remove(woken)
+        self.thread.close()
+        self.thread = woken
+        if self._last_good:
+            await self._unless_stuck(self._last_good, is_wanted)
+        return True
 
     async def _unless_stuck(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         def make() -> Reply:
@@ -195,7 +224,7 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
             yield address
     finally:
         stop_serving()
-        maker.thread.close()
+        maker.close()
 
 
 async def _send(channel: rpc.Channel, reply: Reply) -> None:
@@ -232,6 +261,6 @@ def _make(job: Job, request: Request) -> Reply:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
-        return Reply({}, str(error))
+        return Reply({}, str(error), may_pass=isinstance(error.__context__, OSError))
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=places.furthest(block.reached) if block else ())
