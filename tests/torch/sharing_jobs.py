@@ -26,6 +26,7 @@ from tests.torch.stateful_jobs import (
     after,
     batch,
     by_lambda,
+    counting,
     job,
     matches,
     net,
@@ -102,9 +103,9 @@ def writing_to_the_batch(write, given=None):
     return job(step=lambda model, optimizer, x: step(model, optimizer, write(x)), batch=given or slices)
 
 
-def refilling():
-    buffer = torch.empty(8, 4)
-    return lambda n: buffer.copy_(batch(n))
+def refilling(rows=8):
+    buffer = torch.ones(8, 4)
+    return lambda n: (buffer[:rows].copy_(batch(n, rows)), buffer)[1]
 
 
 MATCHING["step_scales_a_fresh_batch"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5), batch)
@@ -116,6 +117,19 @@ REFUSED["step_writes_to_a_tensor_that_the_batch_has_twice"] = (
     lambda: writing_to_the_batch(lambda pair: pair[0].mul_(0.5) + pair[1], lambda n: [batch(n)] * 2),
     "shares its memory",
 )
+
+
+REFUSED["step_masks_a_position"] = lambda: writing_to_the_batch(lambda x: (x[-1].zero_(), x)[1]), "returns again"
+REFUSED["step_scales_a_partly_refilled_buffer"] = (
+    lambda: writing_to_the_batch(lambda x: x.div_(2), refilling(4)),
+    "part",
+)
+
+
+@refused("returns again")
+def step_masks_a_slice_with_a_new_mask():
+    data = batch(0)
+    return writing_to_the_batch(lambda pair: pair[0].masked_fill_(pair[1], 0), lambda n: (data, batch(n) > 1))
 
 
 @refused("overwrites")
@@ -378,3 +392,21 @@ def batch_caches_what_make_has_set():
     scale, sets = functools.cache(lambda: config["scale"]), lambda _: config.update(scale=2, more={"factor": 0.5})
     given = lambda n: {"x": batch(n) * scale(), **config["more"]}
     return prepared(sets, batch=given, step=lambda model, optimizer, named: step(model, optimizer, **named))
+
+
+@refused("data")
+def make_scales_a_large_array_and_has_to_run_again():
+    data = np.ones(1 << 18)
+    return prepared(lambda _: np.multiply(data, 0.5, data), step=counting()[1])
+
+
+@matches
+def step_clips_its_numbers_and_takes_the_largest():
+    factor = lambda x: np.clip(max(each.item() for each in x[0]), 0.5, 1.5)
+    return job(step=lambda model, optimizer, x: step(model, optimizer, x, factor(x)))
+
+
+@matches
+def make_replaces_a_large_array_and_has_to_run_again():
+    data = [np.ones(1 << 18)]
+    return prepared(lambda _: data.append(data.pop() / 2), step=counting()[1], batch=lambda n: batch(n) * data[0][0])

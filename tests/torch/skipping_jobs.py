@@ -84,6 +84,14 @@ def average_that_a_hook_creates():
     return hooked(update, lambda model: sum((each.weight.sum() for each in model.copies), torch.ones(())), copies=[])
 
 
+@matches
+def step_asks_whether_adam_has_a_state():
+    def prepare(model, optimizer):
+        model.net.register_forward_hook(lambda _, __, output: output + 9 * len(optimizer.state))
+
+    return skipping(prepare)
+
+
 class Lion(torch.optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {})

@@ -56,6 +56,12 @@ def by_a_flag(model, weight):
     return model.average.lerp_(weight, 0.5)
 
 
+def by_a_far_flag(model, weight):
+    if not model.has_average:
+        model[1].copy[:], model.has_average = weight, True
+    return model[1].copy.lerp_(weight, 0.5)
+
+
 def by_a_module(model, weight):
     return model[0].standardize(weight)
 
@@ -65,6 +71,7 @@ def parts_of(trained, extra):
         model, optimizer = make(trained, Lookahead)
         vars(model).update(average=None, has_average=False)
         model[0].standardize = Standardize() if extra is by_a_module else None
+        model[1].copy = torch.zeros(4, 4) if extra in (by_a_far_flag, by_a_module) else None
         return model, optimizer
 
     def steps(model, optimizer, x):
@@ -84,8 +91,9 @@ def job_of(trained, extra=None):
         [("1.weight", None, 2), ("1.", None, 2), ("", by_none, 2)],
         [("1.", None, 2), ("", None, 0), ("", by_a_flag, 3)],
         [("", None, 2), ("", by_a_module, 3)],
+        [("", None, 2), ("", by_a_far_flag, 3)],
     ],
-    ids=["twice", "twice with no step between", "module"],
+    ids=["twice", "twice with no step between", "module", "far flag"],
 )
 def test_a_fork_makes_what_its_parent_lacks(stages):
     state, got, want = {}, [], []
@@ -115,3 +123,13 @@ def test_weights_decide_whether_the_run_takes_a_first_step(tmp_path):
     assert "steps" not in start("params", "steps").replaced
     with pytest.raises(meshcut.BadInput, match="but not steps"):
         start("params", "optimizer", "kept", "exact")
+
+
+@pytest.mark.processes
+def test_a_check_that_the_step_no_longer_makes_is_dropped_unnamed(tmp_path):
+    def asserts(_, weight):
+        assert weight.max() < 9
+        return weight
+
+    meshcut.train(job_of("", asserts), steps=1, run_dir=tmp_path)
+    assert meshcut.train(job_of("", by_none), steps=2, run_dir=tmp_path, allow_changes={"state"}).state_digest

@@ -91,6 +91,30 @@ def test_an_adapter_gets_its_base_if_that_was_loaded_from_elsewhere_or_was_train
     assert "base/config.json" in whole.files and described("model.safetensors", whole) == whole
 
 
+@pytest.mark.parametrize("change", ["none", "scaled", "loaded"])
+def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
+    import peft
+    from safetensors.torch import load_file
+    from transformers import MixtralConfig, MixtralModel
+
+    sizes = {"num_hidden_layers": 1, "num_attention_heads": 1, "num_key_value_heads": 1, "num_local_experts": 2}
+    for name in ("published", "tuned"):
+        MixtralModel(MixtralConfig(vocab_size=8, hidden_size=8, intermediate_size=8, **sizes)).save_pretrained(
+            tmp_path / name
+        )
+
+    def model():
+        base = MixtralModel.from_pretrained(tmp_path / "published", dtype=torch.bfloat16).to("cuda").float()
+        if change == "scaled":
+            base.norm.weight.data.mul_(2)
+        if change == "loaded":
+            base.load_state_dict(load_file(tmp_path / "tuned/model.safetensors"), strict=False)
+        return peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+
+    job = job_of(model, lambda model, x: SimpleNamespace(pooler_output=model(inputs_embeds=x)[0]))
+    assert ("base/config.json" in job.model_folder().files) == (change != "none")
+
+
 def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_path):
     import peft
 

@@ -2,9 +2,10 @@
 
 import contextlib
 import json
-from collections.abc import Iterator, Mapping
+import os
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 from typing import Any
 from unittest import mock
 
@@ -35,6 +36,27 @@ def bare_base(adapted: Any) -> Iterator[torch.nn.Module]:
         stack.enter_context(mock.patch.object(base, "_hf_peft_config_loaded", False, create=True))
         unwrap(base)
         yield base
+
+
+def altered_in_bases(model: torch.nn.Module, files_of: Callable[[torch.Tensor], list[str] | None]) -> Iterator[int]:
+    """Yields the `id` of each weight of an adapter's base that is not as the base's own folder has it.
+
+    `files_of` returns the files that `make` has copied a weight from, or None if it has computed the weight.
+    """
+    for adapted in (each for each in model.modules() if hasattr(type(each), "save_pretrained")):
+        if hasattr(adapted, "peft_config"):
+            with bare_base(adapted) as base:
+                source = str(getattr(base, "name_or_path", None) or "")
+                for tensor in base.state_dict(keep_vars=True).values():
+                    if (files := files_of(tensor)) is None or not all(_is_in(source, each) for each in files):
+                        yield id(tensor)
+
+
+def _is_in(source: str, file: str) -> bool:
+    """A base that has no name is loaded by its user, from wherever `make` loads it."""
+    if os.path.isdir(source):
+        return Path(file).parent.resolve().is_relative_to(Path(source).resolve())
+    return not source or f"/models--{source.replace('/', '--')}/" in file
 
 
 def finding_renamed_weights(model: Any) -> contextlib.AbstractContextManager[Any]:

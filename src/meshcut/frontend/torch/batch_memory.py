@@ -2,7 +2,8 @@
 
 A step may write to a tensor that `batch` makes or refills each time. If `batch` hands out the same memory again, as
 with a slice of a dataset, a second pass would see the write. That is allowed only where it would not matter, as with
-`labels[labels == pad] = -100`: the step uses only the written tensor, and writing once more changes nothing.
+`labels[labels == pad] = -100`: the step uses only the written tensor, no position matters, and
+writing once more changes nothing.
 """
 
 from collections.abc import Callable, Mapping
@@ -31,6 +32,8 @@ class BatchMemory:
         self._step = phase.step
         self._leaves = {x.call: key[1] for key, x in inputs.items() if key[0] == "batch"}
         self._reused: list[str] = []
+        self._lasting: set[str] = set()
+        """The leaves that are slices of the data."""
         if self._step.writes or self._step.keeps:
             self._reused = self._find_reused(phase, raw)
         written = {name: self._step.writes[name] for name in self._reused}
@@ -38,7 +41,7 @@ class BatchMemory:
         read = {self._leaves.get(call) for call in calls_behind(self._step.values * bool(ends), ends.__contains__)}
         for name, value in written.items():
             sources = {self._leaves.get(call) for call in calls_behind([value]) if is_input(call)}
-            if name in read or not sources <= phase.batches.arrays.keys():
+            if name in read or not sources <= self._lasting:
                 raise self._refusal(name, "which `batch` returns again later")
         self._write = jax.jit(lambda arrays: emit(written, lambda call: arrays[self._leaves[call]]))
         self._sources = {self._leaves[x]: x.arrays[0].dtype for x in calls_behind(written.values()) if is_input(x)}
@@ -54,29 +57,47 @@ class BatchMemory:
             if name in self._step.writes and other in read and _share(first[name], first[other]):
                 raise self._refusal(name, f'which shares its memory with "{other}"')
         states, again = {name: state(x) for name, x in first.items()}, leaves_of(raw(number))
-        if not (same := [x for x in (*self._step.writes, *self._step.keeps) if _share(first[x], again[x])]):
+        same = [name for name in first if _share(first[name], again[name])]
+        if {*self._step.writes, *self._step.keeps}.isdisjoint(same):
             return []
         raw(number + 1)
         refilled = {name for name in same if state(first[name]) != states[name]}
+        self._lasting = set(same) - refilled
+        for name in refilled & self._step.writes.keys():
+            if not _is_filled_whole(bytes_of(first[name]), lambda: raw(number)):
+                raise self._refusal(name, "of which `batch` fills only a part anew")
         if kept := sorted(refilled & self._step.keeps):
             reason = f'The step keeps the batch\'s tensor "{kept[0]}", which `batch` then overwrites.'
             raise Crossing("\n".join([reason, *definition_of(phase.batches.function), _REMEDY]))
         return [name for name in self._step.writes if name in same and name not in refilled]
 
     def require_harmless(self, arrays: Mapping[str, Any]) -> None:
-        """Refuses a batch that the step would change again in a second pass."""
+        """Refuses a batch that the step would change again in a second pass, or where it overlaps another."""
         if self._reused:
             with jax.core.eval_context(), jax.default_device("cpu"), jax.enable_x64():
                 given = {name: wide.converted(wide.join(name, x, arrays), x) for name, x in self._sources.items()}
                 twice = self._write(given | (once := self._write(given)))
+                shifted = self._write({name: np.roll(np.asarray(x), 1) for name, x in given.items()})
             for name in self._reused:
-                if np.asarray(once[name]).tobytes() != np.asarray(twice[name]).tobytes():
+                results = once[name], twice[name], np.roll(np.asarray(shifted[name]), -1)
+                if len({np.asarray(each).tobytes() for each in results}) > 1:
                     raise self._refusal(name, "which `batch` returns again later")
 
     def _refusal(self, name: str, why: str) -> Crossing:
         what = f'the batch\'s tensor "{name}"' if name else "the batch's tensor"
         reason = f"The step writes to {what}, {why}. In a run it has only a copy."
         return Crossing(str(Untraceable(reason, _REMEDY).at(self._step.writes[name].call.origin.traceback)))
+
+
+def _is_filled_whole(memory: np.ndarray, fill: Callable[[], object]) -> bool:
+    fill()
+    filled = memory.copy()
+    try:
+        memory ^= 1
+        fill()
+        return np.array_equal(memory, filled)
+    finally:
+        memory[...] = filled
 
 
 def _share(one: torch.Tensor, other: torch.Tensor) -> bool:

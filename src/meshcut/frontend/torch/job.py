@@ -12,6 +12,7 @@ from jax.sharding import PartitionSpec
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.corpus import Source
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.adapters import altered_in_bases
 from meshcut.frontend.torch.batches import Batches, shapes_of
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
@@ -190,7 +191,8 @@ class _Translation:
 
     def model_folder(self) -> ModelFolder:
         """A model that cannot be exported as a folder can still be trained."""
-        session, (written, drawn) = self.wall.recorded_run.recorder.session, self.program(0).irreplaceable()
+        session, program = self.wall.recorded_run.recorder.session, self.program(0)
+        written, drawn = program.irreplaceable()
         own = {os.path.realpath(each.path) for each in self.wall.recorded_run.recorder.stored.values()}
         origins = ORIGINS.get({})
         foreign = {path for path in set(origins.values()) if os.path.realpath(path) not in own}
@@ -198,7 +200,7 @@ class _Translation:
         remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
 
         def preprocessing(part: Any) -> dict[str, bytes]:
-            weights = self.program(0).files_behind({leaves.get(each, "") for each in tensors_in(part)})
+            weights = program.files_behind({leaves.get(each, "") for each in tensors_in(part)})
             return preprocessing_files(part, weights, self._tokenizer)
 
         try:
@@ -207,6 +209,7 @@ class _Translation:
                 weights = map(id, session.model.state_dict(keep_vars=True).values())
                 needed = [each for each in weights if leaves.get(each) in written]
                 needed += [each for each in tensors_in(session.model) if leaves.get(each) in drawn - written]
+                needed += altered_in_bases(session.model, lambda x: program.copied_from(leaves.get(id(x), "")))
                 return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, preprocessing)
         except BadInput as error:
             return ModelFolder({}, {}, f"{error}\n{remedy}")

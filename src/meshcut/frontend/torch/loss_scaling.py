@@ -1,10 +1,13 @@
 """Lets `torch.amp.GradScaler` be traced. It skips a step whose gradients overflow, which here becomes a selection."""
 
 import itertools
+import sys
 from collections.abc import Collection, Sequence
+from contextlib import AbstractContextManager
 from functools import reduce
 from numbers import Real
 from typing import Any
+from unittest import mock
 
 import jax.numpy as jnp
 import torch
@@ -19,6 +22,7 @@ from meshcut.frontend.torch.ops.helpers import Array
 from meshcut.frontend.torch.overlay import Overlay, TensorStates
 from meshcut.frontend.torch.registry import SHAPE_RULES, entry, translation
 from meshcut.frontend.torch.scalars import as_number
+from meshcut.own_code import is_users_file
 
 _START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSprop")
 """For these optimizers, a state of zeros is the same as none."""
@@ -27,11 +31,24 @@ _START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSpro
 class Scaling:
     """Stands in for `GradScaler`'s decision in one recording. Its calls are numbered in their order."""
 
-    def __init__(self, skipped: Collection[int] = ()) -> None:
+    def __init__(self, skipped: Collection[int] = (), is_state_read: bool = False) -> None:
         """In the `skipped` calls, it undoes the changes that cannot be selected. In the others it keeps them."""
         self._skipped, self._calls = skipped, itertools.count()
+        self.is_state_read = is_state_read
+        """Whether the user's code looks at an optimizer's state, and so might tell zeros from none."""
+        self.has_zeroed = False
         self.forks: dict[int, torch.Tensor] = {}
         """For each call that has made such a change, whether a gradient has overflowed (skipped_steps.py)."""
+
+    def noticing_reads(self) -> AbstractContextManager[Any]:
+        """Returns a context that sets `is_state_read`."""
+
+        def get(optimizer: Any) -> Any:
+            self.is_state_read |= is_users_file(sys._getframe(1).f_code.co_filename)
+            return vars(optimizer)["state"] if "state" in vars(optimizer) else optimizer.__getattr__("state")
+
+        watched = property(get, lambda optimizer, state: vars(optimizer).update(state=state))
+        return mock.patch.object(torch.optim.Optimizer, "state", watched, create=True)
 
     def step(self, optimizer: torch.optim.Optimizer, overflows: Sequence[torch.Tensor], step: Any) -> Any:
         """Calls `step`, and then undoes all that it and its hooks have changed if a gradient overflowed."""
@@ -43,13 +60,15 @@ class Scaling:
             result = step()
         finally:
             enclosing.reset(token)
+        as_zeros = _starts_at_zero(optimizer) and not self.is_state_read
+        self.has_zeroed |= as_zeros
         after, written = Snapshot(roots), states.written()
         with states.shown():
             copies = {id(each): each.detach().clone() for each in written}
         with torch.no_grad():
             for each in written:
                 each.copy_(torch.where(is_skipped, copies[id(each)], each))
-            others = [each for each in before.assignments_until(after) if not _select(is_skipped, *each, optimizer)]
+            others = [each for each in before.assignments_until(after) if not _select(is_skipped, *each, as_zeros)]
         if others or result is not None:
             self.forks[call] = is_skipped
         if call not in self._skipped:
@@ -60,10 +79,10 @@ class Scaling:
         return None
 
 
-def _select(is_skipped: torch.Tensor, old: Place, new: Place, optimizer: Any) -> bool:
+def _select(is_skipped: torch.Tensor, old: Place, new: Place, as_zeros: bool) -> bool:
     """Gives a place its old value if the step is skipped, and tells whether that could be done."""
     was, now = old.was, new.was
-    if new.path.startswith("optimizer.state[") and was is None and _starts_at_zero(optimizer):
+    if new.path.startswith("optimizer.state[") and was is None and as_zeros:
         for each in filter(torch.is_tensor, private.leaves(now)):
             each.copy_(torch.where(is_skipped, 0, each))
     elif not new.is_writable:

@@ -50,6 +50,11 @@ class Number:
         tensors = [x.tensor if isinstance(x, Number) else torch.full((), x, dtype=_DTYPES[type(x)]) for x in operands]
         return Number(getattr(torch, name)(*(tensors if len(tensors) > 1 else [tensors[0].double()])))
 
+    def clip(self, low: Any = None, high: Any = None, out: None = None) -> Any:
+        """`np.clip` calls this."""
+        own: Any = self if low is None else self.__array_ufunc__(np.maximum, "__call__", self, low)
+        return own if high is None else np.minimum(own, high)
+
     def __bool__(self) -> bool:
         return bool(self.tensor)
 

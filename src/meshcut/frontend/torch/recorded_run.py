@@ -152,22 +152,34 @@ class RecordedRun:
         with self.resumed(phase), self.recorder.at(phase.moment) as now:
             yield FirstChanges(self.start.moment, phase.moment, now)
 
+    def overwritten_at_first(self) -> set[str]:
+        """Returns the leaves that later steps read, and the first does not."""
+        return self._leaves_read(self.steady[0].step) - self._leaves_read(self._first_unskipped)
+
+    def _leaves_read(self, recorded: Recorded) -> set[str]:
+        calls = set(calls_behind(recorded.values))
+        return {key[1] for key, x in self.recorder.inputs.items() if key[0] == "state" and x.call in calls}
+
+    def _unaffected_by(self, leaves: frozenset[str], recorded: Recorded) -> list[str]:
+        affected = {x.call for key, x in self.recorder.inputs.items() if key[0] == "state" and key[1] in leaves}
+        for call in calls_behind(recorded.state.values()):
+            if any(each.call in affected for each in call.operands):
+                affected.add(call)
+        return [name for name, value in recorded.state.items() if value.call not in affected]
+
     def _before_making(self, missing: frozenset[str], steady: Phase) -> Phase:
         """Returns a state from which a step makes the missing leaves, and goes on with all the others."""
-
-        def leaves_read(recorded: Recorded) -> set[str]:
-            calls = set(calls_behind(recorded.values))
-            return {key[1] for key, x in self.recorder.inputs.items() if key[0] == "state" and x.call in calls}
-
-        lazy, saved = missing - self.recorder.made.state.keys(), leaves_read(steady.step) - missing
-        for with_flags in (False, True):
+        lazy, saved = missing - self.recorder.made.state.keys(), self._leaves_read(steady.step) - missing
+        unaffected = self._unaffected_by(missing, steady.step)
+        for flags in ("all", "beside", "none"):  # Any flag may guard the making, or something that must not recur.
             with self.first_changes(steady) as changes:
-                state = replace(steady, variables=steady.variables | changes.without(missing, with_flags))
+                state = replace(steady, variables=steady.variables | changes.without(missing, flags))
             with contextlib.suppress(BadInput):
                 with self.resumed(state), self.recorder.at(state.moment):
                     recorded = self.recorder.step(steady.batches)
-                read = leaves_read(recorded)
-                if recorded.state.keys() == steady.step.state.keys() and read >= saved and read.isdisjoint(lazy):
+                read, number = self._leaves_read(recorded), Numbering()
+                is_whole = recorded.state.keys() == steady.step.state.keys() and read >= saved and read.isdisjoint(lazy)
+                if is_whole and all(number(recorded.state[x]) == number(steady.step.state[x]) for x in unaffected):
                     return state
         raise _refusal_of_unmade(missing)
 

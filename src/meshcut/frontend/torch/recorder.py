@@ -62,6 +62,8 @@ class Changing:
     tensors: set[str] = field(default_factory=set)
     lost: set[int] = field(default_factory=set)
     """How many of the numbers each recording could not find again."""
+    is_state_read: bool = False
+    """Whether a step could tell an optimizer that has no state from one with zeros."""
 
     def add_numbers(self, found: Iterable[Change]) -> bool:
         """Adds the numbers among some changes, and tells whether any is new."""
@@ -91,7 +93,7 @@ class Recorder:
         """The flags and texts that depend on whether a step was skipped."""
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
-        self._counters, self._guards = Counters(), list[Guard]()
+        self._counters, self._guards, self._has_zeroed = Counters(), list[Guard](), False
 
     def begin(self) -> None:
         """Takes things as they are now for the start of the run."""
@@ -279,9 +281,11 @@ class Recorder:
 
     def step(self, batches: Batches, skipped: Collection[int] = ()) -> Recorded:
         """Records the next step, as it goes if `GradScaler` skips at these forks and at no others."""
-        self._replay.scaling = Scaling(skipped)
-        recorded = self._run_step(batches)
-        recorded.forks = {call: self._replay.value(each) for call, each in self._replay.scaling.forks.items()}
+        self._replay.scaling = scaling = Scaling(skipped, self._changing.is_state_read)
+        with scaling.noticing_reads():
+            recorded = self._run_step(batches)
+        self._changing.is_state_read, self._has_zeroed = scaling.is_state_read, self._has_zeroed or scaling.has_zeroed
+        recorded.forks = {call: self._replay.value(each) for call, each in scaling.forks.items()}
         self._snapshot = self.session.snapshot()
         for place, kind in self._changing.numbers.values():
             if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
@@ -302,7 +306,7 @@ class Recorder:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
         before = self.moment()
         recorded = self.step(batches)
-        if self.needs_more_state(before, batches):
+        if self.needs_more_state(before, batches) or (self._has_zeroed and self._changing.is_state_read):
             return None
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
         if self.seal.file_read:

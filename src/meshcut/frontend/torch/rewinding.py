@@ -63,8 +63,12 @@ class Rewinding:
             raise self._refusal("`make` does something else when it is called again")
 
     def _changed_for_good(self) -> list[Place]:
-        found = (old for old, _ in self.before.changes_until(self._code.snapshot()) if not old.is_writable)
-        return [place for old in found if isinstance((place := old.outermost_copy or old).group.owner.thing, Iterator)]
+        found = (each for each in self.before.changes_until(self._code.snapshot()) if not each.before.is_writable)
+        places = ([each.outermost_copy or each for each in change] for change in found)
+        altered = (
+            old for old, new in places if old.group.owner.thing is new.group.owner.thing and old.was is not new.was
+        )
+        return [place for place in altered if not place.group.is_in_cache]
 
     def _refusal(self, what: str) -> BadInput:
         reason = f"{what}, but it has to be run more than once."

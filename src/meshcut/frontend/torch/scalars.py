@@ -4,9 +4,10 @@ import contextlib
 import dis
 import inspect
 import math
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache, partial, reduce
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, GeneratorType
 from typing import Any
 
 import torch
@@ -142,6 +143,8 @@ def _extreme(original: Callable[..., Any], is_better: Callable[..., torch.Tensor
         return Number(torch.where(is_better(other, one), other, one))
 
     def function(*args: Any, **kwargs: Any) -> Any:
+        if len(args) == 1 and not kwargs and type(args[0]) in (list, tuple, deque, GeneratorType):
+            args = items if len(items := tuple(args[0])) > 1 else (items,)
         are_numbers = all(isinstance(x, Number | int | float) or (type(x) is TracedTensor and not x.ndim) for x in args)
         if kwargs or len(args) < 2 or not are_numbers or all(map(_is_known, args)):
             return original(*args, **kwargs)

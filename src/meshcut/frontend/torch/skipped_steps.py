@@ -29,9 +29,9 @@ from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Value, constant
 
 STATE_OF_PYTHON = "kept/after_skipped_steps"
-_MOST_STATES = 4
-_MOST_RECORDINGS = 16
-"""Two optimizers with lazy state need both of these. Beyond them, a run ends if it has to skip."""
+_MOST_STATES = 8
+_MOST_RECORDINGS = 48
+"""These are enough for three optimizers with lazy state. Beyond them, a run ends if it has to skip."""
 _LOST = "GradScaler cannot skip this step of this optimizer, so lower its scale"
 
 

@@ -8,7 +8,7 @@ the state, so a resume finds the same program. Their number tells apart the chan
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Set
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import torch
 
@@ -57,10 +57,10 @@ class FirstChanges:
         flagged = (each for each in self._changes if type(each.after.was) is bool)
         return {name for each in flagged if (own := self._concerned(each)) <= missing for name in own}
 
-    def without(self, missing: Set[str], with_flags: bool) -> Overlay:
-        """Returns the overlay that takes back the making of some leaves, and `with_flags` every flag beside them."""
+    def without(self, missing: Set[str], flags: Literal["all", "beside", "none"]) -> Overlay:
+        """Returns the overlay that takes back the making of some leaves, and the setting of some `flags`."""
         chosen = [each for each in self._changes if (own := self._concerned(each)) and own <= missing]
-        beside = {id(each.after.group) for each in chosen if with_flags}
+        beside = {id(each.after.group) for each in {"all": self._changes, "beside": chosen, "none": []}[flags]}
         chosen += [each for each in self._changes if id(each.after.group) in beside and type(each.after.was) is bool]
         items = (item for each in self._changes for item in self._items(each.after.was, missing))
         return Overlay.of(items) | Overlay.undoing(chosen)

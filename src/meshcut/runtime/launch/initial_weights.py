@@ -252,7 +252,8 @@ def _refuse_if_moved(training: Training, saved: checkpoint.Schema, graph: InitGr
     If it gives all that a part has lost, neither do that part's leaves of other shapes, such as an adapter's.
     """
     committed = saved.by_name
-    dropped = [name for name in committed if name not in graph.leaves]
+    checks = {name for name in committed if name.startswith("checks/") and " " in name}  # PyTorch's hold no training.
+    dropped = [name for name in committed if name not in graph.leaves and name not in checks]
     vacated = Counter((_part_of(name), tuple(committed[name].shape)) for name in dropped)
     new = [name for name in flagged if name in graph.leaves and name not in committed]
     derivation = Derivation(graph, flagged)
