@@ -128,7 +128,7 @@ def test_weights_decide_whether_the_run_takes_a_first_step(tmp_path):
 @pytest.mark.processes
 def test_a_check_that_the_step_no_longer_makes_is_dropped_unnamed(tmp_path):
     def asserts(_, weight):
-        assert weight.max() < 9
+        torch._check(weight.max().item() < 9)
         return weight
 
     meshcut.train(job_of("", asserts), steps=1, run_dir=tmp_path)

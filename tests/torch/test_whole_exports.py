@@ -91,7 +91,7 @@ def test_an_adapter_gets_its_base_if_that_was_loaded_from_elsewhere_or_was_train
     assert "base/config.json" in whole.files and described("model.safetensors", whole) == whole
 
 
-@pytest.mark.parametrize("change", ["none", "scaled", "loaded"])
+@pytest.mark.parametrize("change", ["none", "olora", "scaled", "loaded"])
 def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
     import peft
     from safetensors.torch import load_file
@@ -109,10 +109,12 @@ def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
             base.norm.weight.data.mul_(2)
         if change == "loaded":
             base.load_state_dict(load_file(tmp_path / "tuned/model.safetensors"), strict=False)
-        return peft.get_peft_model(base, peft.LoraConfig(target_modules=["q_proj"]))
+        return peft.get_peft_model(
+            base, peft.LoraConfig(target_modules=["q_proj"], init_lora_weights=change != "olora" or change)
+        )
 
     job = job_of(model, lambda model, x: SimpleNamespace(pooler_output=model(inputs_embeds=x)[0]))
-    assert ("base/config.json" in job.model_folder().files) == (change != "none")
+    assert ("base/config.json" in job.model_folder().files) == (change in ("scaled", "loaded"))
 
 
 def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_path):

@@ -45,11 +45,20 @@ def altered_in_bases(model: torch.nn.Module, files_of: Callable[[torch.Tensor], 
     """
     for adapted in (each for each in model.modules() if hasattr(type(each), "save_pretrained")):
         if hasattr(adapted, "peft_config"):
+            redone = _changed_by_loading(adapted)
             with bare_base(adapted) as base:
                 source = str(getattr(base, "name_or_path", None) or "")
                 for tensor in base.state_dict(keep_vars=True).values():
-                    if (files := files_of(tensor)) is None or not all(_is_in(source, each) for each in files):
+                    files = files_of(tensor)
+                    if id(tensor) not in redone if files is None else not all(_is_in(source, each) for each in files):
                         yield id(tensor)
+
+
+def _changed_by_loading(adapted: Any) -> set[int]:
+    """Returns the weights of the base that PEFT works out again from the published ones, as for PiSSA."""
+    if not any(getattr(each, "init_lora_weights", None) in ("pissa", "olora") for each in adapted.peft_config.values()):
+        return set()
+    return {id(x) for each in adapted.modules() if hasattr(each, "lora_A") for x in each.parameters()}
 
 
 def _is_in(source: str, file: str) -> bool:
