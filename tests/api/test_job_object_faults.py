@@ -50,8 +50,8 @@ def test_a_connection_that_is_tied_to_its_thread_outlives_one_slow_batch(tmp_pat
 
     def batch(n):
         tries.append(n)
-        if 12 in tries[:-1] and n > 9:
-            threading.Timer(1, is_retried.set).start()
+        if 12 in tries and sum(each > 9 for each in tries[tries.index(12) :]) > 2:  # It outlasts a second loader too.
+            is_retried.set()
         if n > 9:
             connection().execute("select 1")
         if n == 12:
@@ -101,3 +101,26 @@ def test_a_batch_waits_for_a_slow_observer_if_either_uses_a_global_generator(mon
         threading.Thread(target=make).start()
         assert is_waiting.wait(60) and not has_run.wait(1.5)
     assert has_run.wait(60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that the two share a generator until then")
+def test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_late(monkeypatch):
+    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
+    turns, has_seeded, has_drawn, drawn = observing.Observing(), threading.Event(), threading.Event(), []
+
+    def make():
+        with turns.batch(lambda: True):
+            state = np.random.get_state()
+            np.random.seed(1)
+            has_seeded.set()
+            has_drawn.wait()
+            drawn.append(np.random.random())
+            np.random.set_state(state)
+
+    with turns.observer():
+        (maker := threading.Thread(target=make)).start()
+        has_seeded.wait(60)
+        np.random.random()
+        has_drawn.set()
+    maker.join()
+    assert drawn == [np.random.RandomState(1).random()]

@@ -161,7 +161,7 @@ class _Maker:
             reply = await self._unless_stuck(request, is_wanted)
             while reply.error and any(before) and is_wanted() and before == self._sleepers():
                 await asyncio.sleep(POLL_S)
-            if reply.error and await self._go_back_to_a_woken_thread(is_wanted):
+            if reply.error and (await self._go_back_to_a_woken_thread(is_wanted) or any(before)):
                 continue
             if before == self._sleepers():
                 if reply.error:
