@@ -1,4 +1,4 @@
-# A standby that was cut off as the run was stopped never ended (open)
+# A standby that was cut off as the run was stopped never ended
 
 **How it showed.** In the independent check's run 18, the leader got SIGTERM 2 s after the standby's machine was cut off. The leader and the other agents ended.
 The standby took the lead, and a minute later it still said that it was waiting for machines. No commit was lost.
@@ -27,3 +27,5 @@ starting the other commands again resumed the run, and both coordinators ended w
 **A standby that is still starting.** One once ended 17.8 s after a stop, where its recorder waited 15. It had been planning for 53 s on starved cores, and ended rightly with 143 five seconds after that.
 A standby whose tracing was held up on purpose did the same: its agent hears of the stop, and the command acts on that once it has compiled. No time is promised, and its own SIGTERM needs no such wait.
 One that was started 6 s before the stop had not yet lent its workers. It heard nothing and resumed the run, as if it had been started afterwards. That is this bug, and the README's line now says so.
+
+**Since then** [a run's end is in its log](k26_standby_that_is_starting_misses_the_stop.md), and both tests pass.

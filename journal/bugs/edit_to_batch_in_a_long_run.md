@@ -34,3 +34,5 @@ from its script's arguments or from a text that a launcher runs. All of those ma
 a job that reads `NODE` for a log's name and one that reads it to skip a step show the same to any check that leaves that step out.
 Modules that are imported by a computed name have [a file of their own](resume_misses_a_module_imported_late.md).
 `test_a_long_run_notices_a_variable_that_changes_its_earlier_batches`, four cases of `test_a_resume_notices_any_other_choice_…` and `test_in_a_notebook_an_edit_to_a_constant_counts` are expected to fail.
+
+**Since then** [every resume checks its earlier batches](../audit.md). That has replaced these guesses and their tests, and has ended the cases that remained.

@@ -33,3 +33,5 @@ Going by the files' times alone was tried. It passed that case, but took a scrip
 Nothing records when a module was imported, so times cannot tell the two apart.
 Reading the files of the calling frames would cover some launchers, but one that pickles the job runs its old text, so an edit would hold that up for nothing, and a text given to `exec` has no file. That was not built.
 [Counting every launched job as edited](edit_to_batch_in_a_long_run.md) was, and held up unedited ones.
+
+**Since then** [every resume checks its earlier batches](../audit.md). That has replaced these guesses and their tests, and has ended the cases that remained.

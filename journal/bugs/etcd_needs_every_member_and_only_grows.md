@@ -36,3 +36,5 @@ Each reopens a way to lose data, to cure a growth that loses none, so neither wa
 `test_the_entries_of_retired_commits_leave_etcd` is expected to fail.
 
 **Cost.** Nothing has changed but that message.
+
+**Since then** [retired entries are deleted](../log-compaction.md), and that test passes. There is [no quota](k25_full_etcd_commits_nothing_more.md) either.

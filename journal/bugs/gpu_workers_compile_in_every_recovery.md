@@ -1,4 +1,4 @@
-# GPU workers compile again in every recovery (open)
+# GPU workers compile again in every recovery
 
 **How it showed.** On a crowded machine, stand-ins took 17.8 s from a `resume` to the next step, where the promise check allows 15.
 
@@ -9,3 +9,5 @@
 **Test.** `test_a_gpu_worker_that_resumes_does_not_compile_again` is expected to fail.
 
 **Cost.** None.
+
+**Since then** each machine keeps its executables (`backends/accelerator/machine_code.py`), which `tests/backends/test_machine_code.py` tests.

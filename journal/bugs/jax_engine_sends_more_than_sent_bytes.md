@@ -1,4 +1,4 @@
-# The jax engine sent more than `sent_bytes` (partly open)
+# The jax engine sent more than `sent_bytes`
 
 **How it showed.** `measured_sent_bytes` was 5 to 8% over `sent_bytes` for the decoder, and over twice as much for tiny arrays.
 
@@ -11,3 +11,5 @@
 **Cost.** One more walk over the module when planning; not measured. Nothing less is sent, and headers still travel, as on the native engine.
 
 **What failed.** XLA drops a comparison whose terms are constants, as before a counted `while` that starts a program, or on the newest JAX in a program with no messages, so the figure can be 16 bytes too high for each. `machine_sent_bytes` and the report's list of transfers still come from the geometry. `test_the_jax_engine_counts_all_that_leaves_a_machine` is expected to fail.
+
+**Since then** `machine_sent_bytes` [is counted in the same way](k42_machine_sent_bytes_is_too_low.md).

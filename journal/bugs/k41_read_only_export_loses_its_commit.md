@@ -10,5 +10,6 @@
 There, an export of the latest commit begins again, up to twice. That alone was the first fix, and fails whenever an export takes longer than two commits.
 
 **Test.** `test_a_reader_that_cannot_pin_its_commit_keeps_the_files_open` and `test_an_export_that_cannot_pin_the_latest_commit_takes_the_next`, in `tests/checkpoint/test_losses.py`.
+`test_a_user_who_may_only_read_a_bucket_keeps_a_commit_while_reading_it` is expected to fail.
 
 **Cost.** A descriptor for each file.

@@ -17,3 +17,5 @@ At first that held even if the late host could not run the job, which was [a new
 
 **What failed.** The first form moved eight times in two seconds under a new leader, which gives no rank to a spare while it awaits the last one's agents
 (`test_no_generation_is_ended_for_a_spare_…`). And the simulator placed copies with no regard to shared disks, so its own recount refused them. It now passes over a disk that has a copy, as real agents do.
+
+**Since then** [declared failure domains](../failure-domains.md) have replaced the code described here, and its tests that were expected to fail.

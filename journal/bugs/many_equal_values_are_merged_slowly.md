@@ -16,3 +16,5 @@ as `jax.jit` does. The two changes that caused it stay, since each cured a wrong
 **Still open.** An independent review found that a loop which is called twice still takes a round for each trip, if each trip has a sharding constraint, a checkpoint, a barrier, a scan or a branch.
 Only primitives are merged as common subexpressions, and each of those gives the next trip other operands. On a busy machine, 80 trips took 9 to 16 core-seconds, as before the fix, and 160 took 40 to 62.
 The plain loop took 2 and 4. It changes no answer, and no fix was tried. `test_an_unrolled_loop_that_is_called_twice_is_merged_in_a_few_rounds_whatever_its_trips_hold` is expected to fail.
+
+**Since then** the loop that is called twice is merged in a few rounds too, and its test passes.

@@ -1,4 +1,4 @@
-# A host that mounted another's directory passed for a second device (partly open)
+# A host that mounted another's directory passed for a second device
 
 **How it showed.** In an independent review of [the fix for two agents in one directory](two_agents_in_one_directory_end_the_run.md). Two agents had directories on host a's device, and an agent on host b mounted one of them.
 The run counted as being on two hosts, left a sound spare on a third idle, and kept every copy on a's device. With real processes, the loss of that device **took every commit**.
@@ -76,3 +76,5 @@ in 1,064 layouts and on more hosts in 934. In 12 it was now on one host, and in 
 a device's number is used again or a disk is moved, and a new leader would know nothing. Neither was modelled. No fix was tried for a spare that comes late, which needs a new generation.
 
 **What is left to try.** The leader cannot tell a drive from a mount of it. An agent could report whether its run directory is on a network file system, which changes the protocol. That was not tried.
+
+**Since then** [declared failure domains](../failure-domains.md) have replaced the code described here, and its tests that were expected to fail.

@@ -10,6 +10,6 @@
 A review found that this missed a PyTorch dataset, whose generators are put back. Such a dataset now declares its use, and a slow observer that changes a generator is waited for too.
 That leaves a `batch` which restores the generators itself, beside an observer that first draws after 2 s.
 
-**Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`, and the last two tests in `tests/api/test_job_object_faults.py`.
+**Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`, and the last three tests in `tests/api/test_job_object_faults.py`. The very last is expected to fail.
 
 **Cost.** See [the feed](../one-feed.md#costs).

@@ -19,3 +19,5 @@ The case that lost every commit with real processes [now holds](../promise-check
 The record is in the leader's memory, so a new leader starts the turns again. An agent that comes back under another name is another machine.
 
 **What failed.** Nothing. Handing the blame to every new agent of that name was not tried, because it would also change who gets ranks in runs that never move.
+
+**Since then** [declared failure domains](../failure-domains.md) have replaced the code described here, and its tests that were expected to fail.

@@ -44,3 +44,5 @@ held up a job that nobody had edited. Under Slurm such a job is refused once its
 **A second independent review,** of cab28dad, found no wrong answer, and changed no source. All 15 example jobs, at their smallest, resumed with the undisturbed digest, and a further resume made no earlier batch again. b72e954f had begun two of them, and two ran on JAX 0.12.2.
 With etcd and three agents, one of them killed, an edit to a late module was refused, and the run went on with the undisturbed digest once it was undone. A long run was not held up by a `.venv` beside its script, or by modules generated with the same text or under new names.
 It was by [one whose text changes](generated_code_counts_as_an_edit.md). Packages in a plain folder beside a script, as from `pip install --target`, took a commit from 0.6 to 3 KB. It also found [an older false message](late_import_is_called_an_edit.md).
+
+**Since then** [every resume checks its earlier batches](../audit.md). That has replaced these guesses and their tests, and has ended the cases that remained.

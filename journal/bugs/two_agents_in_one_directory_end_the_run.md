@@ -1,4 +1,4 @@
-# Two agents in one directory end a run that has enough others (open for spares that were blamed or are away)
+# Two agents in one directory end a run that has enough others
 
 **How it showed.** In a random schedule of the simulator. A spare on another host mounted a working agent's directory, and all machines lost power. When they returned, those two got both ranks, and the run
 ended with exit code 1 for too few disks. Three agents with directories of their own were connected. No commit was lost. It happens at a first start too.
@@ -23,3 +23,5 @@ A draft of the tests wanted the message about the directory for a spare without 
 
 **A case beside it that is no bug.** A late agent with another corpus got a rank before the first commit, and the run ended after three tries, naming the machines. Only a commit records which corpus is the run's,
 so that is [what is documented](../../docs/data.md#a-run-keeps-to-its-data) for machines that disagree.
+
+**Since then** [declared failure domains](../failure-domains.md) have replaced the code described here, and its tests that were expected to fail.

@@ -51,3 +51,5 @@ Addresses do not tell them apart either, since a real run may use loopback, and 
 
 **What the fifth fix broke.** It no longer read the placement's earlier field. An independent attack ran a job on two hosts at b72e954f, upgraded, and started only one host's agents. They committed on their one device.
 The earlier field now counts as two hosts, which `test_a_run_that_an_earlier_version_spread_over_hosts_is_still_no_rehearsal` checks. It costs 18 bytes in each placement.
+
+**Since then** [declared failure domains](../failure-domains.md) have replaced the code described here, and its tests that were expected to fail.

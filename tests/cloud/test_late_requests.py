@@ -11,6 +11,7 @@ from unittest import mock
 import pytest
 
 from meshcut import checkpoint
+from meshcut.checkpoint.failures import Retired
 from meshcut.checkpoint.formats.uploads import Upload
 from meshcut.checkpoint.records import bases_of
 from meshcut.cloud import bucket as buckets
@@ -134,3 +135,13 @@ def test_each_answer_of_a_slow_store_counts_as_a_commits_progress(bucket, proxy,
     monkeypatch.setattr(checkpoint.Shards, "note_log_extent", lambda shards, _: find_slowly(shards, None, ()))
     asyncio.run(lead())
     assert noticed == [True] * 6
+
+
+@pytest.mark.xfail(strict=True, raises=Retired, reason="A reader who cannot write to a bucket can keep nothing there")
+def test_a_user_who_may_only_read_a_bucket_keeps_a_commit_while_reading_it(bucket, proxy):
+    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    save_step(log, shards, 1)
+    proxy.fault = lambda method, path: "read only" if method == "PUT" and "/pin-" in path else None
+    with checkpoint.read_saved(bucket) as reader:
+        save_step(log, shards, 2, keep=1)
+        reader.verify()
