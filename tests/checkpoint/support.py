@@ -224,3 +224,7 @@ def preadv_as_on_nfs(file, *more, preadv=os.preadv):
     if not os.fstat(file).st_nlink:
         raise OSError(errno.ESTALE, "Stale file handle")
     return preadv(file, *more)
+
+
+def pieces_of(schema, rank):
+    return [piece for each in schema.leaves if (piece := schema.piece(each, rank))]

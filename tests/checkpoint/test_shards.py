@@ -37,6 +37,7 @@ from tests.checkpoint.support import (
     blocks_of,
     flip_byte,
     leaf,
+    pieces_of,
     small_schema,
     state_at,
     write_step,
@@ -92,9 +93,9 @@ def test_replicas_share_the_writing_evenly():
     leaves = [leaf(mesh, f"w{i}", (3, 5120, 20480), "float32", None, None, "model") for i in range(9)]
     leaves += [leaf(mesh, f"norm{i}", (5120,), "float32") for i in range(96)]
     big = Schema.of(mesh, leaves)
-    sizes = [sum(boxes.volume(piece.box) for piece in big.pieces_of(rank)) for rank in range(mesh.size)]
+    sizes = [sum(boxes.volume(piece.box) for piece in pieces_of(big, rank)) for rank in range(mesh.size)]
     assert max(sizes) < 1.06 * np.mean(sizes)
-    assert sum(any("norm" in piece.name for piece in big.pieces_of(rank)) for rank in range(mesh.size)) == 2
+    assert sum(any("norm" in piece.name for piece in pieces_of(big, rank)) for rank in range(mesh.size)) == 2
 
 
 def test_checksums_follow_the_values_but_not_padding_step_or_generation(tmp_path):
@@ -201,7 +202,7 @@ def test_reading_ahead_gives_the_bytes_of_the_source_in_any_order(ahead_bytes, r
 
 def test_a_rank_with_nothing_to_save_still_notices_a_failing_disk(tmp_path):
     replicated = Schema.of(MESH, [leaf(MESH, "count", (), "int32")])
-    idle = next(rank for rank in range(MESH.size) if not replicated.pieces_of(rank))
+    idle = next(rank for rank in range(MESH.size) if not pieces_of(replicated, rank))
     (tmp_path / "shards").write_text("not a directory")
     with pytest.raises(SaveFailed):
         Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])
@@ -212,7 +213,7 @@ def test_it_notices_a_disk_that_fails_only_when_data_is_synced(tmp_path, monkeyp
         raise OSError(errno.EIO, "Input/output error")
 
     replicated = Schema.of(MESH, [leaf(MESH, "count", (), "int32")])
-    idle = next(rank for rank in range(MESH.size) if not replicated.pieces_of(rank))
+    idle = next(rank for rank in range(MESH.size) if not pieces_of(replicated, rank))
     monkeypatch.setattr(Disk, "sync", fail)
     with pytest.raises(SaveFailed):
         Shards(tmp_path).write(replicated, Save(1, 1), idle, [np.zeros((), np.int32)])

@@ -70,3 +70,12 @@ def test_charts_catch_up_with_the_history_as_it_now_stands(tmp_path, monkeypatch
     for _ in range(2):
         found = command(7, [])
         assert found["train/loss"] == [*enumerate([1, 1, 1, 2, 2, 1, 3], 1)] and found["eval/loss"] == [(5, 2)]
+
+
+def test_points_that_the_disk_refuses_are_counted_as_missing(tmp_path, monkeypatch, capsys):
+    monkeypatch.setattr(TensorBoard, "closing_patience_s", 600)
+    view = TensorBoard(run := RunMetrics(3), tmp_path / "curves")
+    (tmp_path / "curves").touch()
+    take_steps(run, view, [1, 2, 3])
+    view.close()
+    assert "lacks the values of 3 events" in capsys.readouterr().err

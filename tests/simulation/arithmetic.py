@@ -57,7 +57,7 @@ def undisturbed(ranks: int, step: int) -> list[int]:
 def shards(ranks: int, step: int) -> dict[int, int]:
     """Returns the checksum that each rank's shard of this step must have."""
     return {
-        rank: shard_file.encode(schema(ranks).pieces_of(rank), [np.array([value], np.uint32)])[0]
+        rank: shard_file.encode([schema(ranks).piece(schema(ranks).leaves[0], rank)], [np.array([value], np.uint32)])[0]
         for rank, value in enumerate(undisturbed(ranks, step))
     }
 

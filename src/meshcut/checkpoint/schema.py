@@ -135,10 +135,6 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         box = boxes.overlap(placed, block)
         return None if box is None else Piece(leaf, rank, box)
 
-    def pieces_of(self, rank: int) -> list[Piece]:
-        """Returns the pieces that the rank saves, in the order of its file."""
-        return [piece for leaf in self.leaves if (piece := self.piece(leaf, rank))]
-
     def cut(self, rank: int, blocks: Sequence[np.ndarray]) -> Iterator[tuple[Piece, np.ndarray]]:
         """Yields each of the rank's pieces with its data, which is a view into the rank's padded block."""
         for leaf, block, (held, piece) in zip(self.leaves, blocks, self._places(rank), strict=True):
