@@ -36,3 +36,6 @@ A job object with a step of almost no work, on two workers and four busy cores. 
 
 The first row includes every other change since that release, and was not broken down.
 The first version took 4.6 ms for an evaluation's batch. The guess was too many messages, and sending fewer changed nothing. In fact a new grant reached the workers only with the next renewal of their lease.
+
+A job object's batches have since got a thread of their own, and take turns with observers. With an observer, that step then took 3.13, 3.14 and 2.95 ms, against 1.37, 1.16 and 1.39 in the last release and 1.55, 1.21 and 1.55 just before.
+Batches are made ahead, so this should show only where a step is shorter than its batch.
