@@ -44,21 +44,31 @@ An epoch that ends over 64 batches after the change looked like calls that count
 | Pass `batch` a number that notes `%` | Rejected. `int(n)` loses it, and a branch hides it. |
 | Find its end, and wrap the offset around there | Chosen. The source goes on with its next example, and takes only the rows that the job names. |
 
-The end is found by doubling and bisecting. A command looks up to batch 2^32, and gives up on a `batch` that grows slow. A schedule must give the same in every process, so it uses no clock, and looks only about twice as far as the run has come.
+The end is found by doubling and bisecting. Every command looks as far as its steps go, and gives up on a `batch` that grows slow. A schedule must give the same in every process, so it uses no clock, and looks only about twice as far as the run has come.
 
 ## A move needs proof
 
 A third test found six more cases in which whatever the probes had not seen was moved to 0. The rule is now in moves.py, for schedules and commands alike:
-a source that a function calls is moved only if its calls are seen to count from 0, and no other rows of the batch go by the batch's number.
+a source that a function calls is moved only if its calls are seen to count from 0, and no stored rows of the batch go by the batch's number.
 
 Moving only sources that are themselves stages, as the last release did, was rejected. `lambda n: prepare(anneal(n))` would begin in its middle, or be refused.
 
 Probes cannot prove that a corpus is new. A stage is searched further for a source that it refers to, and the rest is left to the record:
 a call whose place the schedule has not seen is marked, and the leader admits it only if it agrees with the places that the run has reached.
 
-Rows of noise cannot be told from images that belong to a source's labels. A new corpus beside either is refused. A change of batch size is refused only beside lazy rows, since the last release ran jobs with noise rightly.
+Refusing every row that goes by the batch's number barred ordinary jobs with noise. So a batch whose code draws random numbers is moved. One that does so beside stored rows is still parted from them.
+
+The record comes before all of these rules. A stage that has begun keeps the offset that its recorded place shows.
 
 ## What is the same corpus
 
-A commit holds no examples, so a dataset is known by several hashes: of its first example, of eight later ones at two positions, of the start of single leaves, and of the records behind it. It goes on if it shares any, and its earlier form then loses its place.
+A commit holds no examples, so a dataset is known by hashes. A first version went on if any one was shared, and so joined shards with an index leaf or equal file names. Now:
+
+| What agrees | Verdict |
+|---|---|
+| Eight whole examples at the same positions, on all of the old leaves | The same. Its earlier form loses its place. |
+| The records behind it, with its strings, integers and seeds | The same. |
+| Only a leaf or a first example with several values, or records with other integers | A command is refused, and names the two ways to say which. A schedule takes it for new. |
+| Less | New. |
+
 Going by the length alone was rejected, since two corpora are often cut to one size. An array in which every value has changed is, byte for byte, a new corpus, so no rule can do better there.

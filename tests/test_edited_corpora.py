@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 import meshcut
-from meshcut.data import Examples, Stream, TokenFiles
+from meshcut.data import Examples, Schedule, Stream, TokenFiles
 from meshcut.errors import BadInput
 from meshcut.places import Offset, record_of
 from tests.support.places import PaperRun
@@ -24,6 +24,7 @@ def firsts(*sources) -> list[int]:
 class Augmented:
     def __init__(self, folder: str, noise: int, seed: int = 0):
         self.samples, self.noise, self.seed = [(f"/data/{folder}/{n}.jpg", n) for n in range(100)], noise, seed
+        self.noise = float(noise)
 
     def __len__(self):
         return len(self.samples)
@@ -132,3 +133,25 @@ def test_a_mixture_whose_places_have_no_room_in_a_commit_goes_on_only_as_it_was(
     with pytest.raises(BadInput, match="holds the places of only"):
         run.train(mixture(2), 2)
     assert np.concatenate(run.train(mixture(1), 2)).tolist() == [200, 10_001]
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_a_shared_index_or_first_example_does_not_make_two_datasets_one(is_scheduled):
+    def shard(first):
+        source = Examples([{"x": np.int32(n and first + n), "index": np.int32(n)} for n in range(100)], 2)
+        return lambda n: source(n)["x"]
+
+    stages = {0: shard(1000), 5: shard(5000)}
+    assert firsts(*(Schedule(stages) if is_scheduled else each for each in stages.values())) == [0, 0]
+
+
+def test_records_with_another_name_are_new_and_with_another_integer_must_be_told():
+    def source(noise, **attributes):
+        vars(dataset := Augmented("cats", noise)).update(attributes)
+        return Examples(dataset, 2)
+
+    assert firsts(source(0, shard="a"), source(1000, shard="b")) == [0, 1000]
+    before, after = source(0, size=1), source(1000, size=2)
+    with pytest.raises(BadInput, match=r"source\(n \+100\) goes on.*source\(n - 5\) begins"):
+        firsts(before, after)
+    assert [firsts(before, lambda n, shift=shift: after(n + shift))[1] for shift in (100, -5)] == [1010, 1000]

@@ -1,16 +1,19 @@
 """A source is moved only on proof, and a job that would otherwise repeat or skip examples is refused."""
 
 import functools
+import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from meshcut.data import Examples, Rows, Schedule, TokenFiles
+from meshcut.epochs import Epochs, Reach
 from meshcut.errors import BadInput
-from meshcut.places import HandOver, Placing, placing
+from meshcut.places import HandOver, Offset, Placing, placing
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
 from tests.support.places import PaperRun
-from tests.test_own_numbering import corpus, fork, plainly, schedule
+from tests.test_own_numbering import corpus, epochs, fork, plainly, schedule, stream
 
 both = pytest.mark.parametrize("change", [fork, schedule])
 
@@ -41,11 +44,11 @@ def test_a_new_source_is_not_parted_from_rows_that_go_by_the_batchs_number(is_la
     assert np.ravel(run.train(pairs(1000, 4), 1)).tolist() == [1000, 1001] * 2
 
 
-def test_masks_and_rates_that_go_by_the_batchs_number_are_no_obstacle():
+def test_noise_masks_and_rates_that_go_by_the_batchs_number_are_no_obstacle():
     def masked(source):
         def batch(n):
             noise = np.random.default_rng(n).integers(0, 9, source.batch_size)
-            return [source(n), np.asarray(source(n)) + noise, np.full(source.batch_size, n), np.float32(n)]
+            return [source(n), noise, np.asarray(source(n)) + noise, np.full(source.batch_size, n), np.float32(n)]
 
         return batch
 
@@ -123,3 +126,83 @@ def test_the_leader_admits_no_batch_that_contradicts_the_recorded_places():
             batch(number)
         disputes.append(history.admit(number + 1, {"a": BatchHashes({}, places=tuple(block.reached))}, str))
     assert not any(disputes[:-1]) and "batch(1100) would repeat or skip" in disputes[-1].reason
+
+
+def test_a_stage_that_has_begun_stays_where_its_run_has_put_it():
+    def batch():
+        return Schedule({0: corpus(0, 2), 5: corpus(0, 2, 120)})
+
+    (run := PaperRun()).train(batch(), 7)
+    first, second = run.places.reached
+    run.places = replace(run.places, reached=(first, replace(second, position=4)))  # Older rules began it anew.
+    assert run.train(batch(), 1, may_change=False)[0].tolist() == [4, 5]
+
+
+def test_a_stage_that_only_refers_to_a_source_has_not_used_it():
+    real = corpus(1000, 4)
+    assert schedule(lambda n: np.full(real.batch_size, n), 5, real, 1)[0] == 1000
+
+
+def test_a_source_goes_on_beside_a_fixed_call():
+    def batch(size):
+        source = corpus(0, size)
+        return lambda n: np.concatenate([source(n), source(0)])
+
+    assert fork(batch(4), 10, batch(2), 1) == [40, 41, 0, 1]
+
+
+@pytest.mark.parametrize("may_change", [False, True])
+@pytest.mark.parametrize(("old", "new"), [(200, 200), (200, 499), (499, 200)])
+def test_each_command_finds_the_epoch_that_the_job_has_now(may_change, old, new):
+    (run := PaperRun()).train(corpus(0, 4, 999), 10)
+    run.train(epochs(corpus(0, 2, 999), old), 10)
+    seen = np.concatenate(run.train(epochs(corpus(0, 2, 999), new), 195, may_change))
+    assert seen.tolist() == [(60 + n) % (2 * new) for n in range(390)]
+
+
+def test_an_epoch_is_found_in_a_stage_that_ends_soon_after_it():
+    def batch(size):
+        return Schedule({0: epochs(corpus(0, size, 999), 400 // size), 250: corpus(5000, 2)})
+
+    assert fork(batch(4), 10, batch(2), 600)[:480] == [(40 + n) % 400 for n in range(480)]
+
+
+def test_a_command_gives_up_a_far_batch_that_waits_for_its_data():
+    def batch(n):
+        time.sleep(600 * (n > 1000))
+        return source(n)
+
+    source = corpus(0, 2)
+    assert not Epochs(batch, 10, [(10, 10)]).of(source.own_name, Offset.of(source.key(), 10, 40), Reach(5000, 0.2))
+
+
+def test_a_moved_stage_may_not_go_back_where_no_epoch_has_been_found():
+    source = corpus(0, 4, 999)
+    with pytest.raises(BadInput, match="goes back to call 0"):
+        schedule(corpus(0, 2, 999), 10, lambda n: source(0 if n == 100 else n), 100)
+
+
+def test_a_stage_may_not_cache_a_stream_only_for_later_batches():
+    cached = functools.cache(source := stream(1000))
+    with pytest.raises(BadInput, match="keeps the batches of a Stream"):
+        Schedule({0: corpus(0, 4), 10: lambda n: (cached if n >= 10 else source)(n)})(10)
+
+
+def test_features_are_not_disabled_for_a_history_that_may_have_used_them():
+    def hashes(value, *features):
+        return BatchHashes({(("batch", "x"), 0): value, (("first_batch", "x"), 0): 0}, features=features)
+
+    (first := BatchHistory()).admit(1, {"new": hashes(1, "AVX2")}, str)
+    (resumed := BatchHistory()).begin_at(first.to_commit(1))
+    assert not resumed.admit(2, {"new": hashes(2, "AVX2"), "old": hashes(2)}, str)
+    assert resumed.admit(3, {"new": hashes(3, "AVX2"), "old": hashes(4)}, str) and not resumed.disabled_features
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="All rows of a batch that draws count as noise.")
+def test_stored_rows_are_an_obstacle_beside_noise_too():
+    def pairs(first):
+        labels = corpus(first, 2)
+        return lambda n: [first + 2 * n + np.arange(2), labels(n), np.random.default_rng(n).random(2)]
+
+    with pytest.raises(BadInput):
+        Schedule({0: pairs(0), 4: pairs(1000)})(4)

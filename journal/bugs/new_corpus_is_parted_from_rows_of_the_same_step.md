@@ -10,4 +10,4 @@
 
 **Test.** `test_a_new_source_is_not_parted_from_rows_that_go_by_the_batchs_number`.
 
-**Cost.** A job with rows of noise in its batch must call a new corpus as `source(n - first)`.
+**Cost.** A few more batches where a source is moved.

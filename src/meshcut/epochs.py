@@ -4,11 +4,17 @@ A source that is moved to its place must still take only the rows that the job n
 goes on at call 10 with 2 rows a call, the calls 10 to 89 take the rows 40 to 199. Call 90 then begins again at row 0.
 """
 
+import contextlib
+import signal
+import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from typing import NamedTuple
 
-from meshcut.places import HandOver
-from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Name, Probed, probe
+from msgspec.structs import replace
+
+from meshcut.places import Offset, Record
+from meshcut.turns import MOST_PROBED, Calls, Name, Placed, Probed, probe
 
 LONGEST_EPOCH = 2**32
 SLOW_S = 0.25
@@ -16,33 +22,71 @@ SLOWING = 8
 """A command looks no further once batches take `SLOW_S`, and this many times as long as the first."""
 
 
+class Reach(NamedTuple):
+    """How far a command looks."""
+
+    steps: int = LONGEST_EPOCH
+    limit_s: float = 0.0
+    """If it is not 0, a batch that takes this much longer than the first is interrupted. It may wait for its data."""
+
+
+def with_present_epochs(batch: Callable[[int], object], record: Record, step: int, reach: Reach) -> Record:
+    """Returns a record with the epochs that a job has now, wherever that changes none of the run's past batches."""
+    old = record.hand_over
+    moved = [(x, offset) for x in record.reached if (offset := old.by_key.get(x.key)) and offset.offset]
+    epochs, offsets = Epochs(batch, old.step, [(step, each.calls) for each in record.reached]), dict(old.by_key)
+    for place, offset in () if isinstance(batch, Placed) else moved:
+        used = max(place.calls + 1, place.calls - (-offset.offset // offset.batch_size))
+        if not offset.calls and not 0 < offset.epoch < used:
+            epoch = epochs.of((place.key, place.order.hash), offset, reach)
+            offsets[place.key] = offset if 0 < epoch < used else replace(offset, epoch=epoch)
+    return record if offsets == old.by_key else replace(record, hand_over=replace(old, offsets=tuple(offsets.values())))
+
+
+class _TooLate(BaseException):
+    """Unwinds a batch that is taking too long."""
+
+
+@contextlib.contextmanager
+def _interrupted_after(limit_s: float) -> Iterator[None]:
+    def interrupt(*_: object) -> None:
+        raise _TooLate
+
+    with contextlib.ExitStack() as stack:
+        if limit_s and threading.current_thread() is threading.main_thread():
+            stack.callback(signal.signal, signal.SIGURG, signal.signal(signal.SIGURG, interrupt))
+            (timer := threading.Timer(limit_s, signal.pthread_kill, [threading.get_ident(), signal.SIGURG])).start()
+            stack.callback(timer.cancel)
+        yield
+
+
 class Epochs:
     """Looks ever further ahead from one batch. Each look goes twice as far as the last, so it passes over no end."""
 
-    def __init__(
-        self, batch: Callable[[int], object], first: int, called: Collection[Calls], hand_over: HandOver | None = None
-    ) -> None:
+    def __init__(self, batch: Callable[[int], object], first: int, called: Collection[tuple[int, int]]) -> None:
+        """`called` has the number of a batch and of its call for each source, which shows how rare they are."""
         self.found: dict[Name, int] = {}
         """The `Offset.epoch` of each source that has been seen to go back."""
-        self._batch, self._hand_over = batch, hand_over
-        rarest = max((each.batch // each.first for each in called if each.first > 0), default=0)
-        self._first, self._longest_gap = first, LEAST_PROBED + max(8 * len(called), min(4 * rarest, MOST_PROBED))
+        self._batch, self._first = batch, first
+        self._rarest = max((-(-number // call) for number, call in called if call > 0), default=1)
+        self._longest_gap = 16 + max(8 * len(called), min(8 * self._rarest, MOST_PROBED))
         self._latest: dict[Name, Calls | None] = {}
         self._passed: dict[tuple[Name, int], int] = {}
         """The batch that `look_past` has last looked past."""
+        self._limit_s = 0.0
         self._probed: dict[int, Probed] = {}
         self._times_s: dict[int, float] = {}
 
-    def _look(self, name: Name, is_far_enough: Callable[[Calls], bool]) -> Calls | None:
-        """Returns the furthest calls of a source that it has seen, or None if they have gone back or ceased."""
+    def _look(self, name: Name, is_far_enough: Callable[[Calls], bool], last: int = LONGEST_EPOCH) -> None:
         if name not in self._latest:
             self._latest[name] = self._next_calls(name, self._first)
-        while (latest := self._latest[name]) and latest.batch < LONGEST_EPOCH and not is_far_enough(latest):
-            number = max(2 * latest.batch - self._first, latest.batch + 1)
-            if (later := self._next_calls(name, number)) and later.first < latest.first:
-                self.found[name], later = self._last_rise(name, latest, number).stop, None
+        while (latest := self._latest[name]) and latest.batch < last and not is_far_enough(latest):
+            number = min(max(2 * latest.batch - self._first, latest.batch + 1), last)
+            if not (later := self._next_calls(name, number)) or later.first < latest.first:
+                risen, later = self._last_rise(name, latest, number), None
+                if (after := self._next_calls(name, risen.batch + 1)) and after.first < risen.first:
+                    self.found[name] = risen.stop
             self._latest[name] = later
-        return latest
 
     def look_past(self, name: Name, batch: int, more: int) -> None:
         """Looks as far as a batch, and then until a source has had so many more calls."""
@@ -53,8 +97,8 @@ class Epochs:
                 self._look(name, lambda calls: calls.stop >= reached.stop + more)
                 self._passed[name, more] = reached.batch
 
-    def look_far(self, name: Name) -> int:
-        """Returns a source's `Offset.epoch`. It gives up on a `batch` that takes ever longer as its number grows."""
+    def of(self, name: Name, offset: Offset, reach: Reach) -> int:
+        """Returns a source's `Offset.epoch`, if its end matters to a command. It gives up on a `batch` that slows."""
 
         def is_slow(calls: Calls) -> bool:
             limit_s = max(SLOW_S, SLOWING * self._times_s[self._first])
@@ -62,7 +106,11 @@ class Epochs:
             return all(looks[-2:])  # One slow batch may have been a pause.
 
         looks = [False]
-        self._look(name, is_slow)
+        last = min(reach.steps + (max(offset.offset, 0) // offset.batch_size + 2) * self._rarest, LONGEST_EPOCH)
+        self._probe(self._first)
+        self._limit_s = reach.limit_s and reach.limit_s + SLOWING * self._times_s[self._first]
+        with contextlib.suppress(_TooLate):
+            self._look(name, is_slow, last)
         return self.found.get(name, 0)
 
     def _last_rise(self, name: Name, risen: Calls, fallen: int) -> Calls:
@@ -81,6 +129,7 @@ class Epochs:
     def _probe(self, number: int) -> Probed:
         if number not in self._probed:
             began_at = time.monotonic()
-            self._probed[number] = probe(self._batch, [number], self._hand_over)
+            with _interrupted_after(self._limit_s):
+                self._probed[number] = probe(self._batch, [number])
             self._times_s[number] = time.monotonic() - began_at
         return self._probed[number]

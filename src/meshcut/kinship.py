@@ -4,9 +4,10 @@ A commit holds no examples, so these are all that tells an edited dataset, which
 """
 
 import contextlib
+import itertools
 import os
-from collections.abc import Iterator, Sequence
-from typing import Any
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -16,7 +17,9 @@ from meshcut.corpus import SAMPLED_RECORDS, hash_dataset, is_from_grain, roots_o
 WINDOW = 8
 """So many examples in a row, at the same positions, show that two datasets are one."""
 _DEEPEST_WRAPPER = 4
-_MOST_COLUMNS, _COLUMN_START = 3, 8
+_MOST_NEW_LEAVES, _MOST_LEAVES = 3, 16
+
+Example = list[np.ndarray]
 
 
 def of_window(first: int, examples: Sequence[Any]) -> tuple[int, ...]:
@@ -25,11 +28,41 @@ def of_window(first: int, examples: Sequence[Any]) -> tuple[int, ...]:
     return (hash_dataset([first, hashes]),) if len(set(hashes)) > WINDOW // 2 else ()
 
 
-def of_columns(length: int, examples: Sequence[list[np.ndarray]]) -> list[int]:
-    """Returns a hash for each of a few leaves, which another leaf, another dtype or more padding does not change."""
-    columns = (each for each in zip(*examples, strict=False) if all(x.dtype.kind in "biuf" for x in each))
-    starts = ([leaf.flat[:_COLUMN_START].astype(np.float32) for leaf in column] for column in columns)
-    return [each for column in starts for each in of_window(-length, column)][:_MOST_COLUMNS]
+class Evidence(NamedTuple):
+    """Hashes of a dataset, by what it means if an earlier one had them too."""
+
+    own: list[int]
+    """It is the same corpus."""
+    former: list[int]
+    """It is the same too. These are hashes that it would have had before an edit or under an older release."""
+    hints: list[int]
+    """It may be the same."""
+
+
+def of_dataset(dataset: Any, length: int, windows: Mapping[int, list[Example]], is_shuffled: bool) -> Evidence:
+    """Returns the hashes of a dataset, given some of its examples from each of a few positions on, 0 and 1 too."""
+    (first,), columns = windows[0], [list(map(_plain, each)) for each in zip(*windows[1], strict=False)]
+    own = [
+        hash_dataset([first, *windows[1]]),
+        *(x for at, examples in windows.items() for x in of_window(at, examples)),
+    ]
+    own += [hash_dataset([each, "shuffled"]) if is_shuffled else each for each in of_records(dataset)]
+    former = [] if leaves_out_its_start(dataset) else [hash_dataset([first]), *_of_roots(dataset)]
+    if any(of_window(0, column) for column in columns):
+        leaves = sorted(hash_dataset([column]) for column in columns)
+        own.append(hash_dataset([length, leaves]))
+        sizes = range(max(len(leaves) - _MOST_NEW_LEAVES, 1), len(leaves) if len(leaves) <= _MOST_LEAVES else 0)
+        former += [hash_dataset([length, list(x)]) for size in sizes for x in itertools.combinations(leaves, size)]
+    hints = [each for column in columns if column[0].size > 1 for each in of_window(-length, column)][:1]
+    if sum(leaf.size for leaf in first) > len(first) and not leaves_out_its_start(dataset):
+        hints.append(hash_dataset(["first", first]))
+    return Evidence(own, former, [*hints, *([] if is_from_grain(dataset) else of_records(dataset, is_hint=True))])
+
+
+def _plain(leaf: np.ndarray) -> np.ndarray:
+    """Returns what another dtype or more padding leaves the same."""
+    values = leaf.ravel().astype(np.float32) if leaf.dtype.kind in "biuf" else leaf.ravel()
+    return values[: np.flatnonzero(values != values[-1:]).max(initial=-1) + 2]
 
 
 def _of_roots(dataset: Any) -> tuple[int, ...]:
@@ -39,13 +72,13 @@ def _of_roots(dataset: Any) -> tuple[int, ...]:
     return (hash_dataset(samples),) if samples else ()
 
 
-def of_records(dataset: Any) -> tuple[int, ...]:
+def of_records(dataset: Any, is_hint: bool = False) -> tuple[int, ...]:
     """Returns a hash of the records from which a dataset makes its examples, and of their order."""
     if is_from_grain(dataset):
         return tuple(hash_dataset([roots, list(_selections(dataset))]) for roots in _of_roots(dataset))
     with contextlib.suppress(Exception):  # An attribute may only look like a sequence.
         if _holds_records(dataset):
-            return (hash_dataset([len(dataset), list(_holdings(dataset))]),)
+            return (hash_dataset([is_hint, len(dataset), list(_holdings(dataset, is_hint))]),)
     return ()
 
 
@@ -81,14 +114,14 @@ def _holds_records(dataset: Any, depth: int = 0) -> bool:
     )
 
 
-def _holdings(dataset: Any, depth: int = 0) -> Iterator[Any]:
-    """Yields samples of a dataset's records, its seeds and the names of its files, but none of its other settings."""
+def _holdings(dataset: Any, is_hint: bool, depth: int = 0) -> Iterator[Any]:
+    """Yields samples of a dataset's records, its seeds and its strings. An integer may be a shard's, or a size."""
     for name, value in _attributes(dataset, depth).items():
         if inner := [each for each in _inner(value) if _holds_records(each, depth + 1)]:
-            yield [list(_holdings(each, depth + 1)) for each in inner]
+            yield [list(_holdings(each, is_hint, depth + 1)) for each in inner]
         elif _is_sequence(value) and len(value) >= len(dataset):
             yield _sample(value)
-        elif "seed" in name or (isinstance(value, str | os.PathLike) and os.path.exists(value)):
+        elif "seed" in name or isinstance(value, str | os.PathLike) or (type(value) is int and not is_hint):
             yield _portable(value)
 
 

@@ -1,30 +1,33 @@
 """Decides whether a source that a function calls may be moved to its place. Schedules and commands both ask here.
 
-A source is moved only if its calls are seen to count up from 0, and if no other rows of the batch go by the batch's
+A source is moved only if its calls are seen to count up from 0, and if no stored rows of the batch go by the batch's
 number. Any other keeps the calls that the job makes, and if that would repeat or skip examples, the job is refused.
 """
 
 import contextlib
 import gc
+import re
+import sys
 from collections.abc import Callable, Collection, Iterable
-from types import FrameType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from meshcut.nests import leaves_in
 from meshcut.objects import closure_of, names_in
-from meshcut.own_code import is_users_module
+from meshcut.own_code import is_model_file, is_users_module
 from meshcut.places import HandOver
 from meshcut.rows import Rows
 from meshcut.turns import FIRST_BATCHES, MOST_PROBED, Calls, Name, Placed, probe
 
 Batch = Callable[[int], object]
 OTHER_ROWS = (
-    "The job's {source} is to {move}, but its batches have other rows that go by the batch's number, and those would "
-    "not move with it. If they belong together, as images and labels do, put them in one dataset. If not, number the "
-    "source's calls yourself: source(n - {batch}) begins at its first example."
+    "The job's {source} is to be moved to its place, but its batches have other rows that go by the batch's number, "
+    "and those would not move with it. If they belong together, as images and labels do, put them in one dataset. If "
+    "not, number the source's calls yourself: source(n - {batch}) begins at its first example."
 )
+_DRAWING = re.compile(r"^rand|random|rng|^Generator$|manual_seed|bernoulli|^normal$", re.IGNORECASE)
 _COMPARED_ROWS = 4
 _MOST_SEARCHED = 20_000
 
@@ -64,44 +67,58 @@ def going_back(batch: Batch, last: int, hand_over: HandOver | None = None) -> se
     }
 
 
-def obstacle(batch: Batch, source: Placed, near: int, is_new: bool) -> str | None:
-    """Returns why a source that a batch calls may not be moved, if that could part it from rows that belong with it.
+def obstacle(batch: Batch, source: Placed, near: int) -> str | None:
+    """Returns why a source may not be moved, if that would part it from stored rows that go by the batch's number.
 
-    Where a run only goes on, arrays that are not lazy are taken for noise, which belongs with any rows.
+    Noise and masks belong with any rows, so a batch whose code draws random numbers is no obstacle.
     """
-    leaves = [] if isinstance(batch, Placed) else _other_rows(batch, source, near)
-    if not any(is_new or isinstance(leaf, Rows) for leaf in leaves):
+    executed: set[CodeType] = set()
+    if isinstance(batch, Placed) or sys.getprofile():
         return None
-    move = "begin at its first example" if is_new else "go on from its place"
-    return OTHER_ROWS.format(source=type(source).__name__.strip("_"), move=move, batch=near)
+
+    def watched(number: int) -> list[Any]:
+        sys.setprofile(lambda frame, *_: executed.add(frame.f_code))
+        try:
+            return [_first_rows(leaf, source.batch_size) for leaf in leaves_in(batch(number))]
+        finally:
+            sys.setprofile(None)
+
+    if not _has_other_rows(watched, source, near):
+        return None
+    if any(_DRAWING.search(name) for code in executed if is_model_file(code.co_filename) for name in code.co_names):
+        return None
+    return OTHER_ROWS.format(source=type(source).__name__.strip("_"), batch=near)
 
 
-def _other_rows(batch: Batch, source: Placed, near: int) -> list[Any]:
-    """Returns the leaves whose rows follow from the batch's number, and not from what its sources give.
+def _first_rows(leaf: Any, batch_size: int) -> np.ndarray | None:
+    with contextlib.suppress(TypeError):  # NumPy has no such dtype.
+        if getattr(leaf, "shape", ()) and leaf.shape[0] % batch_size == 0:
+            return np.array(leaf[:_COMPARED_ROWS] if isinstance(leaf, Rows) else leaf)
+    return None
+
+
+def _has_other_rows(batch: Callable[[int], list[Any]], source: Placed, near: int) -> bool:
+    """Returns whether a leaf's rows follow from the batch's number, and not from what its sources give.
 
     It gives the job false rows for that, so it leaves alone a function that keeps its batches.
     """
 
-    def made(number: int, call: int | None) -> list[tuple[Any, np.ndarray]]:
-        leaves: list[tuple[Any, np.ndarray]] = []
+    def made(number: int, call: int | None) -> list[np.ndarray]:
+        leaves: list[np.ndarray] = []
 
         def make(number: int) -> None:
-            for leaf in leaves_in(batch(number)):
-                if getattr(leaf, "shape", ()) and leaf.shape[0] % source.batch_size == 0:
-                    with contextlib.suppress(TypeError):  # NumPy has no such dtype.
-                        leaves.append((leaf, np.array(leaf[:_COMPARED_ROWS] if isinstance(leaf, Rows) else leaf)))
+            leaves.extend(each for each in batch(number) if each is not None)
 
         called = probe(make, [number], HandOver(), "sample" if call is None else "read", call).values()
         return leaves if any(each.turn.source.own_name == source.own_name for each in called) else []
 
     numbers = (each for each in (*FIRST_BATCHES, *range(near, near + 8)) if made(each, None) and made(each, None)[1:])
     if (first := next(numbers, None)) is None or (second := next((x for x in numbers if x != first), None)) is None:
-        return []
-    return [
-        leaf
-        for (leaf, rows), (_, moved), (_, later) in zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
-        if rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
-    ]
+        return False
+    return any(
+        rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
+        for rows, moved, later in zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
+    )
 
 
 def sources_in(batch: Batch) -> list[Placed]:

@@ -100,6 +100,12 @@ class HandOver(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """The place in every order that the run had used by then. Any source of that order takes it over."""
     offsets: tuple[Offset, ...] = ()
     """Those of the sources that were in use then, since only the job knows the number of each one's next call."""
+    reached: tuple[Place, ...] = ()
+    """Only `offsets_of` fills this in. A stage that has begun stays where the run has put it, by whatever rules."""
+
+    @functools.cached_property
+    def reached_by_name(self) -> dict[tuple[Key, int], Place]:
+        return {(each.key, each.order.hash): each for each in self.reached}
 
     @functools.cached_property
     def by_key(self) -> dict[Key, Offset]:
@@ -149,7 +155,8 @@ def record_of(places: Places) -> Record:
 
 def offsets_of(places: Places) -> HandOver:
     """Returns the hand-over that is in force."""
-    return record_of(places).hand_over
+    record = record_of(places)
+    return replace(record.hand_over, reached=record.reached)
 
 
 def furthest(places: Iterable[Place]) -> tuple[Place, ...]:

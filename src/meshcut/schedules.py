@@ -15,7 +15,8 @@ from meshcut import moves, turns
 from meshcut.corpus import Source
 from meshcut.epochs import Epochs
 from meshcut.errors import BadInput
-from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Name, Placed, Turn
+from meshcut.places import Order
+from meshcut.turns import LEAST_PROBED, MOST_PROBED, Calls, Placed, Stage, Turn
 
 
 class Schedule:
@@ -26,7 +27,7 @@ class Schedule:
     sources that it calls.
     """
 
-    _working_state = ("_turns", "_ends", "_epochs", "_held", "_is_spoilt")
+    _working_state = ("_turns", "_ends", "_epochs", "_held", "_called", "_is_spoilt")
 
     def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
         is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
@@ -39,7 +40,8 @@ class Schedule:
         own = {at: source for at, source in enumerate(self._sources) if isinstance(source, Source)}
         for at, source in own.items():
             self._sources[at] = source.among(list(own.values()))
-        self._turns: dict[int, dict[Name, Turn]] = {0: {}}
+        self._turns: dict[int, Stage] = {0: Stage(0)}
+        self._called: dict[int, set[Order]] = collections.defaultdict(set)
         self._ends: dict[int, list[Calls]] = {}
         self._epochs: dict[int, Epochs] = {}
         self._is_spoilt = False
@@ -68,12 +70,12 @@ class Schedule:
                 if at in self._epochs and (offset := turn.offset(turns.hand_over_in_force())).offset:
                     self._epochs[at].look_past(name, step, max(offset.offset // offset.batch_size + 2, 0))
 
-    def _turns_of(self, at: int) -> dict[Name, Turn]:
+    def _turns_of(self, at: int) -> Stage:
         if at not in self._turns:
             self._turns[at] = self._find_turns(at)
         return self._turns[at]
 
-    def _find_turns(self, at: int) -> dict[Name, Turn]:
+    def _find_turns(self, at: int) -> Stage:
         """Returns the turn of each source of a stage that may be moved (see moves.py)."""
         function, begins = self._sources[at], self._firsts[at]
         called, own = [Calls(Turn(function), begins, begins + 1)], set[int]()
@@ -81,14 +83,14 @@ class Schedule:
             called = self._calls(at, self._numbers(at), self._held[:at])
             own = moves.with_own_positions(function, [each for each in called if each.first]) if called else own
             own |= {order for _, order in moves.going_back(function, begins + LEAST_PROBED)} if called else set()
-            self._epochs[at] = Epochs(function, begins, called)
+            self._epochs[at] = Epochs(function, begins, [(each.batch, each.first) for each in called])
         epochs = self._epochs[at].found if at in self._epochs else None
         found = {}
         for calls in called:
             if not calls.turn.begins and (source := calls.turn.source).order.hash not in own:
                 earlier = self._last_before(at, source)
                 if earlier or not self._is_hidden_before(at, source):
-                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch, not earlier))
+                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch))
                     found[calls] = Turn(source, begins, calls.first, earlier, None, epochs, why)
         for calls, turn in list(found.items()):
             if calls.first and not turn.earlier and (partner := self._partner(at, calls, found)):
@@ -96,12 +98,10 @@ class Schedule:
                     found[partner] = dataclasses.replace(found[partner], earlier=None)  # It only resembles that one.
                 else:
                     found[calls] = dataclasses.replace(turn, beside=found[partner])
-        stage = turns.LaterStage({turn.source.own_name: turn for turn in found.values()})
+        stage = Stage(begins, found.values())
         orders = collections.Counter(order for _, order in stage)
         names = (each.turn.source.own_name for each in called)
-        stage.proven = frozenset(
-            x for x in names if x[1] in own or orders[x[1]] > 1 or (x in stage and stage[x].earlier)
-        )
+        stage.proven = {x for x in names if x[1] in own or orders[x[1]] > 1 or (x in stage and stage[x].earlier)}
         return stage
 
     def _partner(self, at: int, new: Calls, stage: dict[Calls, Turn]) -> Calls | None:
@@ -124,9 +124,9 @@ class Schedule:
         return None
 
     def _is_hidden_before(self, at: int, source: Placed) -> bool:
-        """Returns whether an earlier stage has this corpus but shows no calls, as one that keeps its batches does."""
-        hiding = (self._held[before] for before in range(at) if not self._last_calls(before))
-        return any(source.follows(each.order) for held in hiding for each in held)
+        """Returns whether an earlier stage has called this corpus but keeps its batches, and so shows no calls."""
+        hiding = [before for before in range(at) if not self._last_calls(before)]
+        return any(source.follows(order) for x in hiding for order in self._called[x] | self._turns[x].called)
 
     def _last_calls(self, at: int) -> list[Calls]:
         if at not in self._ends:
@@ -150,7 +150,8 @@ class Schedule:
         """
         function, shared = self._sources[at], {each.order for held in others for each in held}
         rare = {each.order.hash for each in self._held[at] if any(map(each.follows, shared))}
-        turns.find_kept_streams(function, numbers[: len(turns.FIRST_BATCHES)])
+        seen = turns.find_kept_streams(function, numbers[: len(turns.FIRST_BATCHES)])
+        self._called[at] |= {each.order for each in seen}
         if not (opening := turns.probe(function, numbers[: len(turns.FIRST_BATCHES)])):
             return []
         first = turns.survey(function, numbers, rare=rare)

@@ -79,6 +79,10 @@ class Placed(abc.ABC):
     def key_in_format_2(self) -> Key:
         return self.key()
 
+    def may_be(self, order: Order) -> bool:
+        """Returns whether an order has something in common with its own, although too little to go on from there."""
+        return False
+
     def order_at(self, position: int) -> Order:
         """Returns the order to record with a place."""
         return self.order
@@ -116,6 +120,8 @@ class Placed(abc.ABC):
         own, shared, own_stage = places.current(), places.open_to_this_thread(), _stage.get()
         stages = list(_open_stages.values()) if own_stage is None and shared is not None else [own_stage or {}]
         turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
+        if isinstance(own_stage, Stage):
+            own_stage.called.add(self.order)
         is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
@@ -137,7 +143,7 @@ class Placed(abc.ABC):
                     f"back to call {call}, so it would not take the rows that it names. Give the source only the rows "
                     "to train on, and call it with the batch's number. It repeats them itself."
                 )
-        is_unproven = isinstance(own_stage, LaterStage) and self.own_name not in own_stage.proven
+        is_unproven = isinstance(own_stage, Stage) and own_stage.begins > 0 and self.own_name not in own_stage.proven
         for block in blocks:
             block.reached.append(turn.place(offset, int(call) + 1, block.thread != threading.get_ident(), is_unproven))
             if block.calls is not None:
@@ -173,11 +179,18 @@ class Turn:
         return replace(offset, epoch=epoch) if epoch and offset.offset and not offset.calls else offset
 
     def _offset(self, hand_over: HandOver) -> Offset:
-        if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over):
+        if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over) or self._recorded(hand_over):
             return found
         if (offset := self._new_offset(hand_over)).offset and (why := self.obstacle()):
             raise BadInput(why)
         return offset
+
+    def _recorded(self, hand_over: HandOver) -> Offset | None:
+        """Returns the offset that its recorded place shows. One that has wrapped around shows none."""
+        if not self.begins or not (place := hand_over.reached_by_name.get((self.key, self.source.order.hash))):
+            return None
+        first = place.position // self.source.example_size - (place.calls - self.first_call) * self.key[1]
+        return Offset.of(self.key, self.first_call, first) if first >= 0 and place.position < _FURTHEST else None
 
     def _new_offset(self, hand_over: HandOver) -> Offset:
         if self.beside:
@@ -238,11 +251,16 @@ def stored_in_format_2(source: Placed, hand_over: HandOver) -> list[Offset]:
     ]
 
 
-class LaterStage(dict[Name, Turn]):
-    """The turns of a stage that follows others."""
+class Stage(dict[Name, Turn]):
+    """The turns of a stage of a schedule."""
 
-    proven: frozenset[Name] = frozenset()
-    """The sources whose places it has seen, or that it numbers itself. The leader checks the calls of all others."""
+    def __init__(self, begins: int, turns: Iterable[Turn] = ()) -> None:
+        super().__init__({turn.source.own_name: turn for turn in turns})
+        self.begins = begins
+        self.proven: set[Name] = set()
+        """The sources whose places it has seen, or that it numbers itself. The leader checks the calls of others."""
+        self.called: set[Order] = set()
+        """All that it has ever called in this process, which a probe does not show once it has kept the batches."""
 
 
 @contextlib.contextmanager
@@ -299,18 +317,20 @@ def probe(
 
 def find_kept_streams(
     batch: Callable[[int], object], numbers: Sequence[int], hand_over: HandOver | None = None
-) -> None:
+) -> set[Placed]:
     """Sets `is_kept` for each sequential source that these batches call, if a batch that is made again does not.
 
-    It uses true batches, and so prefers the first ones, which cost the least.
+    It uses true batches, and so prefers the first ones, which cost the least. It returns all sources that it has seen.
     """
     called = {calls.turn.source for calls in probe(batch, numbers, hand_over, "fail").values()}
+    seen = set(called)
     for tried in (FIRST_BATCHES, numbers):
         if any(source.is_sequential and not source.is_kept for source in called):
             first, again = (probe(batch, tried, hand_over, "read") for _ in range(2))
             for name, calls in first.items():
                 calls.turn.source.is_kept |= name not in again
             called -= {calls.turn.source for calls in first.values()}
+    return seen
 
 
 def survey(

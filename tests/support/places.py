@@ -7,10 +7,11 @@ import numpy as np
 
 import meshcut
 from meshcut.corpus import hash_dataset
+from meshcut.epochs import Reach, with_present_epochs
 from meshcut.errors import BadInput
 from meshcut.job.hand_over import Commit, hand_over
 from meshcut.nests import leaves_in, map_nests
-from meshcut.places import Places, Placing, Record, placing, record_of
+from meshcut.places import Places, Placing, Record, offsets_of, placing, record_of
 
 
 @dataclasses.dataclass
@@ -23,8 +24,10 @@ class PaperRun:
         """Goes on with this `batch` function, and returns the batches."""
         job, record = meshcut.Job({}, int, batch, int, **fields), record_of(self.places)
 
+        offsets, reach = offsets_of(record), Reach(self.step + steps)
+
         def make(number: int):
-            with placing(Placing(record.hand_over)) as block:
+            with placing(Placing(offsets)) as block:
                 made = map_nests(lambda leaf: np.array(leaf) if hasattr(leaf, "shape") else leaf, batch(number))
             return made, hash_dataset(leaves_in(made)), block.reached
 
@@ -32,8 +35,9 @@ class PaperRun:
             commit = Commit(
                 self.step, record, lambda: make(self.step - 1)[1] == self.last_batch, lacks_places=self.places == ()
             )
-            record = hand_over(job, commit, is_built_again=False).record
-        batches = []
+            record = hand_over(job, commit._replace(reach=reach), is_built_again=False).record
+        record = with_present_epochs(batch, record, self.step, reach)
+        batches, offsets = [], offsets_of(record)
         for number in range(self.step, self.step + steps):
             made, self.last_batch, reached = make(number)
             if any(map(record.is_contradicted_by, reached)):

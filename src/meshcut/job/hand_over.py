@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from meshcut import moves, turns
 from meshcut.data import Rows
-from meshcut.epochs import Epochs
+from meshcut.epochs import Epochs, Reach
 from meshcut.errors import BadInput
 from meshcut.job.definition import Job
-from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Record
+from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Record, offsets_of
 from meshcut.turns import Calls, Name, Placed, Probed, Turn, probe
 
 MOST_NOTES = 8
@@ -33,6 +33,11 @@ DROPPED = (
     f"The run has used over {MOST_PLACES:,} sources, and a commit holds the places of only that many, so some could "
     "not go on with their next examples. Keep the batch size and the mixture as they were, or number the calls "
     "yourself, as in source(n - first). A single TokenFiles or Grain dataset can stand for any number of sources."
+)
+IN_DOUBT = (
+    "The job's dataset has a leaf, its first example or its records in common with one of the run's, but no more, so "
+    "it may be that one or a new one. Say which, by its calls: source(n {shift:+}) goes on from the run's place, and "
+    "source(n - {call}) begins at its first example."
 )
 OUT_OF_SIGHT = (
     "The job's `batch` {does}, so the examples that the run has trained on are not known, and other data cannot go on "
@@ -60,6 +65,7 @@ class Commit(NamedTuple):
     was_given: Callable[[int], bool] = lambda step: False
     """Whether a caller gave the batch of a step, so that no place was recorded for it."""
     has_same_corpus: Callable[[], bool] = lambda: False
+    reach: Reach = Reach()
 
 
 class HandedOver(NamedTuple):
@@ -83,7 +89,7 @@ def hand_over(job: Job, commit: Commit, is_built_again: bool = True) -> HandedOv
         record = survey.unchanged()
     if record.hand_over != commit.record.hand_over and survey.is_as_before():
         record = survey.unchanged()
-    notes = list(survey.describe(record.hand_over))
+    notes = list(survey.describe(offsets_of(record)))
     if len(notes) > MOST_NOTES:
         notes[MOST_NOTES - 1 :] = [f"{len(notes) - MOST_NOTES + 1} more sources go on in the same way."]
     return HandedOver(record, notes)
@@ -94,7 +100,7 @@ class _Survey:
 
     def __init__(self, job: Job, commit: Commit, is_built_again: bool) -> None:
         self._commit, self._job, self._is_built_again = commit, job, is_built_again
-        step, old = commit.step, commit.record.hand_over
+        step, old = commit.step, offsets_of(commit.record)
 
         def with_a_row(number: int) -> None:
             for leaf in jax.tree.leaves(job.batch(number)):
@@ -123,6 +129,23 @@ class _Survey:
         self._next_call = {name: calls.stop for name, calls in self._past.items()}
         for name, calls in self._coming.items():
             self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
+        stops = {(each.order.hash, each.calls) for each in commit.record.reached}
+        self._rereading = {
+            name: past.stop
+            for name, past in self._past.items()
+            if (name[1], past.stop) in stops and (now := self._next.get(name)) and past.first == now.first
+            if now.stop > past.stop
+        }
+        """The next call of each source that counts up beside one fixed call, as for a statistic of `source(0)`."""
+        self._next_call |= self._rereading
+        self._going_back -= self._rereading.keys()
+
+    def _refuse_if_in_doubt(self, source: Placed, call: int, base: HandOver) -> None:
+        in_use = {order for _, order in self._all}
+        for place in base.left:
+            if place.order.hash not in in_use and source.may_be(place.order):
+                shift = -(-source.take_over(place) // source.batch_size) - call
+                raise BadInput(IN_DOUBT.format(shift=shift or source.order.length or 1, call=call))
 
     def _in_format_2(self) -> Iterator[int]:
         """Yields the `Order.hash` of each source whose last call is one that a commit of format 2 has recorded."""
@@ -145,19 +168,21 @@ class _Survey:
         record = self._commit.record
         known = {(place.key, place.order.hash) for place in record.reached}
         lacking = [calls for name, calls in self._past.items() if name not in known]
+        old = offsets_of(record)
         for calls in self._all.values():
-            calls.turn.offset(record.hand_over)  # A later stage may still be unable to go on.
-        return record.after(each.turn.place(each.turn.offset(record.hand_over), each.stop) for each in lacking)
+            calls.turn.offset(old)  # A later stage may still be unable to go on.
+        return record.after(each.turn.place(each.turn.offset(old), each.stop) for each in lacking)
 
     def hand_over(self) -> Record:
         """Returns the record with which each source goes on with its next example."""
-        commit, old = self._commit, self._commit.record.hand_over
+        commit, old = self._commit, offsets_of(self._commit.record)
         self._require_plain_calls()
         base = self._places_left()
         offsets: dict[Key, Offset] = {}
         new: list[Calls] = []
         is_edited = False
-        epochs = Epochs(self._job.batch, commit.step, (self._past | self._coming).values(), old)
+        called = [(each.batch, each.first) for each in (self._past | self._coming).values()]
+        epochs = Epochs(self._job.batch, commit.step, called)
         for name, call in self._next_call.items():
             turn, place = self._all[name].turn, self._place_for(name, base)
             if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
@@ -167,9 +192,11 @@ class _Survey:
             if name in self._going_back:
                 is_in_use = any(each.key == turn.key for each in commit.record.reached)
                 kept = replace(turn.offset(old), calls=0) if is_in_use else Offset(*turn.key)
-                offsets[turn.key] = replace(kept, epoch=epochs.look_far(name)) if kept.epoch else kept
+                offsets[turn.key] = kept
                 continue
             self._require_recorded(turn, call, place, base)
+            if call and not place:
+                self._refuse_if_in_doubt(turn.source, call, base)
             is_edited |= place is not None and place.order.hash != name[1]
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
@@ -179,10 +206,10 @@ class _Survey:
                     is_moved
                     and name in self._next
                     and len(offsets) < MOST_EXAMINED
-                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step, not place))
+                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step))
                 ):
                     raise BadInput(why)
-                offset = replace(offset, epoch=epochs.look_far(name))
+                offset = replace(offset, epoch=epochs.of(name, offset, commit.reach))
             if offsets.setdefault(turn.key, offset).offset != offset.offset:
                 raise BadInput(
                     "Two of the job's sources have the same length, batch size and first example, and have come to "
@@ -228,7 +255,7 @@ class _Survey:
     def _starts(self, hand_over: HandOver) -> dict[Name, int]:
         """Returns the example at which each turn's next call begins."""
         numbers = {name: calls.first for name, calls in self._all.items()}
-        numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next}
+        numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next} | self._rereading
         return {name: calls.turn.offset(hand_over).position(numbers[name]) for name, calls in self._all.items()}
 
     def _epochs(self, hand_over: HandOver) -> list[int]:
@@ -330,8 +357,13 @@ def _not_taken_over(record: Record) -> Iterator[Place]:
         heir = next((by_kin[kin] for kin in place.order.kin if kin in by_kin), None)
         if not heir or place.order.hash in reached:
             yield place
-        elif (start := record.hand_over.by_key.get(heir.key)) and not start.position(start.offset_from):
+        elif _began_anew(heir, place, record.hand_over):
             yield replace(place, order=replace(place.order, kin=()))  # That one only resembled it, and began anew.
+
+
+def _began_anew(heir: Place, place: Place, hand_over: HandOver) -> bool:
+    start = hand_over.by_key.get(heir.key)
+    return not start.position(start.offset_from) if start else heir.position <= place.position
 
 
 def _with_earlier(turn: Turn) -> Iterator[Turn]:

@@ -22,6 +22,7 @@ from meshcut.backends.registry import worker_environment
 from meshcut.checkpoint.records import SlurmAllocation
 from meshcut.corpus import Source, recording_sources
 from meshcut.data import TokenFiles
+from meshcut.epochs import Reach, with_present_epochs
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hand_over, hashing
 from meshcut.job.data_sample import DataSample
@@ -39,6 +40,7 @@ from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
 
 POLL_S = 0.05
+FAR_BATCH_LIMIT_S = 10.0
 
 
 class DataCheck:
@@ -62,6 +64,7 @@ class DataCheck:
         self._job, self._sources, self._has_file = job, [*sources, *called], bool(training.job_file)
         files = (path for each in self._sources if isinstance(each, TokenFiles) for path in each._paths)
         self.token_files = tuple(dict.fromkeys(files)) if self._has_file else ()
+        self._reach = Reach(training.steps, FAR_BATCH_LIMIT_S if self._has_file else 0.0)
         recorded = beginning.run if training.from_step else log.run
         self._recorded_hash = recorded.invocation.data_hash if recorded else ""
         self._start = beginning.checkpoint
@@ -87,6 +90,11 @@ class DataCheck:
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
         self._source, self._code = source, code
+        if not (change := self._find_change(compared, source)) and self._start and isinstance(self.places, Record):
+            self.places = with_present_epochs(self._job.batch, self.places, self._start.commit.step, self._reach)
+        return change
+
+    def _find_change(self, compared: Job, source: JobSource) -> str | None:
         if self.audit.is_waived or self._is_new_fork:
             self._begin_new_chain()
             return None
@@ -119,7 +127,7 @@ class DataCheck:
         lacks_places = self.places == () and (data is None or data.corpus is not None)
         facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given, self._has_same_corpus
         with user_code("reading the corpus", remedy=""):
-            commit = hand_over.Commit(self._start.commit.step, record, *facts)
+            commit = hand_over.Commit(self._start.commit.step, record, *facts, self._reach)
             self.places, self.notes = hand_over.hand_over(self._job, commit, self._has_file)
 
     def _is_as_before(self) -> bool:

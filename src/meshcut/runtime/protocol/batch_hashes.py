@@ -32,7 +32,7 @@ from meshcut.job.hashes import (
     hash_of_batch,
     totals_of,
 )
-from meshcut.places import Place, Places, Record, record_of
+from meshcut.places import HandOver, Place, Places, Record, record_of
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
@@ -85,25 +85,28 @@ class BatchHistory:
         self._identity: Totals = {}
         self._chains: dict[int, tuple[Chain, Record]] = {}
         self._common_features: set[str] | None = None
-        """Those that all machines had when they first agreed on a batch."""
+        """Those that all machines had at the first batch of the chain, if this leader has seen that."""
         self.disabled_features = self._first_places.disabled_features
         """The `Record.disabled_features` for the next generation."""
 
     def begin_at(self, committed: DataRecord) -> None:
         """Goes on from the commit that a generation starts with, and takes the data's identity unless it is known."""
         self._identity = self._identity or committed.identity
-        self._chains[committed.chain.last] = committed.chain, record_of(committed.places)
+        record, found = record_of(committed.places), self._first_places.hand_over
+        if _without_epochs(found) == _without_epochs(record.hand_over):
+            record = msgspec.structs.replace(record, hand_over=found)  # The command may have found other epochs.
+        self._chains[committed.chain.last] = committed.chain, record
         self._disable(record_of(committed.places).disabled_features)
 
     def admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         """Compares every agent's hashes of a step, and remembers them unless it returns a dispute."""
         features = [set(each.features) for each in by_agent.values() if each.features is not None]
         common = self._common_features
-        if common is None and len(features) == len(by_agent) > 0:
+        if common is None and len(features) == len(by_agent) > 0 and not self._identity:
             common = set.intersection(*features)
         if not (dispute := self._admit(step, by_agent, name_of)):
             self._common_features = common
-        elif common is not None and (self._common_features is not None or not self._identity):
+        elif common is not None:
             uneven = set[str]().union(*features) - common - set(self.disabled_features)
             if uneven:
                 self._disable(uneven)
@@ -152,6 +155,11 @@ class BatchHistory:
         """Forgets the steps that will not be replayed."""
         self._totals = {step: totals for step, totals in self._totals.items() if step > committed}
         self._chains = {step: chain for step, chain in self._chains.items() if step >= committed}
+
+
+def _without_epochs(hand_over: HandOver) -> HandOver:
+    offsets = tuple(msgspec.structs.replace(each, epoch=0) for each in hand_over.offsets)
+    return msgspec.structs.replace(hand_over, offsets=offsets)
 
 
 def find_disagreement(by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> tuple[Subject, str] | None:
