@@ -65,20 +65,21 @@ def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, monkeypatch):
     monkeypatch.setattr(observing, "PATIENCE_S", 600)
     inside, overlaps = [], []
 
-    def work(_):
-        inside.append(None)
-        time.sleep(0.02)
-        overlaps.append(len(inside) > 1)
-        inside.pop()
+    def work(given):
+        if isinstance(given, int) or (given["event"] == "step" and given["step"] < 60):
+            inside.append(type(given))
+            time.sleep(0.02)
+            overlaps.append(len(set(inside)) > 1)
+            inside.remove(type(given))
         return np.int32([1])
 
     meshcut.train(job_of(work), steps=60, run_dir=tmp_path, observers=[work])
-    assert len(overlaps) > 120 and not any(overlaps)
+    assert len(overlaps) > 118 and not any(overlaps)
 
 
 @pytest.mark.parametrize("user", ["observer", "dataset"])
 def test_a_batch_waits_for_a_slow_observer_if_either_uses_a_global_generator(monkeypatch, user):
-    monkeypatch.setattr(observing, "PATIENCE_S", 0.5)
+    monkeypatch.setattr(observing, "PATIENCE_S", 0)
     turns, is_waiting, has_run = observing.Observing(), threading.Event(), threading.Event()
 
     def is_wanted():

@@ -51,8 +51,7 @@ class Observing:
         """Runs a block in which the job's code does. Observers wait for it only while somebody wants its result."""
         with self._changed:
             while (left_s := self._observers_until - time.monotonic()) > 0 and is_wanted():
-                self._watch_observer()
-                if not self._is_waited_for(self._observer_began_at):
+                if self._watch_observer() and not self._is_waited_for(self._observer_began_at):
                     break
                 self._changed.wait(min(left_s, _POLL_S))
             own = self._batch = time.monotonic(), is_wanted
@@ -66,12 +65,13 @@ class Observing:
                 self._batch = None if self._batch is own else self._batch
                 self._changed.notify_all()
 
-    def _watch_observer(self) -> None:
-        """Notes if a global generator has changed during this call of the observers."""
+    def _watch_observer(self) -> bool:
+        """Notes if a global generator has changed since the last look at this call, and tells if there was one."""
         began_at, states = self._during_observer
         self._during_observer = self._observer_began_at, generators.states()
-        if began_at == self._observer_began_at < math.inf:
+        if has_looked := began_at == self._observer_began_at < math.inf:
             self._uses_generators |= states != self._during_observer[1]
+        return has_looked
 
     def _is_waited_for(self, began_at: float) -> bool:
         return self._uses_generators or time.monotonic() - began_at < PATIENCE_S
