@@ -6,6 +6,7 @@ import signal
 
 import jax.numpy as jnp
 import numpy as np
+import psutil
 import pytest
 
 import meshcut
@@ -110,6 +111,52 @@ def test_whoever_leaves_in_a_stuck_evaluation_commits_the_step_before(job, leave
         assert commands[leaver].wait() == 143
         assert [event["step"] for event in commands[0].events("commit")] == [29] and committed_w(commands[0]) == 29 * 4
         assert commands[0].events("step")[-1]["step"] == 29
+
+
+NAN_JOB = """
+import time, jax, jax.numpy as jnp, numpy as np, meshcut
+
+def step(w, x):  # The bad step takes about a second.
+    slow = jax.lax.fori_loop(0, 300 * jnp.isnan(x[0]), lambda _, y: jnp.sin(y), jnp.arange(1e6) + w)
+    return w + x.sum(), {"y": slow.sum()}
+
+def build(mesh):
+    batch = lambda n: time.sleep(0.1 * (n < 20)) or np.full(4, np.nan if n == 20 else 1, np.float32)
+    return meshcut.Job(mesh, lambda key: jnp.zeros(()), batch, step)
+"""
+
+
+@pytest.mark.parametrize("is_nan_seen", [False, True])
+def test_a_stop_around_a_nan_commits_the_reported_steps(job, is_nan_seen):
+    job.write_text(NAN_JOB)
+    with train(job.with_name("run"), "--commit-every=100", mesh="x=1", job=job) as run:
+        eventually(lambda: "NaN" in str(run.events("waiting")) if is_nan_seen else len(run.events("step")) >= 20)
+        run.process.terminate()
+        assert run.wait() == 143 or run.events("nan")  # On a busy machine the replay may be over by then.
+        assert run.events("commit")[-1]["step"] == 20
+
+
+CUT_SHORT_JOB = """
+import os, numpy as np, meshcut
+
+def batch(n):
+    wait = "test -e began || { touch began; sleep 600; };" * (n == 5)
+    return np.int32(len(os.popen(f"echo a; {wait} echo b").read().split()))
+
+def build(mesh):
+    return meshcut.Job(mesh, lambda key: 0, batch, lambda w, x: (w + x, {"w": w + x}))
+"""
+
+
+def test_a_batch_that_a_stop_signal_has_cut_short_is_made_again(job):
+    """The command itself gets no signal here, so that the short batch would certainly outrun the stop."""
+    job.write_text(CUT_SHORT_JOB)
+    with train(job.with_name("run"), mesh="x=1", job=job, steps=9) as run:
+        eventually(job.with_name("began").exists)
+        for process in run.family()[1:]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.terminate()
+        assert run.result()["metrics"]["w"] == 18
 
 
 @pytest.mark.parametrize("is_ignored", [False, True], ids=["plain", "nohup"])

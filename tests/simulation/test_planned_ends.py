@@ -1,12 +1,22 @@
 """Workers give up their state on purpose only for a commit that has every reported step, and that needs no base."""
 
+import itertools
+
 import pytest
 
 from meshcut.checkpoint import Shards
 from meshcut.runtime.protocol import events as s
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 
+
+def stop_all(world: Scripted) -> None:
+    world.coordinator_hosts[0].coordinator.feed(s.Stop())
+    for agent in filter(None, (machine.agent for machine in world.machines.values())):
+        agent.feed(s.Stop())
+
+
 ENDS = {
+    "stop all": stop_all,
     "stop": lambda world: world.coordinator_hosts[0].coordinator.feed(s.Stop()),
     "hand-over": lambda world: world.coordinator_hosts[0].coordinator.feed(s.Stop(hands_over=True)),
     "drain": lambda world: world.machines["host1"].agent.feed(s.Stop()),
@@ -71,18 +81,20 @@ def test_no_leaf_is_written_again_for_a_stop_or_where_it_has_copies(end, copies)
         assert [base.step for base in world.open_log().latest.bases] == [10]
 
 
-def replaying_a_nan() -> Scripted:
-    world = with_spare(commit_every=100)
+def replaying_a_nan(copies: int | None = None) -> Scripted:
+    world = with_spare(commit_every=100, copies=copies)
     world.nan_changes = {(60, 2): {"w": 1}}
     run_until(world, lambda: "NaN" in str(world.events("waiting")))
     return world
 
 
+@pytest.mark.parametrize("copies", [None, 2])
 @pytest.mark.parametrize(
-    ("end", "after_s"), [*(("stop", s) for s in (0, 0.05, 0.1, 0.15, 0.2, 0.3, 1)), ("hand-over", 1), ("drain", 1)]
+    ("end", "after_s"),
+    [*itertools.product(["stop", "stop all"], [0, 0.1, 0.15, 0.2, 0.3, 1]), ("hand-over", 1), ("drain", 1)],
 )
-def test_the_steps_that_were_reported_before_a_nan_are_committed(end, after_s):
-    with replaying_a_nan() as world:
+def test_the_steps_that_were_reported_before_a_nan_are_committed(end, after_s, copies):
+    with replaying_a_nan(copies) as world:
         world.run(after_s)
         ENDS[end](world)
         run_until(world, lambda: has_left(world))

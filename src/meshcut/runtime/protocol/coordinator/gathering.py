@@ -33,6 +33,7 @@ class Gathering:
         self._placement: Placement | None = None
         """The working machines as of the last `Place`, and which of them keep which shards."""
         self._had_machines_at = self._ran_at = lead.now
+        self._has_given_up_replay = False
 
     @property
     def lacks_machines(self) -> bool:
@@ -40,13 +41,19 @@ class Gathering:
         return self._lead.phase is not Phase.RUNNING and self._membership.is_short
 
     @property
-    def _must_stop(self) -> bool:
-        """Whether the run was told to stop, and either needs no replay for a bad step first or cannot have one."""
+    def owes_replay(self) -> bool:
+        """Whether a stop has yet to get back to the step before a bad one. Agents that leave with it must stay."""
         lead = self._lead
-        owes_replay = lead.start_step < self._training.doubts.last_reported(lead.config)
-        has_waited = lead.now - max(lead.stopped_at, self._ran_at) >= lead.config.stall_limit_s
-        may_replay = owes_replay and not (has_waited or self._failures.keep_coming or self._membership.is_short)
-        return lead.is_stopping and not may_replay
+        is_open = lead.is_stopping and not (lead.has_last_commit or self._has_given_up_replay)
+        return is_open and lead.start_step < self._training.doubts.last_reported(lead.config)
+
+    def _must_stop(self) -> bool:
+        """Returns whether the run was told to stop, and either needs no such replay or cannot have it."""
+        lead = self._lead
+        if self.owes_replay:
+            has_waited = lead.now - max(lead.stopped_at, self._ran_at) >= lead.config.stall_limit_s
+            self._has_given_up_replay = has_waited or self._failures.keep_coming or self._membership.is_short
+        return lead.is_stopping and not self.owes_replay
 
     def adopt_policy(self, begun: s.GenerationBegun, own_program: str) -> Iterator[Decision]:
         """Takes the policy from the log, where a command that started after this coordinator may have changed it."""
@@ -62,7 +69,7 @@ class Gathering:
         """Asks for a placement once every rank has an idle worker and the last failure has been handled."""
         lead = self._lead
         is_done = lead.is_trained and not lead.commits.awaits_healing
-        if self._must_stop or (is_done and not lead.config.verifies_last_commit):
+        if self._must_stop() or (is_done and not lead.config.verifies_last_commit):
             if may_end:
                 yield End(lead.config.damage or self._training.doubts.explain_early_stop(lead.config, lead.start_step))
             return
@@ -90,7 +97,7 @@ class Gathering:
         lead = self._lead
         self._resizing.recorded(lead.start_step, placed.resizes)
         endpoints = self._membership.endpoints(lead.generation, lead.config.program)
-        if not endpoints or self._must_stop or self._machines != self._membership.machines():
+        if not endpoints or self._must_stop() or self._machines != self._membership.machines():
             return None
         state = self._training.begin(
             lead.config, lead.generation, placed.checkpoint, self._placement, endpoints, self._failures.save_before

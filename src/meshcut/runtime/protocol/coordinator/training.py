@@ -284,7 +284,7 @@ class Training:
         state.settle(now, report.step, is_committed=False)
         is_awaited = is_stopping or state.ends.is_left_after(report.step)
         may_move = config.copies and not is_awaited
-        if is_awaited and state.window.may_try_again:
+        if (is_awaited or report.step in state.window.whole) and state.window.may_try_again:
             state.window.save_soon()
         elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):
             yield self._hand_over(member, f"every save has failed, last with: {report.error}")
