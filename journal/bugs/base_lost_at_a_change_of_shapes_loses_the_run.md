@@ -19,7 +19,7 @@ The others first make the ordinary commit, since a machine that is drained may h
 Under `meshcut.open` the commit before a new function is whole too. If that step is committed already, each worker instead leaves a temporary copy of its blocks, which its successor
 reads if the commit is damaged (`worker/reserve.py`).
 
-The bases still serve if the whole save fails in a directory, as for want of room. No second copy could be made there either, and waiting would stop runs that can go on.
+The bases still serve if the whole save fails, as for want of room. No second copy could be made there either, and waiting would stop runs that can go on.
 They also serve if the next batch takes over 6 s, so that a machine which is being drained can leave. A reserve would help there only if the mesh stayed the same.
 
 **Test.** `test_a_base_that_is_lost_as_the_workers_restart_costs_nothing` in tests/simulation/test_planned_ends.py, and `test_the_commit_at_a_change_of_shapes_needs_no_earlier_file` in tests/runtime/test_leaving.py.

@@ -245,8 +245,9 @@ def test_a_whole_save_uses_no_base_and_becomes_the_next_one(run):
     run.check_step()
 
 
-@pytest.mark.parametrize("is_tried_again", [True, False])
-def test_the_bases_serve_again_if_a_whole_save_fails(run, is_tried_again):
+@pytest.mark.parametrize(("is_tried_again", "is_remote"), [(True, False), (True, True), (False, False)])
+def test_the_bases_serve_again_if_a_whole_save_fails(run, is_tried_again, is_remote):
+    run.shards.is_remote = is_remote
     run.commit()
     run.save_whole(True)
     run.train()

@@ -85,7 +85,7 @@ class ShardWriter:
         self.has_lost_base = False
         """Whether the latest `write` has found the only copy of a base damaged."""
         self.saves_whole = False
-        """Whether the next save is to use no base. Another try at it may, since a directory may lack the room."""
+        """Whether the next save is to use no base. Another try at it may, since the storage may lack the room."""
         self._is_whole = False
         """Whether the latest try has left out nothing, although it could have."""
         self._seed = secrets.randbits(64)
@@ -114,7 +114,8 @@ class ShardWriter:
         if save == self._last_save and self._shards.patiently(self._has_lost_a_base):
             self._bases, self._unchanged, self._needs_spare = [], set(), True
         elif save == self._last_save:
-            self._is_whole, self._own = self._is_whole and self._shards.is_remote, None
+            self._needs_spare |= self._is_whole and bool(self._unchanged)
+            self._is_whole, self._own = False, None
         else:
             if self._is_whole and self._last_save and self._bases and self._may_be_base(self._last_save):
                 self._bases = []

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -47,8 +47,12 @@ class BucketShards(Shards):
         write = functools.partial(super().write, schema, save, rank, blocks, *more)
         return self._upload(write, [array for _, array in schema.cut(rank, blocks)])
 
-    def write_spare(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray]) -> None:
-        pieces, arrays = zip(*schema.cut(rank, blocks), strict=True)
+    def write_spare(
+        self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray], left_out: Container[str]
+    ) -> None:
+        if not (kept := [each for each in schema.cut(rank, blocks) if each[0].name not in left_out]):
+            return
+        pieces, arrays = zip(*kept, strict=True)
         name = self._spare(save, rank).name
         self._upload(lambda: self._put_as(name, save, shard_file.encode(pieces, arrays)[1]), arrays)
 
