@@ -19,7 +19,7 @@ from meshcut.job.hashes import find_change, hash_of_batch, totals_of
 from meshcut.rpc import ChannelClosed
 from meshcut.runtime.config import ChildSetup, Program
 from meshcut.runtime.input.cpu_features import RestartingChannel
-from meshcut.runtime.input.loader import build_job, outlive_stop_signals
+from meshcut.runtime.input.loader import build_job, die_at_stop_signals
 from meshcut.runtime.input.program_file import read_program
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.request_queue import RequestQueue
@@ -64,7 +64,7 @@ class Auditor:
 
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs an auditor in a process that the fork server has just made."""
-    outlive_stop_signals()
+    die_at_stop_signals()
     drop_unwritable_output()
     os.nice(NICENESS)
     with contextlib.suppress(OSError):  # If memory runs out, the kernel should end this process and not a worker.
