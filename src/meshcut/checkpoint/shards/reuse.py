@@ -125,7 +125,7 @@ class ShardWriter:
             self._is_whole = self.saves_whole
         bases, left_out = ([], set()) if self._is_whole else (self._bases, self._unchanged)
         if self._needs_spare:
-            self._shards.write_spare(self._schema, save, self.rank, blocks)
+            self._shards.write_spare(self._schema, save, self.rank, blocks, left_out)
         checksum = self._shards.write(self._schema, save, self.rank, blocks, left_out)
         if checksum != shard_file.NO_FILE:
             written = {name: value for name, value in hashes.items() if name not in left_out}
