@@ -67,6 +67,14 @@ def test_a_strangers_link_to_a_folder_is_refused_even_behind_the_users_own_link(
         (top / way / "x").read_text()
 
 
+def test_a_strangers_link_that_is_too_long_to_follow_is_refused(top):
+    (folder := top / "public" / ("x" * 100)).mkdir()
+    (link := top / "public" / "data").symlink_to(f"{folder.name}/../" * 39 + "./" * 19 + theirs(top / "public/y").name)
+    os.lchown(link, OTHER, OTHER)
+    with pytest.raises(BadInput, match="belongs to"), user_code("reading"):
+        link.read_text()
+
+
 def test_ordinary_files_are_read(top):
     shared = theirs(top / "colleague" / "data"), theirs(top / "public" / "gpu.lock", "")
     with user_code("reading"):

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from meshcut.deploy.mandate import Mandate, Planned
+from meshcut.job import frozen
 from meshcut.job.submitted import SubmittedCode
 from tests.checkpoint.support import meshcut, meshcut_json
 from tests.runtime.commands import eventually, train
@@ -81,6 +82,34 @@ def test_an_edit_does_not_reach_a_late_import_outside_the_jobs_folder(statement,
             assert run.events("step")[-1]["metrics"]["sum"] == 4
 
 
+def test_a_spawned_process_does_not_import_an_edit_by_a_computed_name(tmp_path):
+    (tmp_path / "by_name.py").write_text("def rate():\n    return __import__('settings').RATE")
+    text = IN_A_CHILD.format("spawn").replace("settings", "by_name")
+    with edited_while_running(tmp_path, text, tmp_path / "settings.py") as run:
+        assert "settings.py has been edited" in run.refusal(1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It reads the disk, as joblib's workers do.")
+def test_another_python_that_the_job_starts_does_not_import_an_edit(tmp_path):
+    call = "subprocess.check_output([sys.executable, '-c', 'import settings; print(settings.RATE)'], cwd=HERE)"
+    text = f"import settings, subprocess\nlate = lambda: int({call})"
+    with edited_while_running(tmp_path, text, tmp_path / "settings.py") as run:
+        if run.wait() == 0 and run.events("step")[-1]["metrics"]["sum"] != 4:
+            pytest.fail("the edit was trained")
+
+
+def test_an_unreadable_module_that_is_never_imported_is_passed_over(tmp_path, monkeypatch):
+    def read_source(path):
+        if Path(path).stem == "private":
+            raise PermissionError
+        return b""
+
+    (tmp_path / "private.py").touch()
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(frozen, "read_source", read_source)
+    assert "private" not in frozen.JobCode.capture(str(tmp_path / "job.py"), b"def never(): import private").modules
+
+
 def submitted(folder, text):
     """Plans the job as a launcher does, and returns a function that starts it as one does."""
     (folder / "job.py").write_text(JOB.format(text))
@@ -115,14 +144,14 @@ def test_a_queued_job_trains_the_submitted_text(text, tmp_path):
     ["RATE = runpy.run_path(FILE)['RATE']", "exec(open(FILE).read())", WITH_A_HOOK + "del sys.modules['settings']"],
     ids=["runpy", "exec", "spec"],
 )
-def test_a_file_that_is_run_by_its_path_must_be_as_submitted_until_the_first_commit(text, tmp_path):
+def test_a_file_that_is_run_by_its_path_must_be_as_submitted_at_every_start(text, tmp_path):
     start = submitted(tmp_path, text)
     (tmp_path / "settings.py").write_text(settings(1000))
     assert "settings.py, which configures the job, has been edited" in start(exit_code=2)
     (tmp_path / "settings.py").write_text(settings(1))
     assert start() == 4
-    (tmp_path / "settings.py").write_text(f"{settings(1)}OTHER_EXPERIMENT = 2")
-    assert start(steps=5) == 5
+    (tmp_path / "settings.py").write_text(f"{settings(1)}LATER_RATE = 2")
+    assert "has been edited" in start(steps=5, exit_code=2), "a commit says nothing of the later batches"
 
 
 @pytest.mark.parametrize("name", ["config.yaml", "../other/model.toml", "config.json", "configs/a.json", "rate.txt"])
@@ -151,3 +180,10 @@ def test_growing_data_caches_and_the_jobs_own_logs_are_no_configuration(tmp_path
     for file in files:
         file.write_text("2")
     assert start() == 4
+
+
+def test_numba_gets_another_cache_once_a_frozen_module_has_been_edited(tmp_path, monkeypatch):
+    monkeypatch.setenv("NUMBA_CACHE_DIR", "usual")
+    start = submitted(tmp_path, "import settings; RATE = 1 + (os.environ['NUMBA_CACHE_DIR'] != 'usual')")
+    (tmp_path / "settings.py").write_text(settings(1000))
+    assert start() == 8

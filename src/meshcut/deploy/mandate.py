@@ -68,7 +68,7 @@ class Mandate(msgspec.Struct):
     parent: Parent | None = None
     progress: Progress = msgspec.field(default_factory=Progress)
     configuration: Configuration | None = None
-    """Only the command itself has this, and only while the submitted files must be compared."""
+    """Only the command itself has this, and only if there are such files to note or compare."""
 
     def offer(self) -> dict[str, str]:
         """Returns the variable that gives it to a command."""
@@ -102,9 +102,6 @@ class Mandate(msgspec.Struct):
                     raise BadInput(f"{parent.run_dir} no longer has the commit at which this fork was submitted.")
             if (training.allow_changes or training.readmit) and self._has_committed(storage):
                 training = dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset())
-            if self.configuration and not training.allow_changes and storage.open_log(skip_damaged=True).latest:
-                self.configuration.stop()
-                self.configuration = None  # The commit now holds the run to its program and data.
         return training
 
     def _has_committed(self, storage: checkpoint.Storage) -> bool:

@@ -23,7 +23,7 @@ from types import CodeType, ModuleType
 import msgspec
 
 from meshcut.garbage import without_garbage_collection
-from meshcut.job.served import serve, served_text
+from meshcut.job.served import run_in_children, serve, served_text
 from meshcut.job.submitted import read_source, submitted_code
 from meshcut.own_code import is_users_code, loaded_namespaces
 
@@ -88,8 +88,9 @@ class JobCode(msgspec.Struct, frozen=True):
             names = _names_imported_by(importer, source)
             for name in sorted(names - modules.keys() - sys.modules.keys()):
                 if file := _users_file(name, _find_without_importing(name)):
-                    modules[name] = SourceFile.read(file)
-                    unread.append((name, modules[name]))
+                    with contextlib.suppress(OSError):  # Importing it will say so, if anyone does.
+                        modules[name] = SourceFile.read(file)
+                        unread.append((name, modules[name]))
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
         return JobCode(own, others, submitted_code().time or time.time())
 
@@ -111,9 +112,14 @@ class JobCode(msgspec.Struct, frozen=True):
         return all(ours.text == theirs.text for ours, theirs in pairs)
 
     def install(self) -> None:
-        """Makes this process's later imports use the frozen modules."""
+        """Makes this process's later imports use the frozen modules, and those of the processes that it spawns."""
+        run_in_children(_install_encoded, msgspec.msgpack.encode(self))
         sys.meta_path.insert(0, _FrozenFinder(self))
         serve({file.path: file.text for file in (self.job_file, *self.modules.values())})
+
+
+def _install_encoded(code: bytes) -> None:
+    msgspec.msgpack.decode(code, type=JobCode).install()
 
 
 def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:

@@ -48,6 +48,14 @@ def _is_trusted(uid: int, *_settings: object) -> bool:
     return is_trusted(uid)
 
 
+def _has_only_trusted_owners(path: str, owner: int) -> bool:
+    """Returns False also if it cannot tell, since a stranger can make a link that is too long to follow."""
+    with contextlib.suppress(OSError):
+        settings = os.geteuid(), os.environ.get(TRUSTED_VARIABLE)
+        return all(_is_trusted(each, *settings) for each in {owner, *_owners_of_links(path)})
+    return False
+
+
 def _owners_of_links(path: str) -> Iterator[int]:
     """Yields the owner of each link on the way to an existing file, and of those on the ways to their targets."""
     while (parent := os.path.dirname(path)) != path:
@@ -67,8 +75,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     try:
         found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
-        owners, trusted = {found.st_uid, *_owners_of_links(path)}, os.environ.get(TRUSTED_VARIABLE)
-        if has_data and not all(_is_trusted(owner, os.geteuid(), trusted) for owner in owners):
+        if has_data and not _has_only_trusted_owners(path, found.st_uid):
             refuse_if_exposed(path)
     except (OSError, TypeError, ValueError):  # The call itself reports it.
         return
