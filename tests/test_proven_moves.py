@@ -206,3 +206,14 @@ def test_stored_rows_are_an_obstacle_beside_noise_too():
 
     with pytest.raises(BadInput):
         Schedule({0: pairs(0), 4: pairs(1000)})(4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record is asked only for sources that may be moved.")
+def test_a_rare_source_that_older_rules_have_moved_stays_there():
+    def batch(shift):
+        return Schedule({0: corpus(0, 2), 4: with_rare(corpus(0, 2), corpus(1000, 2), 10, shift)})
+
+    (run := PaperRun()).train(batch(0), 10)
+    *others, rare = run.places.reached
+    run.places = replace(run.places, reached=(*others, replace(rare, calls=11)))  # They undid a shift of 10.
+    assert run.train(batch(10), 10, may_change=False)[-1].tolist() == [1002, 1003]
