@@ -11,7 +11,7 @@ empty directory of the node's own disk. `submit` creates the directory if it has
 
 Beginning the run wherever the submitting machine has that path was rejected. A laptop's `/home/alice` is not the nodes', and its pods would wait for ever.
 
-No fix is possible for a first pod on a bare mount point that holds other files, if the submitting machine lacks the volume. It sees just what a new run's pod sees.
+No fix is possible for a first pod on a bare mount point that holds other files, unless the submitting machine has the volume from a file server. It sees just what a new run's pod sees.
 
 **Test.** `test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount` in `tests/deploy/test_kubernetes.py`, and the two after it. They replace an expected failure that only looked for an id in the manifest.
 

@@ -462,11 +462,12 @@ def the_watcher_is_announced_and_holds_no_directory(site):
 
 def lose_the_first_node_before_any_step_has_started(site, watched):
     slurm, starting = site.start(3), site.directory / "starting"
+    is_stuck = "'SLURM_JOB_ID' in os.environ" if watched else "os.environ.get('SLURMD_NODENAME') == 'cpu0'"
     variables = site.running_first(
-        f"import os, time\nif 'SLURM_JOB_ID' in os.environ: open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
+        f"import os, time\nif {is_stuck}: open({str(starting)!r}, 'w').close(), time.sleep(600)\n"
     )
     job = Job(site, *THREE_NODES, watched=watched, **variables)
-    job.until(starting.exists)
+    job.until(lambda: starting.exists() and (watched or slurm.processes_on("cpu1", "slurm.sentinel")))
     slurm.power_off("cpu0")
     slurm.mark_down("cpu0")
     return job
@@ -596,13 +597,10 @@ def test_with_no_watcher_scancel_leaves_no_errand(tmp_path):
             raise StillQueued
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=StillQueued)
 def test_with_no_watcher_a_job_that_loses_its_first_node_at_once_is_requeued(tmp_path):
     with Site(tmp_path, None) as site:
         job = lose_the_first_node_before_any_step_has_started(site, watched=False)
-        is_watched = any(site.slurm.processes_on(node, "meshcut") for node in ("cpu1", "cpu2"))
-        if not is_watched and job.field("RestartCnt") == "0":
-            raise StillQueued
+        job.until(lambda: job.field("RestartCnt") != "0")
 
 
 def test_a_second_job_for_the_same_log_is_refused_before_the_first_has_started(tmp_path):

@@ -119,6 +119,7 @@ def batch_script(request: Request) -> str:
             "export SLURM_EXPORT_ENV=ALL  # Otherwise srun would follow sbatch's --export.",
             *[f"export {TRUST_VARIABLE}=1"] * trusts_network(),
             *[f"export {REHEARSAL_VARIABLE}=1"] * is_rehearsal(),
+            *_sentinel_lines() * (request.nodes > 1),
             "# With `srun --no-kill`: `meshcut train` on two nodes (one stands by), `meshcut agent` on the others.",
             " \\\n    ".join(map(shlex.join, command)),
             f'{WAS_KILLED_VARIABLE}= "$@"',
@@ -128,6 +129,16 @@ def batch_script(request: Request) -> str:
             "",
         ]
     )
+
+
+def _sentinel_lines() -> list[str]:
+    """Returns the lines that start sentinel.py. The job does not depend on it, so its failure is not shown."""
+    place = "--overlap --no-kill --nodes=1 --ntasks=1 --relative=1 --mem=0 --gres=none --cpu-bind=none"
+    program = shlex.join([sys.executable, "-P", "-m", "meshcut.deploy.slurm.sentinel"])
+    return [
+        "# Until the job has started on the other nodes, the second one requeues it if this one is lost.",
+        f"srun {place} \\\n    {program} </dev/null >/dev/null 2>&1 &",
+    ]
 
 
 def _output_pattern(request: Request) -> str:
