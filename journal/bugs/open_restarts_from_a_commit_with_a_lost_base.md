@@ -7,6 +7,7 @@
 **Cause.** A step that is committed cannot be saved again whole.
 
 **Fix.** The workers [leave a reserve](base_lost_at_a_change_of_shapes_loses_the_run.md). The next commit is then whole.
+The script still fails, since it takes no further step: its call succeeds and a resume goes on, but nothing can be exported until that next commit.
 
 **Test.** `test_a_new_function_keeps_the_state_although_a_base_is_lost` in tests/runtime/test_leaving.py.
 

@@ -5,10 +5,12 @@ import socket
 
 import pytest
 
+from meshcut import checkpoint
 from meshcut.rpc import tcp
 from meshcut.rpc.links import Link
 from tests.rpc.test_links import fill_window, make_deaf, silences_s
 from tests.rpc.test_tcp import connected_pair
+from tests.runtime.test_leaving import JOB, close_after_losing_a_base
 from tests.simulation.test_planned_ends import ENDS, has_left, last_step, run_until, with_spare
 
 pytestmark = pytest.mark.processes
@@ -36,3 +38,12 @@ def test_a_cut_of_one_connection_that_is_full_both_ways_is_found(monkeypatch):
             # The kernel's next probe of the window may be two minutes away.
             monkeypatch.setattr(tcp, "tcp_info", lambda sock: read(sock)._replace(unanswered_probes=0))
             assert silences_s(link, 4)[-1] > 3.5
+
+
+@pytest.mark.xfail(strict=True, raises=checkpoint.Damaged, reason="Only workers read a reserve.")
+def test_a_run_that_ends_on_its_reserve_can_be_exported(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (job := tmp_path / "job.py").write_text(JOB)
+    close_after_losing_a_base(job)
+    with checkpoint.read_saved(tmp_path / "run") as reader:
+        reader.read_whole("frozen")

@@ -81,6 +81,23 @@ def test_a_new_function_keeps_the_state_although_a_base_is_lost(tmp_path, is_com
         assert reader.read_whole("w") == 6 and np.array_equal(reader.read_whole("frozen"), np.arange(100_000))
 
 
+def close_after_losing_a_base(job) -> None:
+    """Leaves a run at step 2, whose only whole state is in its reserve."""
+    with meshcut.open(job, mesh={"x": 1}, run_dir="run") as run:
+        for _ in range(2):
+            run.step()
+            run.commit()
+        next(job.parent.glob("run/shards/step-000000001*/rank-*")).unlink()
+        run.call(lambda state: state["w"])
+
+
+def test_a_later_command_goes_on_from_the_reserve(job):
+    close_after_losing_a_base(job)
+    with train(job.with_name("run"), steps=3, mesh="x=1", job=job) as run:
+        run.result()
+        assert committed_w(run) == 3 * 4
+
+
 @contextlib.contextmanager
 def evaluating_step_30(job, batch_s: float, *flags):
     """Yields a leader and its only agent, once they have begun an evaluation whose batches each take this long."""

@@ -86,7 +86,7 @@ class StateLoader:
 
     def _read(self, rank: int, latest: checkpoint.Checkpoint) -> None:
         """Fills the snapshot from the commit, or else from the reserve that the rank's last worker has left."""
-        if not (self._program.caller_port and latest.commit.bases):
+        if not latest.commit.bases:
             return self._snapshot.read(rank, latest, self._secret)
         reserve = Reserve(self._shards, self._schema, latest.commit.save, rank)
         try:
@@ -94,9 +94,11 @@ class StateLoader:
         except checkpoint.Damaged as damage:
             if not reserve.read(self._snapshot.blocks):
                 raise
-            self._agent_link.record("damaged", {"step": latest.commit.step, "reason": str(damage).splitlines()[0]})
+            reason = " ".join(line.strip() for line in str(damage).splitlines()[:2])  # The advice that follows is moot.
+            self._agent_link.record("damaged", {"step": latest.commit.bases[-1].step, "reason": reason})
         else:
-            reserve.delete()
+            if self._program.caller_port:
+                reserve.delete()
 
     def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""
