@@ -241,7 +241,7 @@ def model_from_outside_is_cast_in_make():
     return job(make=lambda: (model.float(), torch.optim.SGD(model.parameters(), 0.05)))
 
 
-@refused("made outside")
+@matches
 def step_assigns_to_the_data_of_a_real_tensor():
     average = torch.zeros(())
     return job(lambda: setattr(average, "data", average + 1) or average)

@@ -1,5 +1,6 @@
 """More of stateful_jobs.py: state in shared memory, in PyTorch's settings, in packages and in objects in C."""
 
+import collections
 import decimal
 import functools
 import io
@@ -410,3 +411,40 @@ def step_clips_its_numbers_and_takes_the_largest():
 def make_replaces_a_large_array_and_has_to_run_again():
     data = [np.ones(1 << 18)]
     return prepared(lambda _: data.append(data.pop() / 2), step=counting()[1], batch=lambda n: batch(n) * data[0][0])
+
+
+# Tensors from outside `make`.
+
+
+def with_banks(banks, **given):
+    def fills(model, optimizer, x):
+        for bank in banks:
+            bank[1:].lerp_(x[0, 1:], 0.5)
+        return step(model, optimizer, x, sum(banks).norm())
+
+    return job(step=fills, **given)
+
+
+MATCHING["step_writes_to_global_tensors"] = lambda: with_banks([torch.ones(4) / 2, torch.zeros(4)])
+
+
+@refused("part")
+def batch_reads_a_view_of_a_tensor_that_the_step_writes():
+    part = (bank := torch.ones(4))[2]
+    return with_banks([bank], batch=lambda n: batch(n) * part)
+
+
+@refused("data")
+def weight_is_a_slice_of_the_data():
+    def make():
+        (model := net()).weight = torch.nn.Parameter(data[:2])
+        return model, torch.optim.SGD(model.parameters(), 0.1)
+
+    data = batch(0)
+    return job(make=make, batch=lambda _: data.clone())
+
+
+@refused("window")
+def step_fills_a_deque():
+    window = collections.deque(maxlen=9)
+    return job(lambda: window.append(1) or 1)

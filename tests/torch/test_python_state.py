@@ -317,3 +317,22 @@ def test_an_evaluation_after_skipped_steps_does_not_see_what_they_would_have_mad
 def test_a_note_that_nothing_reads_adds_nothing_to_the_state():
     states = [initial_state(built(**skipping_jobs.hooked(hook))) for hook in (skipping_jobs.notes, lambda _: None)]
     assert states[0].keys() == states[1].keys()
+
+
+LATE = """
+import torch, meshcut.torch
+now = {"epoch": 0}
+def build(mesh):
+    step = lambda model, _, x: {"y": model(x) * now["epoch"]}
+    batch = lambda n: now.update(epoch=n // 20) or torch.ones(1)
+    return meshcut.torch.job(mesh, lambda: (torch.nn.Linear(1, 1), None), step, batch)
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A loader's refusal counts as a fault, and gives code 1.")
+def test_a_job_file_that_breaks_a_rule_late_exits_with_2(tmp_path):
+    (job := tmp_path / "job.py").write_text(LATE)
+    with pytest.raises(meshcut.MeshcutError, match=r"now\[epoch\]") as error:
+        meshcut.train(job, mesh={"data": 1}, steps=30, run_dir=tmp_path / "run")
+    assert error.value.exit_code == 2

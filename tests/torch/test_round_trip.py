@@ -247,3 +247,19 @@ def test_the_example_fine_tunes_through_a_kill_as_eager_pytorch_does(hf, tmp_pat
     for name, tensor in model.named_parameters():
         np.testing.assert_allclose(tensor.detach(), want.tensors[f"params/{name}"], atol=1e-4)
     assert model.generate(**tokenizer("Alice", return_tensors="pt"), min_new_tokens=3, max_new_tokens=3).shape[1] > 3
+
+
+def test_make_may_scale_quantized_weights_by_a_number(tmp_path):
+    from safetensors.torch import load_file, save_file
+
+    from meshcut.compiler import Options
+    from meshcut.runtime.launch.initial_weights import choose_start
+    from meshcut.torch import job
+    from tests.torch.hidden_state_jobs import prepared
+
+    path = tmp_path / "codes.safetensors"
+    save_file({"a.weight": torch.ones(2, 4, dtype=torch.int8), "a.weight_scale": torch.tensor(0.5)}, path)
+    loads = lambda model: model.weight.data.copy_(
+        load_file(path)["a.weight"] * load_file(path)["a.weight_scale"].item()
+    )
+    assert "params/weight" in choose_start(job({"data": 1}, **prepared(loads)), (), Options()).replaced

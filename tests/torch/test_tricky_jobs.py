@@ -11,7 +11,6 @@ from tests.torch.tricky_jobs import CASES, batch
 REFUSED = {
     "branch_on_data_inside_try",
     "branch_on_the_rate",
-    "count_of_tokens_beyond_32_bits",
     "counter_in_a_default_argument",
     "counter_in_a_numpy_array",
     "counter_in_slots",
@@ -20,7 +19,6 @@ REFUSED = {
     "counter_that_is_a_key",
     "counter_that_is_a_string",
     "counter_that_is_an_index",
-    "counter_that_is_clipped_by_numpy",
     "counter_that_is_in_a_set",
     "counter_that_is_tested_inside_try",
     "counter_that_is_text",

@@ -7,6 +7,7 @@ import pytest
 pytest.importorskip("torch")
 import torch
 from safetensors.numpy import save_file
+from torch.optim.swa_utils import AveragedModel
 
 import meshcut.torch
 from meshcut.compiler import Options
@@ -62,6 +63,11 @@ def by_a_far_flag(model, weight):
     return model[1].copy.lerp_(weight, 0.5)
 
 
+def by_pytorch(model, _):
+    model[0].averaged.update_parameters(model[1])
+    return model[0].averaged.module.weight
+
+
 def by_a_module(model, weight):
     return model[0].standardize(weight)
 
@@ -72,6 +78,7 @@ def parts_of(trained, extra):
         vars(model).update(average=None, has_average=False)
         model[0].standardize = Standardize() if extra is by_a_module else None
         model[1].copy = torch.zeros(4, 4) if extra in (by_a_far_flag, by_a_module) else None
+        model[0].averaged = AveragedModel(model[1]) if extra in (by_pytorch, by_a_module) else None
         return model, optimizer
 
     def steps(model, optimizer, x):
@@ -92,8 +99,9 @@ def job_of(trained, extra=None):
         [("1.", None, 2), ("", None, 0), ("", by_a_flag, 3)],
         [("", None, 2), ("", by_a_module, 3)],
         [("", None, 2), ("", by_a_far_flag, 3)],
+        [("", None, 2), ("", by_pytorch, 3)],
     ],
-    ids=["twice", "twice with no step between", "module", "far flag"],
+    ids=["twice", "twice with no step between", "module", "far flag", "AveragedModel"],
 )
 def test_a_fork_makes_what_its_parent_lacks(stages):
     state, got, want = {}, [], []
@@ -133,3 +141,10 @@ def test_a_check_that_the_step_no_longer_makes_is_dropped_unnamed(tmp_path):
 
     meshcut.train(job_of("", asserts), steps=1, run_dir=tmp_path)
     assert meshcut.train(job_of("", by_none), steps=2, run_dir=tmp_path, allow_changes={"state"}).state_digest
+
+
+def test_a_fork_may_not_load_what_its_next_step_makes(tmp_path):
+    saved = initial_state(job_of(""))
+    save_file({"kept/model.average": np.ones((4, 4), np.float32)}, path := tmp_path / "average.safetensors")
+    with going_on_from(saved), pytest.raises(meshcut.BadInput, match=r"creates kept/model\.average"):
+        choose_start(job_of("", by_none), parse_sources(str(path)), Options(), (), saved.keys())

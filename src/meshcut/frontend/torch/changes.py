@@ -52,7 +52,10 @@ def _probe(place: Place, copied: Place | None) -> Callable[[], bool]:
         return lambda: any(before.changes_until(Snapshot(roots)))
     holder = place.group.holder
     contents = holder.read()
-    if isinstance(place.group.owner.thing, list | set | collections.OrderedDict) or place.key not in contents:
+    if (
+        isinstance(place.group.owner.thing, list | set | collections.deque | collections.OrderedDict)
+        or place.key not in contents
+    ):
         return lambda: not is_unchanged(contents, holder.read())
     return lambda: not is_unchanged({0: contents[place.key]}, {0: place.get()})
 

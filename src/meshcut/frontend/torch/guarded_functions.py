@@ -59,5 +59,6 @@ class GuardedFunctions(Unpatched, Functions):
             array = self._knowledge.concrete(new)
             with private.without_modes():
                 if torch.equal(cast := old.detach().to(new.dtype), tensor_of(array)):
-                    return cast
+                    return cast.clone()
+        self._knowledge.memory.note_real_write(old)
         raise refusals.writes_to_real_tensor().at(source_info_util.current().traceback)

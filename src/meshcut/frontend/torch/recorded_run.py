@@ -19,6 +19,7 @@ from meshcut.backends.executable import LAST_BATCH
 from meshcut.corpus import unrecorded
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
+from meshcut.frontend.torch.branches import GUARD
 from meshcut.frontend.torch.heap import Place, Snapshot
 from meshcut.frontend.torch.overlay import Overlay, wired
 from meshcut.frontend.torch.placement import note_names_of_the_host
@@ -40,6 +41,9 @@ from meshcut.own_code import is_users_file, loaded_namespaces
 class RecordedRun:
     """The recordings of a job. `shapes` has its batch function once for each shape, in the run's order."""
 
+    recorder: Recorder
+    _replay: Replay
+
     def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations) -> None:
         self._evaluations, self._changing, is_done = dict(evaluations), Changing(), False
         key, first_hook, made = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id, None
@@ -55,7 +59,7 @@ class RecordedRun:
                     if not made:
                         with rewinding.lasting():
                             self._prepare_batches(shapes)
-                    with self._replay:
+                    with self._adopting(), self._replay:
                         of_callbacks = self.recorder.before_callbacks
                         self.recorder.begin()
                         rewinding.require_same(made := made or self.recorder.made, self.recorder.made)
@@ -72,6 +76,15 @@ class RecordedRun:
             self._name_results()
             self._require_deaf_to_evaluations()
             self._evaluate_at_start()
+
+    @contextlib.contextmanager
+    def _adopting(self) -> Iterator[None]:
+        """Returns a context that drops the refusal of a write to a real tensor, if the next attempt can adopt that."""
+        try:
+            yield
+        except BadInput:
+            if not (self._replay.memory.real_writes and self.recorder.needs_adoption(self.start.moment)):
+                raise
 
     def _prepare_batches(self, shapes: Sequence[Batches]) -> None:
         """Makes the batches whose shapes are recorded. A set's last one is left out if it is like the first."""
@@ -152,9 +165,11 @@ class RecordedRun:
         with self.resumed(phase), self.recorder.at(phase.moment) as now:
             yield FirstChanges(self.start.moment, phase.moment, now)
 
-    def overwritten_at_first(self) -> set[str]:
-        """Returns the leaves that later steps read, and the first does not."""
-        return self._leaves_read(self.steady[0].step) - self._leaves_read(self._first_unskipped)
+    def special_at_first(self) -> set[str]:
+        """Returns the leaves that the first step overwrites unread, and the counters that Python branches on."""
+        guards = Recorded({}, checks={GUARD: self.steady[0].step.checks.get(GUARD, [])})
+        overwritten = self._leaves_read(self.steady[0].step) - self._leaves_read(self._first_unskipped)
+        return overwritten | self._leaves_read(guards)
 
     def _leaves_read(self, recorded: Recorded) -> set[str]:
         calls = set(calls_behind(recorded.values))
@@ -170,10 +185,12 @@ class RecordedRun:
     def _before_making(self, missing: frozenset[str], steady: Phase) -> Phase:
         """Returns a state from which a step makes the missing leaves, and goes on with all the others."""
         lazy, saved = missing - self.recorder.made.state.keys(), self._leaves_read(steady.step) - missing
+        fresh = {name: value for name, value in self.recorder.made.state.items() if name in missing}
+        moment = steady.moment._replace(latest=Recorded(steady.moment.latest.state | fresh))
         unaffected = self._unaffected_by(missing, steady.step)
         for flags in ("all", "beside", "none"):  # Any flag may guard the making, or something that must not recur.
             with self.first_changes(steady) as changes:
-                state = replace(steady, variables=steady.variables | changes.without(missing, flags))
+                state = replace(steady, moment=moment, variables=steady.variables | changes.without(missing, flags))
             with contextlib.suppress(BadInput):
                 with self.resumed(state), self.recorder.at(state.moment):
                     recorded = self.recorder.step(steady.batches)

@@ -41,7 +41,7 @@ from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_ma
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.seal import Seal
 from meshcut.frontend.torch.session import NOTICED, Code, Session, leaf_name, storage_id
-from meshcut.frontend.torch.shared_memory import local_variables
+from meshcut.frontend.torch.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
 from meshcut.frontend.torch.values import Call, Routine, Value
@@ -62,6 +62,8 @@ class Changing:
     tensors: set[str] = field(default_factory=set)
     lost: set[int] = field(default_factory=set)
     """How many of the numbers each recording could not find again."""
+    real: set[str] = field(default_factory=set)
+    """The paths of the tensors from outside `make` that a step writes to."""
     is_state_read: bool = False
     """Whether a step could tell an optimizer that has no state from one with zeros."""
 
@@ -82,7 +84,7 @@ class Recorder:
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
             self.session = Session(code)
-        adopt(self.session)
+        adopt(self.session, changing.real, replay.memory)
         self._prepare_optimizers()
         self.schedule = self._start_schedule()
         self.before_callbacks: list[Snapshot] = []
@@ -101,6 +103,15 @@ class Recorder:
         self.made = self._latest = Recorded(self._read_state())
         self._replay.foresee = self._foresee
         self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
+
+    def needs_adoption(self, start: Moment) -> bool:
+        """Notes the real tensors that a step was refused for writing to, and tells whether any is new."""
+        with private.without_function_modes():
+            written = set(map(storage_id, self._replay.memory.real_writes))
+            real = {path: x for path, x in start.snapshot.tensors.items() if has_bytes(x) and not x.requires_grad}
+            new = {path for path, tensor in real.items() if storage_id(tensor) in written} - self._changing.real
+        self._changing.real |= new
+        return bool(new)
 
     def _start_schedule(self) -> Schedule | None:
         if not self.session.code.schedule:

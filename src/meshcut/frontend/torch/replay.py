@@ -312,6 +312,11 @@ class Replay(Interpreter):
             tensors.note_written(tensor)
             self.memory.note_written(tensor, lambda view: self.elements(self.contents(tensor), view))
 
+    def _require_writable(self, tensor: torch.Tensor) -> None:
+        if not isinstance(tensor, TracedTensor):
+            self.memory.note_real_write(tensor)
+        super()._require_writable(tensor)
+
     def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:
         """Tells whether the forward pass computed this. A barrier on a weight would have it gathered once more."""
         is_computed = value.call.routine is not None and not value.is_known and value.call.serial < self._segment_start

@@ -40,6 +40,8 @@ class SharedMemory:
     def __init__(self) -> None:
         self._loans: list[_Loan] = []
         self._outdated: list[np.ndarray] = []
+        self.real_writes: list[torch.Tensor] = []
+        """The real tensors that recorded code has tried to write to. Those have to be adopted (adoption.py)."""
         self.on_outdated: Callable[[], object] = lambda: None
         """It is called when that happens to an array which only the running code may know of."""
 
@@ -51,6 +53,16 @@ class SharedMemory:
         self._loans = [each for each in self._loans if each.storage() is not None]
         self._loans.append(loan := _Loan(weakref.ref(tensor.untyped_storage()), Geometry.of(tensor), real))
         vars(tensor.untyped_storage()).setdefault("loans", []).append(loan)
+
+    def note_real_write(self, real: torch.Tensor) -> None:
+        """Notes a write that is about to be refused."""
+        if has_bytes(real):
+            self.real_writes.append(real)
+
+    def note_adopted(self, real: torch.Tensor) -> None:
+        """Notes that the steps write to a copy of a real tensor."""
+        if has_bytes(real):
+            self._outdated.append(bytes_of(real))
 
     def note_bound(self, tensor: torch.Tensor) -> None:
         """Notes that a tensor is in the state."""
@@ -77,9 +89,12 @@ class SharedMemory:
                 self.on_outdated()
 
     def outdated_in(self, reached: Snapshot) -> list[Place]:
-        """Returns the variables that hold an outdated array."""
-        arrays = reached.instances(np.ndarray) if self._outdated else []
-        return [place for array in arrays if _is_among(array, self._outdated) for place in reached.places_of(array)]
+        """Returns the variables that hold an outdated array, or a real tensor on its memory."""
+        if not self._outdated:
+            return []
+        memories = [(each, each) for each in reached.instances(np.ndarray)]
+        memories += [(each, bytes_of(each)) for each in reached.tensors.values() if has_bytes(each)]
+        return [place for x, memory in memories if _is_among(memory, self._outdated) for place in reached.places_of(x)]
 
     def watch(self, reached: Snapshot) -> Callable[[], Place | None]:
         """Returns a function that finds a variable whose array has changed, although its tensor is in the state."""
@@ -92,6 +107,13 @@ class SharedMemory:
             return next((place for array in odd for place in reached.places_of(array)), None)
 
         return changed
+
+
+def has_bytes(tensor: torch.Tensor) -> bool:
+    """Tells whether a tensor is a real one with ordinary memory."""
+    with private.without_function_modes():
+        is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.layout == torch.strided
+        return is_plain and tensor.is_cpu and not (tensor.is_quantized or tensor.is_nested) and tensor.numel() > 0
 
 
 def _is_among(array: np.ndarray, memories: Iterable[np.ndarray]) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
+import torch
 
 from meshcut.frontend.torch import callers, refusals
 from meshcut.frontend.torch.refusals import Crossing
@@ -20,7 +21,7 @@ class Alarm:
 
     def __init__(self, hears_all_threads: bool = False, tells_shapes: bool = False) -> None:
         self.tells_shapes = tells_shapes
-        """Whether it guards only the elements of a NumPy array."""
+        """Whether it guards only the elements of an array."""
         self._hears_all_threads, self._thread = hears_all_threads, 0
         self.lengths: dict[str, int] = {}
         """The length that code may find for a variable without ringing, since it has always had that one."""
@@ -66,7 +67,7 @@ class Tripwire:
         return getattr(self._real if is_free else self._use(), name)
 
     def _tells_shape(self) -> bool:
-        return self._alarm.tells_shapes and isinstance(self._real, np.ndarray)
+        return self._alarm.tells_shapes and isinstance(self._real, np.ndarray | torch.Tensor)
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in Tripwire.__slots__:

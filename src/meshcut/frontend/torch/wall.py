@@ -116,7 +116,7 @@ class Wall:
         """Returns those of some leaves that the first step may initialise, although `make` creates them."""
         made = set(self.recorded_run.recorder.made.state)
         with self.as_recorded(), self.recorded_run.first_changes(self.recorded_run.steady[0]) as changes:
-            return changes.guarded(missing) | (missing & self.recorded_run.overwritten_at_first() & made)
+            return changes.guarded(missing) | (missing & self.recorded_run.special_at_first() & made)
 
     def probe(self, batches: Batches) -> None:
         """Runs the start of the host's part, so that most jobs which break the rule are refused before they train."""

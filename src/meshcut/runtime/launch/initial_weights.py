@@ -74,12 +74,14 @@ def choose_start(
     choice = WeightChoice({name: stored_type(value.type) for name, value in graph.values.items()})
     choice.add(given)
     narrowed = tuple(source for source in map(choice.narrowed, remembered) if source.leaves)
-    for sources in (narrowed, declared, _reads_of(graph)):
+    for sources in (narrowed, declared):
         choice.add(sources)
+    refuse_unscaled_codes(choice)  # What the job's own code reads, it also scales in its own way.
+    choice.add(_reads_of(graph))
     given = given + narrowed if given else remembered  # Sources that are recorded together must agree.
     if job.init_reading and (given or declared) and not committed:
         _fit_to_a_new_run(job, graph, choice, options)
-    refuse_unscaled_codes(choice)
+    _refuse_if_made_anew(graph, choice, committed)
     while True:
         derivation = Derivation(graph, choice.arrays)
         _refuse_if_unclear(derivation, choice, committed)
@@ -242,6 +244,16 @@ def _fit_to_a_new_run(job: Job, graph: InitGraph, choice: WeightChoice, options:
             "The weights hold the state of an optimizer that has not trained all of this job's parameters for the same "
             f"number of steps, and a new run has no {some(missing)} to count them in. Leave that state out with "
             "--ignore-weights '^optimizer/', or keep it with --fork-from and --allow-change state."
+        )
+
+
+def _refuse_if_made_anew(graph: InitGraph, choice: WeightChoice, committed: Collection[str]) -> None:
+    """Refuses weights for a new leaf that does not exist until the next step creates it."""
+    flagged = [name.split("/", 2)[-1] for name in graph.leaves if name.startswith(MADE) and name not in committed]
+    if lost := [name for name in flagged if name in choice.arrays and Derivation(graph, ()).is_zero(name)]:
+        raise BadInput(
+            f"The job's next step creates {some(lost)}, so the weights for that would not be used. Leave them out with "
+            "--ignore-weights, or create it in make()."
         )
 
 
