@@ -275,8 +275,8 @@ def writes_an_array():
 
 
 def writes_a_real_tensor():
-    outside.add_(1)  # refused
-    return outside
+    outside.add_(1)
+    return 2 if outside > 50 else 1  # refused
 
 
 def reads_the_clock():
