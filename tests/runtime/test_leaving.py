@@ -165,9 +165,10 @@ def build(mesh):
 """
 
 
-def test_a_batch_that_a_stop_signal_has_cut_short_is_made_again(job):
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_a_batch_that_a_stop_signal_has_cut_short_is_made_again(job, has_handler):
     """The command itself gets no signal here, so that the short batch would certainly outrun the stop."""
-    job.write_text(CUT_SHORT_JOB)
+    job.write_text(CUT_SHORT_JOB + has_handler * "import signal; signal.signal(signal.SIGTERM, lambda *_: None)")
     with train(job.with_name("run"), mesh="x=1", job=job, steps=9) as run:
         eventually(job.with_name("began").exists)
         for process in run.family()[1:]:

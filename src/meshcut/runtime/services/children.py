@@ -1,6 +1,7 @@
 """Carries out an agent's effects on its child processes, and turns what they say and suffer into its events."""
 
 import asyncio
+import signal
 from collections.abc import Callable
 
 from meshcut import rpc
@@ -8,7 +9,7 @@ from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import FromChild
+from meshcut.runtime.protocol.messages import BatchesReady, FromChild, SetBatchReady
 from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.telemetry.timeline import Traced
 
@@ -31,6 +32,7 @@ class Children:
         self._channels: dict[int, rpc.Channel] = {}
         self._sockets: dict[int, asyncio.Task[rpc.Channel]] = {}
         self._workers: set[int] = set()
+        self._stop_signals = 0
 
     def workers(self) -> dict[int, rpc.Channel]:
         """Returns the connection to each worker that is running, by its process id."""
@@ -72,12 +74,22 @@ class Children:
             case None:
                 self._on_loss(not self.forks.was_killed())
 
+    def _count_stop_signals(self) -> int:
+        """Returns how many have reached this process, and so its children too. They are blocked here, and wait."""
+        for number in signal.sigpending().intersection(processes.STOP_SIGNALS):
+            signal.sigtimedwait([number], 0)
+            self._stop_signals += signal.getsignal(number) is not signal.SIG_IGN
+        return self._stop_signals
+
     async def _listen_to(self, child: int, pid: int) -> None:
         self._channels[child] = channel = await self._sockets.pop(child)
+        signals_before = 0 if child in self._workers else self._count_stop_signals()
         self._service.feed(s.ChildStarted(child, pid))
         async for message in channel:
             if isinstance(message, Traced):
                 self._on_trace(message)
+            elif isinstance(message, BatchesReady | SetBatchReady) and self._count_stop_signals() > signals_before:
+                self.forks.kill(child)  # The job has kept it alive, but the signal may have cut this batch short.
             else:
                 self._service.feed(s.ChildSaid(child, message))
         del self._channels[child]
