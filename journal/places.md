@@ -56,7 +56,7 @@ Moving only sources that are themselves stages, as the last release did, was rej
 Probes cannot prove that a corpus is new. A stage is searched further for a source that it refers to, and the rest is left to the record:
 a call whose place the schedule has not seen is marked, and the leader admits it only if it agrees with the places that the run has reached.
 
-Refusing every row that goes by the batch's number barred ordinary jobs with noise. So a batch whose code draws random numbers is moved. One that does so beside stored rows is still parted from them.
+Refusing every row that goes by the batch's number barred ordinary jobs with noise. So they count only if the function holds a table with an entry for each example, or if it draws nothing and they are lazy or the corpus is new. Rows that are read from files in any other case are still parted from the source.
 
 The record comes before all of these rules. A stage that has begun keeps the offset that its recorded place shows.
 

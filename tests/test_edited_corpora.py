@@ -155,3 +155,11 @@ def test_records_with_another_name_are_new_and_with_another_integer_must_be_told
     with pytest.raises(BadInput, match=r"source\(n \+100\) goes on.*source\(n - 5\) begins"):
         firsts(before, after)
     assert [firsts(before, lambda n, shift=shift: after(n + shift))[1] for shift in (100, -5)] == [1010, 1000]
+
+
+@pytest.mark.parametrize("edited", ["image", "tokens"])
+def test_a_dataset_with_one_leaf_edited_must_be_told(edited):
+    data = [{"image": np.int32([3 * n, 7 + n]), "tokens": np.int32([1000 + n, 2000 + n])} for n in range(100)]
+    (run := PaperRun()).train(Examples(data, 2), 5)
+    with pytest.raises(BadInput, match="may be that one or a new one"):
+        run.train(Examples([each | {edited: 2 * each[edited]} for each in data], 2), 1)

@@ -198,7 +198,26 @@ def test_features_are_not_disabled_for_a_history_that_may_have_used_them():
     assert resumed.admit(3, {"new": hashes(3, "AVX2"), "old": hashes(4)}, str) and not resumed.disabled_features
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="All rows of a batch that draws count as noise.")
+@both
+def test_labels_that_the_function_holds_are_an_obstacle_beside_an_augmentation(change):
+    def pairs(first):
+        images, labels = corpus(first, 2), np.arange(100)
+        return lambda n: [images(n)[:] + np.random.default_rng(n).integers(0, 2, 2), labels[2 * n % 100 :][:2]]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(pairs(0), 4, pairs(1000), 1)
+
+
+@both
+def test_a_seed_for_each_row_is_no_obstacle_to_another_batch_size(change):
+    def seeded(size):
+        source = corpus(0, size)
+        return lambda n: [source(n), n * size + np.arange(size)]
+
+    assert change(seeded(2), 5, seeded(4), 1)[0] == [10, 11, 12, 13]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Rows that come from no table may be noise.")
 def test_stored_rows_are_an_obstacle_beside_noise_too():
     def pairs(first):
         labels = corpus(first, 2)

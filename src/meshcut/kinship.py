@@ -17,7 +17,7 @@ from meshcut.corpus import SAMPLED_RECORDS, hash_dataset, is_from_grain, roots_o
 WINDOW = 8
 """So many examples in a row, at the same positions, show that two datasets are one."""
 _DEEPEST_WRAPPER = 4
-_MOST_NEW_LEAVES, _MOST_LEAVES = 3, 16
+_MOST_NEW_LEAVES, _MOST_LEAVES, _MOST_HINTS = 3, 16, 4
 
 Example = list[np.ndarray]
 
@@ -53,7 +53,7 @@ def of_dataset(dataset: Any, length: int, windows: Mapping[int, list[Example]], 
         own.append(hash_dataset([length, leaves]))
         sizes = range(max(len(leaves) - _MOST_NEW_LEAVES, 1), len(leaves) if len(leaves) <= _MOST_LEAVES else 0)
         former += [hash_dataset([length, list(x)]) for size in sizes for x in itertools.combinations(leaves, size)]
-    hints = [each for column in columns if column[0].size > 1 for each in of_window(-length, column)][:1]
+    hints = [each for column in columns if column[0].size > 1 for each in of_window(-length, column)][:_MOST_HINTS]
     if sum(leaf.size for leaf in first) > len(first) and not leaves_out_its_start(dataset):
         hints.append(hash_dataset(["first", first]))
     return Evidence(own, former, [*hints, *([] if is_from_grain(dataset) else of_records(dataset, is_hint=True))])

@@ -8,7 +8,7 @@ import contextlib
 import gc
 import re
 import sys
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
@@ -67,25 +67,34 @@ def going_back(batch: Batch, last: int, hand_over: HandOver | None = None) -> se
     }
 
 
-def obstacle(batch: Batch, source: Placed, near: int) -> str | None:
+def obstacle(batch: Batch, source: Placed, near: int, is_new: bool) -> str | None:
     """Returns why a source may not be moved, if that would part it from stored rows that go by the batch's number.
 
-    Noise and masks belong with any rows, so a batch whose code draws random numbers is no obstacle.
+    They count as stored if the function holds something with an entry for each example. Otherwise they may be noise
+    or seeds, and count only if they are lazy or the corpus is new, and the code draws no random numbers.
     """
     executed: set[CodeType] = set()
+    lazy: list[bool] = []
     if isinstance(batch, Placed) or sys.getprofile():
         return None
 
     def watched(number: int) -> list[Any]:
         sys.setprofile(lambda frame, *_: executed.add(frame.f_code))
         try:
-            return [_first_rows(leaf, source.batch_size) for leaf in leaves_in(batch(number))]
+            made = [(leaf, _first_rows(leaf, source.batch_size)) for leaf in leaves_in(batch(number))]
+            lazy[:] = [isinstance(leaf, Rows) for leaf, rows in made if rows is not None]
+            return [rows for _, rows in made]
         finally:
             sys.setprofile(None)
 
-    if not _has_other_rows(watched, source, near):
+    if not (others := _other_rows(watched, source, near)):
         return None
-    if any(_DRAWING.search(name) for code in executed if is_model_file(code.co_filename) for name in code.co_names):
+    names = (x for code in executed for x in (code.co_names if is_model_file(code.co_filename) else ()))
+    draws = any(map(_DRAWING.search, names)) or any("jax/_src/random" in code.co_filename for code in executed)
+    is_suspect = not draws and (is_new or any(is_lazy for at, is_lazy in enumerate(lazy) if at in others))
+    tables = (x for x in _held_by(batch) if type(x) in (list, tuple) or (isinstance(x, np.ndarray) and x.ndim))
+    own = getattr(source, "_dataset", None)
+    if not is_suspect and not any(0 < len(each) == source.order.length and each is not own for each in tables):
         return None
     return OTHER_ROWS.format(source=type(source).__name__.strip("_"), batch=near)
 
@@ -97,8 +106,8 @@ def _first_rows(leaf: Any, batch_size: int) -> np.ndarray | None:
     return None
 
 
-def _has_other_rows(batch: Callable[[int], list[Any]], source: Placed, near: int) -> bool:
-    """Returns whether a leaf's rows follow from the batch's number, and not from what its sources give.
+def _other_rows(batch: Callable[[int], list[Any]], source: Placed, near: int) -> list[int]:
+    """Returns the positions of the leaves whose rows follow from the batch's number, and not from its sources.
 
     It gives the job false rows for that, so it leaves alone a function that keeps its batches.
     """
@@ -114,23 +123,31 @@ def _has_other_rows(batch: Callable[[int], list[Any]], source: Placed, near: int
 
     numbers = (each for each in (*FIRST_BATCHES, *range(near, near + 8)) if made(each, None) and made(each, None)[1:])
     if (first := next(numbers, None)) is None or (second := next((x for x in numbers if x != first), None)) is None:
-        return False
-    return any(
-        rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
-        for rows, moved, later in zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
-    )
+        return []
+    compared = zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
+    return [
+        at
+        for at, (rows, moved, later) in enumerate(compared)
+        if rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
+    ]
 
 
 def sources_in(batch: Batch) -> list[Placed]:
     """Returns the sources that a function can be seen to refer to, however rarely it calls them."""
-    found, seen, waiting = list[Placed](), set[int](), list[Any]([batch])
+    return [each for each in _held_by(batch) if issubclass(type(each), Placed)]
+
+
+def _held_by(batch: Batch) -> Iterator[Any]:
+    """Yields what a function refers to, without looking into sources."""
+    seen, waiting = set[int](), list[Any]([batch])
     for value in waiting:
         if id(value) in seen or len(seen) > _MOST_SEARCHED or isinstance(value, type | ModuleType | FrameType):
             continue
         seen.add(id(value))
+        yield value
         if issubclass(type(value), Placed):
-            found.append(value)
-        elif type(value) is FunctionType:
+            continue
+        if type(value) is FunctionType:
             names = names_in(value.__code__)
             used = [*closure_of(value).values(), *map(value.__globals__.get, names)]
             modules = [vars(each) for each in used if type(each) is ModuleType and is_users_module(each)]
@@ -138,4 +155,3 @@ def sources_in(batch: Batch) -> list[Placed]:
             waiting += [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
         elif not (type(value) in (list, tuple, dict, set) and len(value) > _MOST_SEARCHED // 4):
             waiting += gc.get_referents(value)
-    return found

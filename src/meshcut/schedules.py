@@ -90,7 +90,7 @@ class Schedule:
             if not calls.turn.begins and (source := calls.turn.source).order.hash not in own:
                 earlier = self._last_before(at, source)
                 if earlier or not self._is_hidden_before(at, source):
-                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch))
+                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch, not earlier))
                     found[calls] = Turn(source, begins, calls.first, earlier, None, epochs, why)
         for calls, turn in list(found.items()):
             if calls.first and not turn.earlier and (partner := self._partner(at, calls, found)):

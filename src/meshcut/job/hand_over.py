@@ -206,7 +206,7 @@ class _Survey:
                     is_moved
                     and name in self._next
                     and len(offsets) < MOST_EXAMINED
-                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step))
+                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step, not place))
                 ):
                     raise BadInput(why)
                 offset = replace(offset, epoch=epochs.of(name, offset, commit.reach))
