@@ -10,4 +10,4 @@
 
 **Test.** `test_a_job_objects_stuck_batch_is_tried_again_and_does_not_go_on_when_it_wakes`, `test_a_shard_that_cannot_be_read_is_not_replaced_by_the_one_before`.
 
-**Cost.** See [the feed](../one-feed.md#costs). A passing error in a job object's `batch`, other than an `OSError`, ends the call, after a commit.
+**Cost.** See [the feed](../one-feed.md#costs).

@@ -1,5 +1,6 @@
 """A job object's batches are made in the caller's process, beside its observers, and that cannot be replaced."""
 
+import contextlib
 import functools
 import sqlite3
 import threading
@@ -31,8 +32,9 @@ def test_the_error_of_a_later_batch_fails_no_earlier_evaluation(tmp_path):
     assert {(event["event"], event.get("step")) for event in events} >= {("eval", 4), ("commit", 5)}
 
 
-def test_a_read_that_fails_once_is_tried_again_with_its_cache_put_right(tmp_path):
-    cache, faults = {"shard": None}, [OSError("once")]
+@pytest.mark.parametrize("kind", [OSError, sqlite3.OperationalError])
+def test_a_read_that_fails_once_is_tried_again_with_its_cache_put_right(tmp_path, kind):
+    cache, faults = {"shard": None}, [kind("once")]
 
     def batch(n):
         if n // 10 != cache["shard"]:
@@ -59,6 +61,22 @@ def test_a_connection_that_is_tied_to_its_thread_outlives_one_slow_batch(tmp_pat
         return np.int32([n])
 
     assert meshcut.train(job_of(batch), steps=15, run_dir=tmp_path, stall_limit_s=1).metrics["total"] == 105
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job object's batch is tried again in the same process")
+def test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on(tmp_path):
+    shards = {}
+
+    def batch(n):
+        if n // 10 not in shards:
+            shards[n // 10] = [1]
+            if n == 10:
+                raise OSError("once")
+            shards[n // 10].append(1)
+        return np.int32([sum(shards[n // 10])])
+
+    with contextlib.suppress(meshcut.MeshcutError):
+        assert meshcut.train(job_of(batch), steps=12, run_dir=tmp_path).metrics["total"] == 24
 
 
 def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, monkeypatch):

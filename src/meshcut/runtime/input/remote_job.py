@@ -58,7 +58,7 @@ class Reply(msgspec.Struct):
     corpora: set[int] = msgspec.field(default_factory=set)
     reached: tuple[places.Place, ...] = ()
     may_pass: bool = False
-    """Whether the error is an OSError."""
+    """Whether the error is the job's own, and no refusal of Meshcut's."""
 
 
 class RemoteJob:
@@ -118,7 +118,7 @@ class _Maker:
         self._last_good: Request | None = None
         self._errors: dict[str, tuple[int, Reply]] = {}
         """For each function, the number at which it has raised. That may have left its caches half updated, so the
-        error answers for the later numbers too. An OSError is forgotten once an earlier batch has put them right."""
+        error answers for the later numbers too. It may pass once an earlier batch has put them right."""
 
     def close(self) -> None:
         """Ends each thread once it is idle."""
@@ -261,6 +261,6 @@ def _make(job: Job, request: Request) -> Reply:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
-        return Reply({}, str(error), may_pass=isinstance(error.__context__, OSError))
+        return Reply({}, str(error), may_pass=not isinstance(error.__context__ or error, MeshcutError))
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=places.furthest(block.reached) if block else ())
