@@ -112,6 +112,7 @@ def wait_for_outcome(
             child.closed.wait()  # The kernel would kill one that this thread has started, as soon as the thread ended.
 
     signals.deferred = True
+    signals.take_back()
     threading.Thread(target=watch, name="meshcut-supervisor", daemon=True).start()
     try:
         while not wait([outcome], POLL_S).done:
