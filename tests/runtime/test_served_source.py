@@ -187,3 +187,43 @@ def test_numba_gets_another_cache_once_a_frozen_module_has_been_edited(tmp_path,
     start = submitted(tmp_path, "import settings; RATE = 1 + (os.environ['NUMBA_CACHE_DIR'] != 'usual')")
     (tmp_path / "settings.py").write_text(settings(1000))
     assert start() == 8
+
+
+OPTIONAL = "RATE = int(open(HERE + '/configs/a.json').read()) if os.path.exists(HERE + '/configs/a.json') else 1000"
+
+
+@pytest.mark.parametrize("is_written_anew", [True, False])
+def test_a_configuration_is_compared_although_it_was_moved_to_a_backup(is_written_anew, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (file := tmp_path / "configs" / "a.json").parent.mkdir()
+    file.write_text("1")
+    start = submitted(tmp_path, OPTIONAL)
+    file.rename(f"{file}~")
+    if is_written_anew:
+        file.write_text("1000")
+    assert "a.json, which configures the job" in start(exit_code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the files that the trial read are compared.")
+def test_a_configuration_that_is_created_while_the_job_is_queued_is_not_trained(tmp_path):
+    (tmp_path / "configs").mkdir()
+    start = submitted(tmp_path, OPTIONAL)
+    (tmp_path / "configs" / "a.json").write_text("1")
+    if start() != 4000:
+        pytest.fail("the new file was trained")
+
+
+TAKEN_FOR_SETTINGS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like settings.")
+
+
+@pytest.mark.parametrize("name", ["stats_cache.json", pytest.param("stats.json", marks=TAKEN_FOR_SETTINGS)])
+def test_a_cache_beside_the_job_may_grow(name, tmp_path):
+    (tmp_path / name).write_text("{}")
+    start = submitted(tmp_path, f"open(HERE + '/{name}').read()")
+    (tmp_path / name).write_text('{"other": 1}')
+    try:
+        assert start() == 4
+    except AssertionError as error:
+        if "which configures the job" in str(error):
+            pytest.fail("the job was refused")
+        raise

@@ -161,16 +161,21 @@ class Mandate(msgspec.Struct):
 
     def _vet_configuration(self, code: JobCode) -> dict[str, str]:
         """Returns the digests of the job's configuration files, or refuses one that has changed."""
+        if not self.configuration:
+            return {}
         frozen, folder, digests = set(map(os.path.realpath, code.paths)), os.path.dirname(code.job_file.path), {}
-        for path, digest in self.configuration.digests(folder).items() if self.configuration else ():
+        for path, digest in self.configuration.digests(folder).items():
             if os.path.realpath(path) not in frozen:
                 is_near = Path(path).is_relative_to(os.getcwd())  # An image has these under its own directory.
-                digests[name := _CONFIGURATION + (os.path.relpath(path) if is_near else path)] = digest
-                if submitted_code().digests.get(name, digest) != digest:
-                    raise BadInput(
-                        f"{path}, which configures the job, has been edited since the run was submitted, or differs "
-                        "on this machine. Submit the run again, with a file of its own or with its values in --set."
-                    )
+                digests[_CONFIGURATION + (os.path.relpath(path) if is_near else path)] = digest
+        for name, submitted in submitted_code().digests.items():
+            if (path := name.removeprefix(_CONFIGURATION)) == name:
+                continue
+            if (digests.get(name) or self.configuration.digest_on_disk(path) or submitted) != submitted:
+                raise BadInput(
+                    f"{path}, which configures the job, has been edited since the run was submitted, or differs "
+                    "on this machine. Submit the run again, with a file of its own or with its values in --set."
+                )
         return digests
 
     def observe(self, event: dict[str, Any]) -> None:

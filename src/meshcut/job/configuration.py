@@ -52,6 +52,18 @@ class Configuration:
             if _is_configuration(Path(path), homes) and os.path.realpath(path) not in self._written
         }
 
+    def digest_on_disk(self, path: str) -> str | None:
+        """Returns the hash of a file that the trial noted and this start did not, or None if it does not count.
+
+        A file outside the working directory may be missing because it belongs to the submitting machine.
+        """
+        if os.path.realpath(path) in self._written:
+            return None
+        try:
+            return _digest(_read(path))
+        except OSError:
+            return None if os.path.isabs(path) else "missing"
+
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if not self._is_listening or event not in ("open", "exec", "compile", "os.rename"):
             return
@@ -101,9 +113,11 @@ def _has_only_settings(folder: str) -> bool:
 
 
 def _is_configuration(path: Path, homes: tuple[str, ...]) -> bool:
-    """Leaves out the hidden folders in which libraries keep their caches and credentials."""
+    """Leaves out what is called a cache, and the hidden folders in which libraries keep theirs."""
     inner = next((path.relative_to(home) for home in homes if path.is_relative_to(home)), path)
-    return not any(part.startswith(".") for part in inner.parent.parts)
+    is_cache = _suffix(path.name) in _SETTINGS_OR_DATA and "cache" in inner.parent.name.lower() + path.stem.lower()
+    is_hidden = any(part.startswith(".") for part in inner.parent.parts)
+    return str(path) in _named_files() or not (is_cache or is_hidden)
 
 
 def _suffix(path: str) -> str:
