@@ -68,7 +68,7 @@ A commit holds no examples, so a dataset is known by hashes. A first version wen
 |---|---|
 | Eight whole examples at the same positions, on all of the old leaves | The same. Its earlier form loses its place. |
 | The records behind it, with its strings, integers and seeds | The same. |
-| Only a leaf or a first example with several values, or records with other integers | A command is refused, and names the two ways to say which. A schedule takes it for new. |
+| Only a leaf or a first example with several values, or records with other integers | A command is refused, and names the two ways to say which, unless the calls already lie at the place. A schedule takes it for new. |
 | Less | New. |
 
 Going by the length alone was rejected, since two corpora are often cut to one size. An array in which every value has changed is, byte for byte, a new corpus, so no rule can do better there.

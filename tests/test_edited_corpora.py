@@ -148,18 +148,20 @@ def test_a_shared_index_or_first_example_does_not_make_two_datasets_one(is_sched
 def test_records_with_another_name_are_new_and_with_another_integer_must_be_told():
     def source(noise, **attributes):
         vars(dataset := Augmented("cats", noise)).update(attributes)
-        return Examples(dataset, 2)
+        return Examples(dataset, attributes.get("size", 2))
 
     assert firsts(source(0, shard="a"), source(1000, shard="b")) == [0, 1000]
-    before, after = source(0, size=1), source(1000, size=2)
-    with pytest.raises(BadInput, match=r"source\(n \+100\) goes on.*source\(n - 5\) begins"):
+    before, after = source(0, size=2), source(1000, size=1)
+    with pytest.raises(BadInput, match=r"source\(n \+5\) goes on.*source\(n - 5\) begins"):
         firsts(before, after)
-    assert [firsts(before, lambda n, shift=shift: after(n + shift))[1] for shift in (100, -5)] == [1010, 1000]
+    assert [firsts(before, lambda n, shift=shift: after(n + shift))[1] for shift in (5, -5)] == [1010, 1000]
 
 
 @pytest.mark.parametrize("edited", ["image", "tokens"])
 def test_a_dataset_with_one_leaf_edited_must_be_told(edited):
     data = [{"image": np.int32([3 * n, 7 + n]), "tokens": np.int32([1000 + n, 2000 + n])} for n in range(100)]
     (run := PaperRun()).train(Examples(data, 2), 5)
+    data = [each | {edited: -each[edited]} for each in data]
     with pytest.raises(BadInput, match="may be that one or a new one"):
-        run.train(Examples([each | {edited: 2 * each[edited]} for each in data], 2), 1)
+        run.train(Examples(data, 1), 1)
+    assert abs(run.train(Examples(data, 2), 1)[0]["tokens"][0, 0]) == 1010  # Its calls already lie at the place.

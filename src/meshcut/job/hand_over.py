@@ -140,12 +140,15 @@ class _Survey:
         self._next_call |= self._rereading
         self._going_back -= self._rereading.keys()
 
-    def _refuse_if_in_doubt(self, source: Placed, call: int, base: HandOver) -> None:
+    def _stays_in_doubt(self, source: Placed, call: int, base: HandOver) -> bool:
+        """Returns whether a dataset may be one of the run's and is called at that place. At any other, it raises."""
         in_use = {order for _, order in self._all}
         for place in base.left:
             if place.order.hash not in in_use and source.may_be(place.order):
-                shift = -(-source.take_over(place) // source.batch_size) - call
-                raise BadInput(IN_DOUBT.format(shift=shift or source.order.length or 1, call=call))
+                if shift := -(-source.take_over(place) // source.batch_size) - call:
+                    raise BadInput(IN_DOUBT.format(shift=shift, call=call))
+                return True
+        return False
 
     def _in_format_2(self) -> Iterator[int]:
         """Yields the `Order.hash` of each source whose last call is one that a commit of format 2 has recorded."""
@@ -180,6 +183,7 @@ class _Survey:
         base = self._places_left()
         offsets: dict[Key, Offset] = {}
         new: list[Calls] = []
+        doubtful: list[Calls] = []
         is_edited = False
         called = [(each.batch, each.first) for each in (self._past | self._coming).values()]
         epochs = Epochs(self._job.batch, commit.step, called)
@@ -195,8 +199,10 @@ class _Survey:
                 offsets[turn.key] = kept
                 continue
             self._require_recorded(turn, call, place, base)
-            if call and not place:
-                self._refuse_if_in_doubt(turn.source, call, base)
+            if call and not place and self._stays_in_doubt(turn.source, call, base):
+                offsets[turn.key], is_edited = Offset.of(turn.key, call, call * turn.key[1]), True
+                doubtful.append(self._all[name])
+                continue
             is_edited |= place is not None and place.order.hash != name[1]
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
@@ -216,6 +222,8 @@ class _Survey:
                     "different places. Give one of them another batch size."
                 )
             offsets[turn.key] = min(offset, offsets[turn.key], key=lambda each: each.offset_from)
+        for each in (x for x in new if any(turns.may_belong_together(x, other, True) for other in doubtful)):
+            raise BadInput(PARTED.format(source=type(each.turn.source).__name__, step=commit.step))
         offsets |= self._beginning_with(new, base, offsets)
         handed = replace(base, offsets=(*(each for each in base.offsets if each.key not in offsets), *offsets.values()))
         starts = self._starts(handed)
