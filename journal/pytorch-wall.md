@@ -43,6 +43,8 @@ The workers' step is unchanged. `python -m benchmarks.pytorch.guards` times a ba
 | A loader is ready after | 0.5, 0.6 and 0.8 s | 8.1, 8.5 and 10.5 s |
 | Each batch takes | 0.08, 0.10 and 0.13 ms | 2.0, 3.3 and 2.5 ms |
 
+With packages' registries and PyTorch's settings compared too, a loader was ready after 8.2, 6.5 and 7.8 s, and took 4.7, 3.0 and 2.9 ms a batch. Without the wall, in turn on the same busy machine, it took 0.6 to 0.7 s and 0.09 to 0.13 ms.
+
 The first comparison took 52 ms a batch at 32 layers, mostly in reading tensors' attributes one by one. Getting ready took 9 s at that size before recordings ran under `sys.settrace` to find callbacks.
 Switching that off inside each operator showed no gain, on a machine too busy to tell, so it was left out.
 

@@ -372,7 +372,7 @@ def move_to_a_device_from_a_config():
 
 MATCHING["move_by_as_tensor"] = lambda: keeping_the_first_bias(lambda bias: torch.as_tensor(bias, device="cpu"))
 MATCHING["move_by_type"] = lambda: keeping_the_first_bias(lambda bias: bias.type(torch.FloatTensor))
-REFUSED["move_to_a_computed_device"] = lambda: keeping_the_first_bias(lambda x: x.to("CPU".lower())), "computed"
+REFUSED["move_to_a_computed_device"] = lambda: keeping_the_first_bias(lambda x: x.to("CPU".lower())), "was moved"
 
 
 @matches
