@@ -14,7 +14,7 @@
 | Running the optimizer twice inside `scaler.step`, with and without its state | It is right inside the optimizer, but not for the code around it. |
 | Not calling the optimizer in the second recording | Every weight would get a second select, also in a job whose hook only logs. |
 
-Adam's absent state is still taken for zeros, unless the user's code looks at `optimizer.state`. It follows eight states, which is enough for three optimizers with lazy state. A run that comes to a ninth ends with an error.
+Adam's absent state is still taken for zeros, unless the user's code looks at `optimizer.state`. It follows eight states, which is enough for two optimizers with lazy state. An independent test with several such optimizers, or several calls of one, still ends its run, although the limit was raised from four. A run that comes to a ninth ends with an error.
 
 **Test.** The jobs of `tests/torch/skipping_jobs.py`.
 

@@ -31,7 +31,7 @@ from meshcut.frontend.torch.values import Value, constant
 STATE_OF_PYTHON = "kept/after_skipped_steps"
 _MOST_STATES = 8
 _MOST_RECORDINGS = 48
-"""These are enough for three optimizers with lazy state. Beyond them, a run ends if it has to skip."""
+"""These are enough for two optimizers with lazy state. Beyond them, a run ends if it has to skip."""
 _LOST = "GradScaler cannot skip this step of this optimizer, so lower its scale"
 
 
