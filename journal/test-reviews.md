@@ -360,3 +360,15 @@ Three independent readings found no change to the checker, the promises or the t
 | The planted bug "spares are not asked for shards" | It is scripted, since none of 2,000 drawn schedules exposes it any more | Nothing now. The `spares` family of schedules finds it within the 150 seeds that CI plays |
 | A lone etcd member's open peer port | It is expected to fail, and its case with TLS is gone | Restore that case, and one off loopback |
 | `test_large_models`, on kept activations | It prices attention at 1.5, and the H100 target now has 20 | A case for the real target |
+
+The first three have since been mended. The 200 s are scaled by a measure of the core, up to three times, which is what our slowest machine gets.
+
+Four more independent readings covered the later changes. They found the checker stricter, and these weaker:
+
+| Test | Change | What followed |
+|---|---|---|
+| An observer beside a job object's `batch`; a stuck `batch` | One kind of overlap was allowed; the retry had 60 s for 8 | Both were tightened again. One overlap is an open bug |
+| A stop during a NaN's replay | Its successor was only simulated, and missed a bug | It has real processes again |
+| Layers with a NaN | Another half of them was sampled | All of them are |
+| Model seed 1200009; a long operation on a GPU | Up to 600 s for 200; an operation of 60 s for 12 | Kept. Neither could fail before, and both are now strict expected failures |
+| The large Slurm job | It holds a batch until its faults are due, with `--stall-limit 3600` | Kept, and judged as strict. It is no longer a race |

@@ -325,11 +325,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
 - [`batch` set autocast, or read a flag that the step resets](batch_sets_autocast_or_reads_a_reset_flag.md)
 - [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
+- [A batch that also read call 0 repeated examples](batch_that_also_reads_call_0_repeats_examples.md)
 - [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
 - [A call before the first step sees what that step creates](call_before_the_first_step_sees_its_state.md)
 - [A called function freezes Python's random numbers](called_function_freezes_pythons_random_numbers.md)
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
 - [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
+- [A change of shapes waited for ever in a bucket with a quota](change_of_shapes_never_passes_in_a_bucket_with_a_quota.md)
+- [A change of size hung on a batch that waited for its shard](change_of_size_hangs_on_a_batch_that_waits_for_its_shard.md)
 - [Charts lacked the steps of a killed command](charts_lack_a_killed_commands_steps.md)
 - [A check in a differentiated scan was never made](check_in_a_scanned_layer_is_never_made.md)
 - [`check` of a PyTorch job object could deadlock in its fork](check_of_a_job_object_deadlocks_in_its_fork.md)
@@ -346,6 +349,8 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A counter in a frozen dataclass with slots crashes](counter_in_a_frozen_slots_dataclass_crashes.md)
 - [A counter in a hook's object is recorded for ever](counter_in_a_hook_is_recorded_for_ever.md)
 - [A counter in a parameter's private attribute is frozen](counter_in_a_parameters_private_attribute_is_frozen.md)
+- [A stop signal cut a batch short, and the run trained on it](ctrl_c_commits_a_batch_that_it_cut_short.md)
+- [Ctrl-C half a second into a command crashed it](ctrl_c_during_an_import_crashes.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
@@ -356,12 +361,17 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`doctor` fails a healthy machine with 64-bit types](doctor_fails_a_healthy_machine_with_x64.md)
 - [`doctor` hangs if a machine cannot save](doctor_hangs_if_a_machine_cannot_save.md)
 - [An edit during planning is trained](edit_during_planning_is_trained.md)
+- [Spawned workers import an edit by a computed name, or after files were moved](edit_of_a_module_named_by_a_setting_reaches_spawned_workers.md)
 - [An edit reaches a module outside the job's folder that is imported late](edit_reaches_a_module_that_is_imported_late.md)
 - [An edit reaches a running job through its loader's spawned workers](edit_reaches_a_running_job_through_spawned_workers.md)
+- [An edit reaches joblib's workers](edit_reaches_joblibs_workers.md)
 - [An edited module is trained after a lost connection](edited_module_is_trained_after_a_lost_connection.md)
 - [An endless run on a terminal ended with a traceback](endless_run_on_a_terminal_ends_with_a_traceback.md)
+- [An epoch that was added or removed later was ignored](epoch_added_after_a_change_of_size_trains_on_held_out_rows.md)
+- [An epoch was missed if its stage ended soon after](epoch_is_missed_if_its_stage_ends_before_the_next_look.md)
 - [`log(1 - p + 1e-8)` lost its epsilon](epsilon_in_log_of_one_minus_p_is_optimized_away.md)
 - [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
+- [The error of a later batch failed an earlier evaluation](error_of_a_later_batch_fails_an_earlier_evaluation.md)
 - [etcd's members call each other through the web proxy](etcd_members_call_each_other_through_the_web_proxy.md)
 - [A fork's step 0 was evaluated from its own `init`](eval_of_a_forks_step_0_is_a_state_that_no_run_had.md)
 - [An evaluation freezes NumPy's random numbers](evaluation_freezes_numpys_random_numbers.md)
@@ -408,6 +418,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A skipped step runs its hooks](grad_scaler_runs_the_hooks_of_a_skipped_step.md)
 - [The gradient of `x / (total + 1e-20)` was NaN at zero](gradient_of_a_quotient_by_an_epsilon_is_nan.md)
 - [A fork to another slice of a Grain source began in its middle](grain_fork_to_another_slice_starts_in_its_middle.md)
+- [A Grain mixture's stage skipped the start of its new corpus](grain_mixture_stage_skips_the_start_of_its_new_corpus.md)
 - [`grid_sample` and the margin losses had wrong gradients at their kinks](grid_sample_has_a_gradient_at_the_border.md)
 - [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
 - [A hand-over during a long evaluation committed nothing](hand_over_during_a_long_evaluation_commits_nothing.md)
@@ -422,6 +433,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Slurm array trains an edit, and its last task fails](job_array_trains_an_edit.md)
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
 - [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
+- [A job with noise was refused a new corpus](job_with_noise_is_refused_a_new_corpus.md)
 - [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
 - [On GPUs, fused attention made and lost NaNs](k07_cudnn_moves_nans.md)
 - [A job file trained without its caller's Gin bindings](k09_job_file_misses_gin_bindings.md)
@@ -441,6 +453,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A disk with no free block committed nothing more](k25_disk_with_no_free_block_commits_nothing_more.md)
 - [A full etcd committed nothing more](k25_full_etcd_commits_nothing_more.md)
 - [A standby that was still starting missed the stop](k26_standby_that_is_starting_misses_the_stop.md)
+- [With no watcher, a Slurm job idles if it loses its first node as it starts](k28_job_with_no_watcher_idles_without_its_first_node.md)
 - [`calibrate` waits for ever, and a pod that keeps failing is replaced for ever](k31_calibrate_and_failing_pods_never_end.md)
 - [Two fuzzed models raised an error](k32_model_seed_raises_an_error.md)
 - [A machine whose NumPy rounded differently ended the run](k34_last_bit_of_one_machines_batch_ends_the_run.md)
@@ -463,6 +476,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A lone host's disk is taken for a shared directory](lone_first_host_keeps_one_copy_and_shuts_the_others_out.md)
 - [A fork with a longer length repeated its parent's tokens](long_context_fork_trains_on_the_parents_tokens_again.md)
 - [A long export did not wait out a short outage](long_export_does_not_wait_out_a_short_outage.md)
+- [A stranger's long link turns the check of reads off](long_link_turns_the_guard_off.md)
 - [The manual's recipe for adding LoRA to a fork was refused](lora_fork_by_the_manuals_recipe_is_refused.md)
 - [A machine that could not read held up a run that might have shrunk](machine_that_cannot_read_blocks_a_run_that_may_shrink.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
@@ -472,20 +486,25 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A NaN or an infinity reached other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
 - [A new shape forgets what the first step noted](new_batch_size_forgets_what_the_first_step_noted.md)
 - [A new corpus was parted from rows of the same step](new_corpus_is_parted_from_rows_of_the_same_step.md)
+- [A new dataset with an index leaf began in its middle](new_dataset_with_an_index_leaf_starts_in_its_middle.md)
 - [New labels are parted from their inputs](new_labels_are_parted_from_their_inputs.md)
 - [A new run inside a nodes' `--volume` starts over on a node that lacks the mount](new_run_on_a_nodes_volume_starts_over.md)
 - [A new shard and a lost loader ended the run](new_shard_and_a_lost_loader_end_the_run.md)
+- [A shard with the same file names began in its middle](next_shard_with_the_same_file_names_starts_in_its_middle.md)
 - [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
+- [Numba's cache swaps a submitted text and its edit](numbas_cache_swaps_a_submitted_text_and_its_edit.md)
 - [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
 - [An observer drew a job object's random numbers](observer_runs_beside_a_job_objects_batch.md)
 - [Odd values ended with a traceback](odd_values_end_with_a_traceback.md)
 - [Old code's bundles were cached for the new release](old_code_is_cached_under_the_new_codes_name.md)
 - [An earlier commit could not be forked once a leaf had been loaded](old_commit_cannot_be_forked_after_leaves_were_loaded.md)
 - [Old shards were loaded in place of a newer `model.safetensors`](old_shards_win_over_a_newer_single_file.md)
+- [An older machine at a resume spoilt the audit for good](older_machine_at_a_resume_spoils_the_audit_for_good.md)
 - [One NaN spoilt a whole interpolated image](one_nan_spoils_a_whole_interpolated_image.md)
 - [One stuck host hangs `submit`](one_stuck_host_hangs_submit.md)
 - [An open run's loop did not see what `make` had set](open_loop_does_not_see_what_make_has_set.md)
 - [`run.step()` on a cluster ignored the place](open_on_a_cluster_forgets_the_place_in_the_data.md)
+- [A new function restarted the workers from a commit whose base was lost](open_restarts_from_a_commit_with_a_lost_base.md)
 - [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
 - [Two exports to one URL could mix their shards](overlapping_exports_to_one_url_leave_no_weights.md)
 - [A padded token file was taken for a mask](padded_token_file_is_taken_for_a_mask.md)
@@ -513,6 +532,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
+- [A run with a commit trains an edit of its configuration](resubmitted_run_trains_an_edit_of_a_file_run_by_path.md)
 - [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
 - [Retired commits stayed in a bucket](retired_commits_stay_in_a_bucket.md)
 - [A batch that had raised was tried again in the same process](retry_of_a_batch_that_raised_trains_on_stale_data.md)
@@ -547,6 +567,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
 - [A Slurm job completes on an empty mount point](slurm_job_completes_on_an_empty_mount_point.md)
 - [`status` of a Slurm job on local disks says that nothing is committed](slurm_status_says_nothing_is_committed.md)
+- [A stage after a synthetic warm-up skipped its first examples](stage_after_a_synthetic_warm_up_skips_its_first_examples.md)
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
 - [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
@@ -560,6 +581,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stop during the replay of a NaN dropped reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
 - [A stop gave up on a store that answered slowly](stop_gives_up_on_a_store_that_answers_slowly.md)
+- [A stop just before a NaN was seen committed nothing](stop_just_before_a_nan_is_seen_commits_nothing.md)
 - [An upload on a slow link began again for ever](stop_never_ends_on_a_slow_link_to_the_store.md)
 - [A stop skipped an evaluation for good, and a drain dropped steps](stop_skips_an_evaluation_for_good.md)
 - [A `train` that was stopped as it started did not say that its disk must be kept](stopped_command_does_not_say_to_keep_its_disk.md)
@@ -589,6 +611,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
 - [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
 - [A base that gave read errors was dropped with no event](unreadable_base_is_dropped_silently.md)
+- [An unreadable module that is never imported stops `train`](unreadable_module_that_is_never_imported_stops_train.md)
 - [Upgrade cannot resume a schedule that adds a source](upgrade_cannot_resume_a_schedule_that_adds_a_source.md)
 - [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
 - [A dataset that had grown since format 2 began again](upgrade_with_a_grown_dataset_starts_it_over.md)

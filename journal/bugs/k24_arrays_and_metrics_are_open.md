@@ -31,3 +31,5 @@ Two tests had imitated NCCL by ignoring the frames' reports. They now turn the f
 | All-reduce of 4 kB | 0.067, 0.071, 0.077 | 0.056, 0.063, 0.065 |
 | of 1 MB | 0.47, 0.80, 0.57 | 0.69, 0.71, 0.49 |
 | of 17 MB | 18.8, 18.5, 16.1 | 20.1, 18.3, 25.6 |
+
+On an idle AMD EPYC the cost is plain. In three alternating runs, the all-reduce of 17 MB took 15.6, 12.3 and 12.4 ms, against 12.0, 8.0 and 8.1 with 1bebcaf0. One of 1 MB took 0.57 to 0.60 ms, against 0.51 to 0.67.
