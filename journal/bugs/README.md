@@ -314,10 +314,13 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An adapter was exported for a base that the run did not use](adapter_is_exported_for_a_base_that_init_from_replaced.md)
 - [A file that sorted before the place sent the run back](added_shard_10_sends_unshuffled_files_back.md)
 - [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
+- [The advice for a relabelled dataset skipped a batch](advice_for_a_relabelled_dataset_skips_a_batch.md)
 - [All of etcd is put in one declared rack](all_of_etcd_is_put_in_one_declared_rack.md)
 - [An assertion on a comparison is refused on Python 3.13](assert_on_a_comparison_is_refused_on_python_313.md)
 - [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
+- [Augmented images were parted from their labels](augmented_images_are_parted_from_their_labels.md)
 - [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
+- [An editor's backup turns the check of a JSON configuration off (partly open)](backup_file_turns_the_check_of_a_json_config_off.md)
 - [A bar was lost with its leader, or escaped by a restarted agent](bar_is_lost_or_escaped.md)
 - [A base that was lost at a planned restart left no readable commit](base_lost_at_a_change_of_shapes_loses_the_run.md)
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
@@ -354,12 +357,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
+- [A dataset with its first leaf edited started over](dataset_with_its_first_leaf_edited_starts_over.md)
 - [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
 - [`device_map` and generators need a GPU](device_map_and_generators_need_a_gpu.md)
 - [A noise scheduler that `batch` shares is refused](diffusers_noise_scheduler_shared_with_batch_is_refused.md)
 - [`doctor` fails a healthy machine under strict promotion](doctor_fails_a_healthy_machine_with_strict_jax_settings.md)
 - [`doctor` fails a healthy machine with 64-bit types](doctor_fails_a_healthy_machine_with_x64.md)
 - [`doctor` hangs if a machine cannot save](doctor_hangs_if_a_machine_cannot_save.md)
+- [A resume had to name a dropped check](earlier_releases_run_is_told_that_its_data_or_leaves_changed.md)
 - [An edit during planning is trained](edit_during_planning_is_trained.md)
 - [Spawned workers import an edit by a computed name, or after files were moved](edit_of_a_module_named_by_a_setting_reaches_spawned_workers.md)
 - [An edit reaches a module outside the job's folder that is imported late](edit_reaches_a_module_that_is_imported_late.md)
@@ -404,6 +409,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A fork in a long first epoch took rows beyond it](fork_in_a_long_first_epoch_leaves_its_rows.md)
 - [A fork of a commit of format 1 skipped examples](fork_of_an_old_run_skips_examples.md)
 - [A fork after a schedule's change skipped or repeated examples](fork_or_resume_after_a_schedule_loses_the_place.md)
+- [A fork skipped the initialisation of a new average](fork_skips_the_first_step_initialisation_of_a_new_ema.md)
 - [A fork began lazy state at zero](fork_starts_lazy_optimizer_state_at_zero.md)
 - [A dataset whose first example changed began a new pass](fork_that_adds_a_column_starts_the_dataset_over.md)
 - [Fork to new data is refused if its first label is the same](fork_to_new_data_is_refused_if_its_first_label_is_the_same.md)
@@ -427,6 +433,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`--hosts` takes `alpha:8` and `node[01-02]` for names](hosts_of_mpich_and_slurm_are_taken_for_names.md)
 - [`--init-from` mistook the first step](init_from_mistakes_the_first_step.md)
 - [A mask of integers was added to attention's scores, and `ctc_loss` refused lists](integer_mask_is_added_to_attention.md)
+- [`max` of a sequence of `.item()`s was refused](item_in_max_of_a_deque_or_np_clip_is_refused.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
 - [`meshcut.jit` mixed the processes' own NumPy batches](jit_splits_each_process_own_numpy_batch.md)
@@ -434,6 +441,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
 - [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
 - [A job with noise was refused a new corpus](job_with_noise_is_refused_a_new_corpus.md)
+- [A job's signal handlers kept a stop from committing](jobs_signal_handler_disables_the_stop.md)
 - [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
 - [On GPUs, fused attention made and lost NaNs](k07_cudnn_moves_nans.md)
 - [A job file trained without its caller's Gin bindings](k09_job_file_misses_gin_bindings.md)
@@ -468,6 +476,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A lab's etcd with an open peer port is accepted](labs_etcd_has_an_open_peer_port.md)
 - [A resume jumped over a lambda's late milestone](lambda_with_a_late_milestone_forgets_it.md)
 - [The large Slurm test raced with its own job](large_slurm_test_races_with_its_job.md)
+- [A late refusal of a batch exits with 1](late_breach_of_rule_3_exits_with_1_after_three_restarts.md)
 - [A late upload overwrote a committed shard](late_upload_overwrites_a_retried_save.md)
 - [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
 - [A leader with a stuck disk reported nothing anywhere](leader_with_a_stuck_disk_reports_nothing_anywhere.md)
@@ -479,6 +488,8 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stranger's long link turns the check of reads off](long_link_turns_the_guard_off.md)
 - [The manual's recipe for adding LoRA to a fork was refused](lora_fork_by_the_manuals_recipe_is_refused.md)
 - [A machine that could not read held up a run that might have shrunk](machine_that_cannot_read_blocks_a_run_that_may_shrink.md)
+- [`make` scaled a large array twice](make_changes_a_large_array_twice.md)
+- [`make` was refused for scaling codes by `.item()`](make_that_dequantizes_with_item_is_refused.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
 - [A move to a computed "cpu" made no copy](move_to_a_computed_cpu_makes_no_copy.md)
@@ -491,6 +502,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A new run inside a nodes' `--volume` starts over on a node that lacks the mount](new_run_on_a_nodes_volume_starts_over.md)
 - [A new shard and a lost loader ended the run](new_shard_and_a_lost_loader_end_the_run.md)
 - [A shard with the same file names began in its middle](next_shard_with_the_same_file_names_starts_in_its_middle.md)
+- [Noise was refused a new batch size](noise_is_refused_a_new_batch_size.md)
 - [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
 - [Numba's cache swaps a submitted text and its edit](numbas_cache_swaps_a_submitted_text_and_its_edit.md)
 - [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
@@ -559,6 +571,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
 - [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
 - [A setting that a scheduler adds is ignored](setting_that_a_scheduler_adds_to_a_group_is_ignored.md)
+- [A growing cache fails a queued job (partly open)](shared_cache_fails_a_queued_job.md)
 - [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
 - [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
@@ -598,6 +611,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A queued job trains an edit of a module under jaxtyping's import hook](submitted_job_trains_an_edit_under_jaxtyping.md)
 - [The singular vectors of a matrix with an infinity were never found](svd_of_an_infinity_never_ends.md)
 - [A taken port locks a run out](taken_etcd_port_locks_a_run_out.md)
+- [A step could not write to a global tensor](tensor_in_a_global_updated_in_place_is_refused.md)
 - [A tensor that was moved to the CPU was not a copy](tensor_moved_to_the_cpu_is_not_a_copy.md)
 - [TensorBoard lost steps when the lead came back](tensorboard_loses_steps_when_the_lead_comes_back.md)
 - [TensorBoard silently lacked the end of a run](tensorboard_silently_lacks_the_end_of_a_run.md)
