@@ -111,6 +111,27 @@ def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
     assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only eight states of Python are followed.")
+def test_three_lazy_optimizers_may_skip_their_first_steps():
+    def make():
+        model = torch.nn.ParameterList(torch.ones(2, 2) for _ in range(3))
+        model.scaler = torch.amp.GradScaler("cpu")
+        kinds = torch.optim.Adafactor, torch.optim.Rprop, torch.optim.NAdam
+        return model, tuple(kind([each]) for kind, each in zip(kinds, model, strict=True))
+
+    def step(model, optimizers, x):
+        model.zero_grad()
+        model.scaler.scale(sum(each.sum() for each in model) * x.sum()).backward()
+        for optimizer in optimizers:
+            model.scaler.step(optimizer)
+        model.scaler.update()
+        return {}
+
+    job = built(make=make, step=step, batch=lambda _: torch.full((8,), torch.inf))
+    state = translated(job, initial_state(job), 3).tensors
+    assert not any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
+
+
 def gaps_between_times():
     times = lambda n: (batch(n).abs().cumsum(1).double() + 1.7e9).repeat(1, 2)[:, :5]
     return stateful_jobs.job(step=lambda m, o, t: stateful_jobs.step(m, o, t.diff().float()), batch=times)
