@@ -19,3 +19,5 @@ Adam's absent state is still taken for zeros, unless the user's code looks at `o
 **Test.** The jobs of `tests/torch/skipping_jobs.py`.
 
 **Cost.** Such a job is recorded three more times for one optimizer. Others pay nothing.
+
+**A lead for the case that remains.** `test_three_lazy_optimizers_…` fails only the first time that a process builds that job. So some first use probably makes equal states look different.

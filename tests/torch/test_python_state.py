@@ -3,7 +3,9 @@
 import dataclasses
 import functools
 import itertools
+import multiprocessing
 import random
+from concurrent.futures import ProcessPoolExecutor
 from unittest import mock
 
 import numpy as np
@@ -113,6 +115,12 @@ def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only eight states of Python are followed.")
 def test_three_lazy_optimizers_may_skip_their_first_steps():
+    """It has a fresh process, as a job file does, since the outcome depends on what the process has run before."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(skip_with_three_lazy_optimizers).result()
+
+
+def skip_with_three_lazy_optimizers():
     def make():
         model = torch.nn.ParameterList(torch.ones(2, 2) for _ in range(3))
         model.scaler = torch.amp.GradScaler("cpu")
