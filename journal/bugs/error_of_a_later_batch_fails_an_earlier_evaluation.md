@@ -6,10 +6,9 @@
 
 **Cause.** That fix answered every request with the job's first error, and never used a thread again that it had given up.
 
-**Fix.** An error answers only for its own function, from its number on. Unless it is one of Meshcut's refusals, it is forgotten once an earlier batch has been made again, which puts a cache of shards right.
-At first only an `OSError` was, which a review found too narrow for HTTP and SQLite.
-A batch that fails on a new thread is tried on the old one, once that has woken.
+**Fix.** An error answers only for its own function, from its number on, and all calls are made on one thread.
+Forgetting the error once an earlier batch had been made again [trained on half a cache](job_object_trains_on_a_half_filled_cache.md), and was undone.
 
-**Test.** The first three in `tests/api/test_job_object_faults.py`.
+**Test.** `test_the_error_of_a_later_batch_fails_no_earlier_evaluation`, `test_a_connection_that_is_tied_to_its_thread_outlives_one_slow_batch`.
 
-**Cost.** A cache that an earlier batch does not put right, such as a list that was half filled, is used as it is, as in earlier releases.
+**Cost.** None on the step's path.

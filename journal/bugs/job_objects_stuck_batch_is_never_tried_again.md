@@ -6,8 +6,10 @@
 
 **Cause.** One thread of the caller's process made all batches, and that process cannot be replaced.
 
-**Fix.** A thread that has not run for 3 s, and whose loader has been replaced, is given up. It gets an exception when it wakes, and a batch that was being made at that moment is made again. The new loader first compares earlier batches, which shows a job that this has broken. One that computes is left to finish, since two calls at once could spoil a stream. An error of the job's is [final from its batch on](error_of_a_later_batch_fails_an_earlier_evaluation.md).
+**Failed attempt.** A thread that had not run for 3 s was given up, and the batch was made on another. That call found the first one's cache half filled, and the run ended well on it.
 
-**Test.** `test_a_job_objects_stuck_batch_is_tried_again_and_does_not_go_on_when_it_wakes`, `test_a_shard_that_cannot_be_read_is_not_replaced_by_the_one_before`.
+**Fix.** No second try can be right in one process, so the call is waited for, until `--step-deadline` or a stop. A later run of the same function waits a minute for it, and is then refused. An error is [final](job_object_trains_on_a_half_filled_cache.md).
 
-**Cost.** See [the feed](../one-feed.md#costs).
+**Test.** `test_a_job_objects_stuck_batch_is_waited_for_and_its_half_filled_cache_is_not_read`, `test_a_stuck_batch_holds_back_no_stop_and_gets_no_second_call_beside_it`, `test_a_shard_that_cannot_be_read_is_not_replaced_by_the_one_before`.
+
+**Cost.** A call that never returns ends the run, as in 1bebcaf0. A job file is still tried again.

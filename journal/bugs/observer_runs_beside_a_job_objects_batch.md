@@ -6,10 +6,10 @@
 
 **Cause.** The two ran on different threads of one process.
 
-**Fix.** They take turns (runtime/input/observing.py). A plain lock would let a blocked observer stop the run, and a stuck batch hide its events. So each waits 2 s at most, unless a batch has been seen to change a global generator.
-A review found that this missed a PyTorch dataset, whose generators are put back. Such a dataset now declares its use, and a slow observer that changes a generator is waited for too.
-That leaves a `batch` which restores the generators itself, beside an observer that first draws after 2 s.
+**Failed attempts.** Each waited 2 s at most, unless a batch had been seen to change a global generator. That missed a PyTorch dataset, whose generators are put back. With that declared, it still missed a `batch` which restores them itself.
 
-**Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`, and the last three tests in `tests/api/test_job_object_faults.py`. The very last is expected to fail.
+**Fix.** They take turns with no limit (runtime/input/observing.py), under `open` too. Only once the run has ended do observers run beside a stuck batch, whose result nobody takes.
 
-**Cost.** See [the feed](../one-feed.md#costs).
+**Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`, `test_a_brief_observer_never_runs_beside_a_batch`, `test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_late`.
+
+**Cost.** A slow observer holds up a job object's run, and a stuck batch delays the observers' events. See also [the feed](../one-feed.md#costs).

@@ -1,7 +1,8 @@
 """A job object's batches are made in the caller's process, beside its observers, and that cannot be replaced."""
 
-import contextlib
 import functools
+import os
+import signal
 import sqlite3
 import threading
 import time
@@ -10,7 +11,8 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.runtime.input import observing
+from meshcut import checkpoint
+from meshcut.runtime.input import job_thread, observing
 
 pytestmark = pytest.mark.processes
 
@@ -32,55 +34,65 @@ def test_the_error_of_a_later_batch_fails_no_earlier_evaluation(tmp_path):
     assert {(event["event"], event.get("step")) for event in events} >= {("eval", 4), ("commit", 5)}
 
 
-@pytest.mark.parametrize("kind", [OSError, sqlite3.OperationalError])
-def test_a_read_that_fails_once_is_tried_again_with_its_cache_put_right(tmp_path, kind):
-    cache, faults = {"shard": None}, [kind("once")]
+def test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on(tmp_path):
+    def build(*faults):
+        def batch(n):
+            if n // 10 not in shards:
+                shards[n // 10] = [1]
+                if n == 10 and faults:
+                    raise faults[0]
+                shards[n // 10].append(1)
+            return np.int32([sum(shards[n // 10])])
 
-    def batch(n):
-        if n // 10 != cache["shard"]:
-            cache["shard"] = n // 10
-            if n == 10 and faults:
-                raise faults.pop()
-            cache["rows"] = np.int32([n // 10])
-        return cache["rows"]
+        shards = {}
+        return job_of(batch)
 
-    assert meshcut.train(job_of(batch), steps=15, run_dir=tmp_path).metrics["total"] == 5 and not faults
+    with pytest.raises(meshcut.MeshcutError, match=r"batch\(10\)(.|\n)*Build it anew"):
+        meshcut.train(build(OSError("once")), steps=12, run_dir=tmp_path)
+    assert checkpoint.open_log(tmp_path).latest.step == 10
+    assert meshcut.train(build(), steps=12, run_dir=tmp_path).metrics["total"] == 24
 
 
 def test_a_connection_that_is_tied_to_its_thread_outlives_one_slow_batch(tmp_path):
-    connection, is_retried, tries = functools.cache(lambda: sqlite3.connect(":memory:")), threading.Event(), []
+    connection, pauses = functools.cache(lambda: sqlite3.connect(":memory:")), [5]
 
     def batch(n):
-        tries.append(n)
-        if 12 in tries and sum(each > 9 for each in tries[tries.index(12) :]) > 2:  # It outlasts a second loader too.
-            is_retried.set()
         if n > 9:
             connection().execute("select 1")
-        if n == 12:
-            is_retried.wait(60)
+        if n == 12 and pauses:
+            time.sleep(pauses.pop())  # It outlasts its loader.
         return np.int32([n])
 
     assert meshcut.train(job_of(batch), steps=15, run_dir=tmp_path, stall_limit_s=1).metrics["total"] == 105
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job object's batch is tried again in the same process")
-def test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on(tmp_path):
-    shards = {}
+def test_a_stuck_batch_holds_back_no_stop_and_gets_no_second_call_beside_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(job_thread, "LEFT_BEHIND_S", 0.1, raising=False)
+    may_return, events, tries = threading.Event(), [], []
 
     def batch(n):
-        if n // 10 not in shards:
-            shards[n // 10] = [1]
-            if n == 10:
-                raise OSError("once")
-            shards[n // 10].append(1)
-        return np.int32([sum(shards[n // 10])])
+        tries.append(n)
+        if n == 3 and tries.count(3) == 1:
+            while not (latest := checkpoint.open_log(tmp_path).latest) or latest.step < 3:
+                time.sleep(0.1)
+            os.kill(os.getpid(), signal.SIGTERM)
+            may_return.wait(120)
+        return np.int32([n])
 
-    with contextlib.suppress(meshcut.MeshcutError):
-        assert meshcut.train(job_of(batch), steps=12, run_dir=tmp_path).metrics["total"] == 24
+    job = job_of(batch)
+    try:
+        assert meshcut.train(job, steps=5, commit_every=3, run_dir=tmp_path, observers=[events.append]).stopped_by
+        assert [each["step"] for each in events if each["event"] == "step"] == [1, 2, 3]
+        with pytest.raises(meshcut.BadInput, match="has not returned"):
+            meshcut.train(job, steps=5, run_dir=tmp_path)
+    finally:
+        may_return.set()
+    monkeypatch.undo()
+    assert meshcut.train(job, steps=5, run_dir=tmp_path).metrics["total"] == 10
 
 
-def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, monkeypatch):
-    monkeypatch.setattr(observing, "PATIENCE_S", 600)
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, is_open):
     inside, overlaps = [], []
 
     def work(given):
@@ -91,38 +103,27 @@ def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, monkeypatch):
             inside.remove(type(given))
         return np.int32([1])
 
-    meshcut.train(job_of(work), steps=60, run_dir=tmp_path, observers=[work])
+    if is_open:
+        with meshcut.open(job_of(work), run_dir=tmp_path, observers=[work]) as run:
+            for _ in range(60):
+                run.step()
+    else:
+        meshcut.train(job_of(work), steps=60, run_dir=tmp_path, observers=[work])
     assert len(overlaps) > 118 and not any(overlaps)
 
 
-@pytest.mark.parametrize("user", ["observer", "dataset"])
-def test_a_batch_waits_for_a_slow_observer_if_either_uses_a_global_generator(monkeypatch, user):
-    monkeypatch.setattr(observing, "PATIENCE_S", 0)
-    turns, is_waiting, has_run = observing.Observing(), threading.Event(), threading.Event()
+def test_an_observer_may_evaluate_the_job_that_waits_for_it(tmp_path):
+    valid, found = meshcut.Evaluation(lambda total, x: x.sum() + total, np.ones(8, np.int32), 4), []
+    job = job_of(lambda n: np.int32([1]), evaluations={"valid": valid})
 
-    def is_wanted():
-        if user == "observer":
-            np.random.random()  # Only now is the batch known to be waiting.
-        is_waiting.set()
-        return True
+    def observe(event):
+        if event["event"] == "commit" and event["step"] == 2:
+            found.append(meshcut.evaluate(job, tmp_path).step)
 
-    def make():
-        with turns.batch(is_wanted):
-            has_run.set()
-
-    if user == "dataset":
-        pytest.importorskip("torch")
-        from meshcut.frontend.torch.datasets import _seeded
-
-        with turns.batch(is_wanted), _seeded(1):
-            pass
-    with turns.observer():
-        threading.Thread(target=make).start()
-        assert is_waiting.wait(60) and not has_run.wait(1.5)
-    assert has_run.wait(60)
+    meshcut.train(job, steps=2, run_dir=tmp_path, observers=[observe])
+    assert found == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that the two share a generator until then")
 def test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_late(monkeypatch):
     monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
     turns, has_seeded, has_drawn, drawn = observing.Observing(), threading.Event(), threading.Event(), []
@@ -138,7 +139,7 @@ def test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_l
 
     with turns.observer():
         (maker := threading.Thread(target=make)).start()
-        has_seeded.wait(60)
+        has_seeded.wait(1)
         np.random.random()
         has_drawn.set()
     maker.join()

@@ -1,7 +1,6 @@
 """The job's own data under `meshcut.open`."""
 
 import secrets
-import threading
 import time
 
 import jax.numpy as jnp
@@ -75,18 +74,17 @@ def test_an_observer_never_draws_a_job_objects_random_numbers(tmp_path, observer
     assert result.metrics["total"] == sum(np.random.RandomState(n).randint(1000) for n in range(60))
 
 
-def test_a_job_objects_stuck_batch_is_tried_again_and_does_not_go_on_when_it_wakes(tmp_path):
-    is_retried, tries, made = threading.Event(), [], []
+def test_a_job_objects_stuck_batch_is_waited_for_and_its_half_filled_cache_is_not_read(tmp_path):
+    shards = {}
 
     def batch(n):
-        tries.append(n)
-        if n == 1:
-            is_retried.set() if tries.count(1) > 1 else is_retried.wait(8)
-        made.append(n)
-        return np.int32([n])
+        if n not in shards:
+            shards[n] = [n]
+            time.sleep(8 * (n == 1))
+            shards[n].append(100)
+        return np.int32([sum(shards[n])])
 
-    meshcut.train(job_of(batch), steps=3, run_dir=tmp_path, stall_limit_s=1)
-    assert is_retried.is_set() and made.count(1) == tries.count(1) - 1
+    assert meshcut.train(job_of(batch), steps=2, run_dir=tmp_path, stall_limit_s=1).metrics["ids"] == [101]
 
 
 def test_a_given_batch_does_not_hide_a_change_to_the_earlier_ones(tmp_path):

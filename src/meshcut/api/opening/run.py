@@ -32,6 +32,7 @@ from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.input.loader import checked_arrays
+from meshcut.runtime.input.observing import Observing, taking_turns
 from meshcut.runtime.input.parcels import Answer
 from meshcut.runtime.launch.driven import DrivenRun
 from meshcut.runtime.protocol import caller
@@ -76,8 +77,10 @@ def open(
         monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
         training = as_this_process_sees_it(request.training(monitor.say))
-        driven = DrivenRun(training, cluster, [monitor, *([Notices(figures)] if observers is None else observers)])
-        return Run(driven, training, cluster or runtime.Cluster(), stack.pop_all())
+        with taking_turns(turns := Observing()):
+            told = [Notices(figures)] if observers is None else [turns.observer()(each) for each in observers]
+            driven = DrivenRun(training, cluster, [monitor, *told])
+        return Run(driven, training, turns, stack.pop_all())
 
 
 class Run:
@@ -87,11 +90,11 @@ class Run:
     """
 
     def __init__(
-        self, driven: DrivenRun, training: runtime.Training, cluster: runtime.Cluster, stack: contextlib.ExitStack
+        self, driven: DrivenRun, training: runtime.Training, turns: Observing, stack: contextlib.ExitStack
     ) -> None:
         self.result: runtime.TrainResult | None = None
         """Once the run is closed, its last commit, its digest and its figures."""
-        self._driven, self._stack, self._pid = driven, stack, os.getpid()
+        self._driven, self._observing, self._stack, self._pid = driven, turns, stack, os.getpid()
         self._turn, self._is_open, self._is_settled = threading.RLock(), True, True
         assert driven.prepared.for_caller
         self._job, compiled = driven.prepared.for_caller
@@ -226,9 +229,10 @@ class Run:
     def _own_step(self, step: int) -> caller.Step:
         """Makes, places and hashes the job's own batch, as a loader would."""
         try:
-            identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-            with user_code(f"running batch({step})", remedy=""), placing(block):
-                arrays = self._arrays_of(self._checked_job.batch(step))
+            with self._observing.batch():
+                identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
+                with user_code(f"running batch({step})", remedy=""), placing(block):
+                    arrays = self._arrays_of(self._checked_job.batch(step))
         except KeyboardInterrupt:
             self._owes_step, self._is_settled = True, False
             raise

@@ -10,7 +10,6 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut import generators
 from meshcut.corpus import hash_dataset
 from meshcut.data import Examples, Schedule, shuffled
 from meshcut.errors import BadInput
@@ -115,7 +114,6 @@ def _with_arrays(example: Any) -> Any:
 @contextlib.contextmanager
 def _seeded(seed: int) -> Iterator[None]:
     states = random.getstate(), np.random.get_state(), torch.get_rng_state()
-    generators.note_loan()
     random.seed(seed)
     np.random.seed(seed % 2**32)
     torch.default_generator.manual_seed(seed)

@@ -34,8 +34,10 @@ PART_BYTES = 1 << 24
 """A batch may be larger than a frame, so it is sent in parts of this size."""
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
-STUCK_S, POLL_S = 3.0, 0.25
-"""A batch is given up only if its thread has not run for this long. One that is merely slow is left to finish."""
+NOT_AGAIN = (
+    "A meshcut.Job gets no second try, since the error may have left its caches half filled. Build it anew before you "
+    "resume, or name its file, which is tried again in a new process."
+)
 
 
 class Request(msgspec.Struct):
@@ -57,8 +59,6 @@ class Reply(msgspec.Struct):
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
     reached: tuple[places.Place, ...] = ()
-    may_pass: bool = False
-    """Whether the error is the job's own, and no refusal of Meshcut's."""
 
 
 class RemoteJob:
@@ -105,34 +105,22 @@ class RemoteJob:
 
 
 class _Maker:
-    """Answers one request at a time. It gives up a batch that is stuck once its loader has been replaced.
-
-    The new loader first asks for batch(0) and for the one before, and compares them. That shows if this broke the job.
-    """
+    """Answers one request at a time. It waits for a call that is stuck, since this process cannot be replaced."""
 
     def __init__(self, job: Job, pauses: Pauses) -> None:
-        self.thread = JobThread()
+        self.thread = JobThread(job.batch)
         self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
-        self._turn, self._waiting = asyncio.Lock(), 0
-        self._given_up: list[JobThread] = []
-        self._last_good: Request | None = None
+        self._turn = asyncio.Lock()
         self._errors: dict[str, tuple[int, Reply]] = {}
         """For each function, the number at which it has raised. That may have left its caches half updated, so the
-        error answers for the later numbers too. It may pass once an earlier batch has put them right."""
-
-    def close(self) -> None:
-        """Ends each thread once it is idle."""
-        for thread in (self.thread, *self._given_up):
-            thread.close()
+        error answers for that number and all later ones. Earlier ones are compared with the hashes that they had."""
 
     async def answer(self, channel: rpc.Channel) -> None:
         """Serves one loader, which sends nothing while it waits for a reply, unless it hangs up."""
         following = asyncio.ensure_future(anext(channel, None))
         while request := await following:
             following = asyncio.ensure_future(anext(channel, None))
-            self._waiting += 1
             async with self._turn:
-                self._waiting -= 1
                 reply = await self._in_a_pause(request, lambda: not channel.closed)
             with contextlib.suppress(rpc.ChannelClosed):
                 await _send(channel, reply)
@@ -150,58 +138,23 @@ class _Maker:
             with self._pauses.attempt() as may_run:
                 if may_run:
                     self._pauses.on_pause = lambda: None
-                    return await self._undisturbed(request, is_wanted)
+                    return await self._unless_failed(request, is_wanted)
             await has_paused.wait()
 
-    async def _undisturbed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
-        """Makes the reply again if a thread that was given up has woken meanwhile, or may be why it failed."""
-        failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
-        while is_wanted() and request.step < failed_at:
-            before = self._sleepers()
-            reply = await self._unless_stuck(request, is_wanted)
-            while reply.error and any(before) and is_wanted() and before == self._sleepers():
-                await asyncio.sleep(POLL_S)
-            if reply.error and (await self._go_back_to_a_woken_thread(is_wanted) or any(before)):
-                continue
-            if before == self._sleepers():
-                if reply.error:
-                    self._errors[request.function] = request.step, reply
-                elif reply.arrays:
-                    self._last_good = request
-                    if failure.may_pass:
-                        del self._errors[request.function]
-                return reply
-        return failure
-
-    def _sleepers(self) -> list[int | None]:
-        """Returns the processor time of each thread that was given up, or None for one that has left its batch."""
-        return [None if each.has_woken else each.worked_ns() for each in self._given_up]
-
-    async def _go_back_to_a_woken_thread(self, is_wanted: Callable[[], bool]) -> bool:
-        """The job may hold a connection that is tied to it. Making the last good batch again puts its caches right."""
-        if not (woken := next((each for each in self._given_up if each.has_woken), None)):
-            return False
-        self._given_up.remove(woken)
-        self.thread.close()
-        self.thread = woken
-        if self._last_good:
-            await self._unless_stuck(self._last_good, is_wanted)
-        return True
-
-    async def _unless_stuck(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
+    async def _unless_failed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         def make() -> Reply:
             with self._observing.batch(is_wanted) if self._observing else contextlib.nullcontext():
                 if not is_wanted():
                     return Reply({})
                 return _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request)
 
-        made = asyncio.wrap_future(self.thread.submit(make))
-        while not (await asyncio.wait([made], timeout=POLL_S))[0]:
-            if self.thread.blocked_s() >= STUCK_S and self._waiting and not is_wanted():
-                self.thread.give_up()
-                self._given_up, self.thread = [*self._given_up, self.thread], JobThread()
-                return Reply({})
-        return made.result()
+        failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
+        if request.step >= failed_at:
+            return failure
+        reply = await asyncio.wrap_future(self.thread.submit(make))
+        if reply.error:
+            self._errors[request.function] = request.step, reply
+        return reply
 
 
 @contextlib.contextmanager
@@ -224,7 +177,7 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
             yield address
     finally:
         stop_serving()
-        maker.close()
+        maker.thread.close()
 
 
 async def _send(channel: rpc.Channel, reply: Reply) -> None:
@@ -261,6 +214,6 @@ def _make(job: Job, request: Request) -> Reply:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
     except MeshcutError as error:
-        return Reply({}, str(error), may_pass=not isinstance(error.__context__ or error, MeshcutError))
+        return Reply({}, f"{error}\n{NOT_AGAIN}")
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=places.furthest(block.reached) if block else ())

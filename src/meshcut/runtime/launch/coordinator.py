@@ -9,6 +9,7 @@ from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.checkpoint import Storage
 from meshcut.runtime.config import CoordinatorSetup, Welcome
+from meshcut.runtime.input.observing import of_observers
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
@@ -102,6 +103,8 @@ def wait_for_outcome(
     The observers run on the caller's thread, and may be slow. So the supervision has a thread of its own.
     """
     outcome, is_left = Future[Outcome](), threading.Event()
+    if turns := of_observers.get():
+        outcome.add_done_callback(lambda _: turns.end())
 
     def watch() -> None:
         try:

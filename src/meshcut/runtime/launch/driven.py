@@ -46,7 +46,8 @@ class DrivenRun:
         guarded = [partial(self._observe, observer) for observer in observers]
         self._signals, reporter = Signals(), Reporter(guarded, time.time(), has_standbys=False)
         self._result: TrainResult | BaseException | None = None
-        self._supervisor = threading.Thread(target=self._supervise, name="meshcut-supervisor", daemon=True)
+        supervise = partial(contextvars.copy_context().run, self._supervise)
+        self._supervisor = threading.Thread(target=supervise, name="meshcut-supervisor", daemon=True)
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
             training = dataclasses.replace(training, steps=NO_LAST_STEP, caller_port=listener.getsockname()[1])

@@ -1,0 +1,17 @@
+# A job object trained on a cache that an error had left half filled
+
+**Found by** an independent review of the fix for a job object's stuck batch.
+
+**How it showed.** One `OSError` in the middle of reading a shard, and the run ended well on half of that shard.
+
+**Cause.** `batch` was tried again in the caller's process. A job file gets a new process.
+
+**Failed attempts.** Making an earlier batch first puts right a cache of one shard, but not a dictionary of them. Going by the kind of error tells nothing about the cache.
+
+**Fix.** An error is final for the run, from its number on. The finished steps are committed, and the message says to build the job anew. Earlier batches are still made, since their hashes are known.
+
+A later `train` or `run.step()` with the same function is not refused. The caller has then seen the error, as in a loop of their own, and a notebook often mends a helper and keeps the function.
+
+**Test.** `test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on`.
+
+**Cost.** A passing error ends the run of a job object. In 1bebcaf0 it did not, although the documents said that it would.
