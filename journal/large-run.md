@@ -101,7 +101,7 @@ an abort would remove most of that. It was not built: an abort cuts a message an
 
 **Wrong guesses.** The restore from rank 0's shard was expected to dominate, and with the relays it does not show. False aborts were expected from machines this crowded, and there were none
 in 14 minutes. What was not foreseen is that the leader replaced 13 and 17 slow machines by spares, at about 7 s a move, and the step stayed at 1.6 s. With dozens of machines slow
-by turns, the next slowest takes over. The rule compares machines within one period, and should ask for a gain that lasts.
+by turns, the next slowest takes over. The rule compared machines within one period, and [now asks for a gain that lasts](bugs/machines_that_are_slow_by_turns_are_replaced.md).
 
 **The leader, once agents also report their usage** (52a2119f, one run of `leader_load.py`, with other work on the host): 0.32 cores, and a longest wait of 0.57 s for a status.
 Both are just over their targets of 0.3 and 0.5. From a kill's abort to the next step took 0.8 s with eight cores for the agents, so the 2.8 s above were probably the harness's.

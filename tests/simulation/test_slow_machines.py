@@ -1,5 +1,6 @@
 """Machines that are slow but not stuck, in the simulator."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -80,6 +81,20 @@ def test_two_slow_machines_move_together_or_not_at_all(hosts, moved):
     world.machines["host1"].slowness = world.machines["host3"].slowness = 3.0
     world.run(60)
     assert sorted(slow_hosts(world)) == ["host1", "host3"] and sorted(moved_hosts(world)) == moved
+
+
+@pytest.mark.parametrize(("spares", "always_slow"), [(1, []), (6, []), (1, ["host5"])])
+def test_machines_that_are_slow_by_turns_stay_and_hide_none_that_is_slower(spares, always_slow):
+    """Four of twelve are slow at any time, by varying amounts. Every 5 s one recovers, and another takes its place."""
+    world, chance = Scripted(ranks=12, slots=1, hosts=12 + spares, step_s=0.5, last_step=10**6), random.Random(0)
+    world.run(5)
+    names = sorted(hosts_at_work(world))
+    for second in range(120):
+        for place, name in enumerate(names):
+            slowness = chance.uniform(2, 4) if (place - second // 5) % 12 < 4 else 1.0
+            world.machines[name].slowness = 8.0 if name in always_slow else slowness
+        world.run(1)
+    assert len(slow_hosts(world)) > 3 and moved_hosts(world) == always_slow
 
 
 def test_an_occasional_slow_step_is_forgotten():
