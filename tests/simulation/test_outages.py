@@ -87,7 +87,7 @@ def lose_data(world: Scripted, monkeypatch, others_deliver_s: float) -> float:
     return began
 
 
-@pytest.mark.parametrize("while_s", [4, pytest.param(7, marks=pytest.mark.xfail(reason="a known issue", strict=True))])
+@pytest.mark.parametrize("while_s", [4, pytest.param(7, marks=BEYOND_THE_LEASES)])
 def test_lost_data_aborts_in_time_although_other_links_go_on_for_a_while(monkeypatch, while_s):
     world = Scripted(step_s=40.0)
     world.run(3)

@@ -159,7 +159,7 @@ def test_a_long_pause_of_every_machine_is_a_fault_although_all_wake_together():
             assert aborted_ranks(world, world.kernel.now) == [0, 1, 2, 3]
 
 
-BEYOND_THE_LEASES = pytest.mark.xfail(reason="a known issue", strict=True)
+BEYOND_THE_LEASES = pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 
 
 @BEYOND_THE_LEASES
