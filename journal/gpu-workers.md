@@ -90,7 +90,7 @@ with them, in alternating runs on an overloaded machine. The medians' ratio is 1
 - **A thread that blocks inside Gloo** sleeps just as one that waits for a peer does. It harms nobody until that peer has arrived, and from then
   on the peers run out of work. Telling the two apart needs a wait that wakes periodically, which Gloo's does not.
 - **Gloo's memory, headers and ports** belong to jaxlib, which has no hook for its allocator, its bytes or its handshake.
-- **A single long operation** cannot report, so it needs `--longest-operation`. We could split a matmul, but not cuSolver's `eigh` or a user's kernel.
+- **A single long operation** cannot report. [Its memory traffic now counts](bugs/long_operation_on_a_gpu.md), and one that has none needs `--longest-operation`. We could split a matmul, but not cuSolver's `eigh` or a user's kernel.
 - **A flipped bit is found only when checksums are compared,** on the jax engine. Gloo and NCCL have no hook on a message's arrival, so the comparison is a collective in
   the module. All devices must enter it at the same place, so no device's clock can ask for it, and only predicted time can place it. A comparison after every
   collective would close the gap, and double the number of collectives in every step. No step is reported before the comparison at its end.

@@ -1,6 +1,9 @@
 """What `CudaDriver` asks of NVIDIA's driver and of XLA, both of which are faked here."""
 
+import ctypes
 import os
+import subprocess
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -9,9 +12,11 @@ from meshcut import _progress, jax_compat
 from meshcut.backends.accelerator import cuda, drivers
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.xla.coordination import Group
+from meshcut.backends.xla.monitors.long_operations import ASK_AFTER_S, LongOperations
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware import TARGETS
 from meshcut.sharding import Mesh
+from tests.runtime.commands import eventually
 
 H100 = cuda.VisibleGpu("H100", (9, 0), 80 * 10**9)
 
@@ -48,6 +53,52 @@ def test_a_gpu_that_stays_full_is_an_error(driver, monkeypatch):
     monkeypatch.setattr(drivers, "MEMORY_WAIT_S", 0)
     with pytest.raises(MeshcutError, match=r"GPU 0 has .* free"):
         driver.open(Group(None, 0, 1, "", b""), slot=0)
+
+
+TWO_LIBRARIES = """
+#include <stdio.h>
+#include <string.h>
+#define GPU ((void*)0x7f0000000001)
+int cuDeviceGet(int* device, int index) { *device = index + 4; return 0; }
+int cuDeviceGetPCIBusId(char* bus, int size, int device) { snprintf(bus, size, "0000:%02x:00.0", device); return 0; }
+int nvmlDeviceGetHandleByPciBusId_v2(char* bus, void** gpu) { *gpu = GPU; return strcmp(bus, "0000:05:00.0"); }
+int nvmlDeviceGetComputeRunningProcesses_v3(void* gpu, unsigned* count, void* to) { *count = USERS; return gpu != GPU; }
+int nvmlDeviceGetUtilizationRates(void* gpu, unsigned* rates) { rates[0] = 100; rates[1] = PERCENT; return ERROR; }
+"""
+
+
+@pytest.mark.parametrize(
+    ("percent", "users", "error", "is_at_work"),
+    [(30, 1, 0, True), (0, 1, 0, False), (30, 2, 0, False), (30, 1, 3, False)],
+    ids=["working", "spinning", "shared", "not measured"],
+)
+def test_a_gpu_is_at_work_only_if_this_worker_uses_its_memory(
+    driver, monkeypatch, tmp_path, percent, users, error, is_at_work
+):
+    flags = f"-DPERCENT={percent}", f"-DUSERS={users}", f"-DERROR={error}", "-o", tmp_path / "fake.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", *flags, "-"], input=TWO_LIBRARIES.encode(), check=True)
+    for library in ("_driver", "_nvml"):
+        monkeypatch.setattr(cuda, library, lambda: ctypes.CDLL(str(tmp_path / "fake.so")))
+    driver._index = 1
+    assert driver.is_at_work() == is_at_work
+
+
+def test_a_driver_is_not_asked_early_and_shows_no_work_by_hanging_or_failing():
+    questions, may_answer = [], threading.Event()
+
+    def is_at_work():
+        questions.append(may_answer.wait())
+        raise OSError
+
+    operations = LongOperations(is_at_work)
+    operations.ask_if_due(ASK_AFTER_S - 0.1)
+    assert not any(thread.name == "mc-driver" for thread in threading.enumerate())
+    for _ in range(3):
+        operations.ask_if_due(ASK_AFTER_S)
+        assert operations.times_at_work() == 0
+    may_answer.set()
+    eventually(lambda: not any(thread.name == "mc-driver" for thread in threading.enumerate()))
+    assert (operations.times_at_work(), len(questions)) == (0, 1)
 
 
 def test_a_machine_needs_enough_gpus_of_the_right_kind(driver, monkeypatch):

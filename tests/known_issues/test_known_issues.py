@@ -30,6 +30,7 @@ def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_a_long_operation_on_a_gpu_is_not_taken_for_a_hang(tmp_path):
+    """This one shows no work, like a kernel that stays in the GPU's caches."""
     slow = "lambda self, name, x, call=Runner.call: time.sleep(60 * (name == 'step')) or call(self, name, x)"
     prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")
     with train(tmp_path / "run", "--target", "h100", "--stand-in", prefix=prefix, steps=1) as run:

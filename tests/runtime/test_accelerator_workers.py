@@ -179,6 +179,43 @@ def test_an_operation_that_looks_like_a_hang_is_given_more_time_only_on_request(
         assert run.result()["failures"] == 0
 
 
+FACTORING_JOB = """
+import jax, jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+
+def build(mesh):
+    def step(x, batch):
+        values = jnp.linalg.eigvalsh(x)
+        return x / values.max(), {}
+
+    init = lambda key: jax.random.normal(key, (2, 2048, 2048))
+    return meshcut.Job(mesh, init, lambda n: np.int32(n), step, {"": P("data")})
+"""
+SPINNING_FOR_12_S = """
+#include <time.h>
+void spin(int number) { for (time_t end = time(0) + 12; time(0) < end;) {} }
+"""
+
+
+def test_an_operation_may_take_any_time_while_its_device_is_at_work(tmp_path):
+    """A signal's handler makes one worker's factorisation compute for 12 s more, while the other waits for it."""
+    (job := tmp_path / "job.py").write_text(FACTORING_JOB)
+    library = str(tmp_path / "spin.so")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SPINNING_FOR_12_S.encode(), check=True)
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import ctypes, signal\nctypes.CDLL(None).signal(signal.SIGUSR1, ctypes.CDLL({library!r}).spin)\n"
+    )
+    prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
+    with rehearse(tmp_path / "run", prefix=prefix, job=job, mesh="data=2", steps=4) as run:
+        run.await_event("step")
+        pid = run.pid("worker_started", rank=1)
+        busiest = max(thread_states(pid), key=lambda thread: thread.cpu_s)
+        eventually(lambda: any(one.id == busiest.id and one.cpu_s > busiest.cpu_s + 0.2 for one in thread_states(pid)))
+        assert not ctypes.CDLL(None).tgkill(pid, busiest.id, signal.SIGUSR1)
+        assert run.result()["failures"] == 0
+        assert max(np.diff([step["time"] for step in run.events("step")])) > 10
+
+
 LOOPING_JOB = """
 import jax, jax.numpy as jnp, numpy as np, meshcut
 from jax.sharding import PartitionSpec as P

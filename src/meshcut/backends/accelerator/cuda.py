@@ -12,6 +12,9 @@ from meshcut.errors import BadInput
 _OUT_OF_MEMORY = 2
 _CAPABILITY_ATTRIBUTES = (75, 76)
 """CU_DEVICE_ATTRIBUTE_COMPUTE_CAPABILITY_MAJOR and _MINOR."""
+_MOST_PROCESSES = 64
+_PROCESS_BYTES = 24
+"""The size of nvmlProcessInfo_t."""
 
 
 class VisibleGpu(NamedTuple):
@@ -52,6 +55,24 @@ def copy_to_host_address() -> int:
     return ctypes.cast(_driver().cuMemcpyDtoHAsync_v2, ctypes.c_void_p).value or 0
 
 
+def own_memory_traffic(index: int) -> float:
+    """Returns the share of about the last second in which a GPU's memory was being read or written.
+
+    It is 0 if the traffic may be another process's, or if the driver does not measure it, as under MIG.
+    """
+    bus, device = ctypes.create_string_buffer(32), _read("cuDeviceGet", ctypes.c_int, index)
+    _check(_driver().cuDeviceGetPCIBusId(bus, len(bus), device), "cuDeviceGetPCIBusId")
+    nvml, gpu, percents = _nvml(), ctypes.c_void_p(), (ctypes.c_uint * 2)()
+    count, processes = ctypes.c_uint(_MOST_PROCESSES), ctypes.create_string_buffer(_MOST_PROCESSES * _PROCESS_BYTES)
+    error = (
+        nvml.nvmlDeviceGetHandleByPciBusId_v2(bus, ctypes.byref(gpu))
+        or nvml.nvmlDeviceGetComputeRunningProcesses_v3(gpu, ctypes.byref(count), processes)
+        or nvml.nvmlDeviceGetUtilizationRates(gpu, percents)
+    )
+    _, memory_percent = percents
+    return 0.0 if error or count.value > 1 else memory_percent / 100
+
+
 def _primary_context(index: int) -> ctypes.c_void_p | None:
     """Returns a GPU's context, or None if the GPU has no room for it yet."""
     context = ctypes.c_void_p()
@@ -82,6 +103,14 @@ def _driver() -> ctypes.CDLL:
         ) from None
     _check(driver.cuInit(0), "cuInit")
     return driver
+
+
+@cache
+def _nvml() -> ctypes.CDLL:
+    """Returns the driver's management library. It ignores CUDA_VISIBLE_DEVICES, so its numbers are not CUDA's."""
+    nvml = ctypes.CDLL("libnvidia-ml.so.1")
+    _check(nvml.nvmlInit_v2(), "nvmlInit")
+    return nvml
 
 
 def _read(function: str, kind: Any, *arguments: Any) -> int:

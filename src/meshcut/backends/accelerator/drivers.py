@@ -5,6 +5,7 @@ tests run all the rest on CPUs.
 """
 
 import os
+import threading
 import time
 
 from meshcut import _progress, jax_compat
@@ -16,9 +17,12 @@ from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.xla.coordination import Group
 from meshcut.backends.xla.gloo_client import GlooClient
+from meshcut.backends.xla.monitors.gloo_progress import computes
+from meshcut.backends.xla.monitors.status import Status
 from meshcut.backends.xla.runner import Driver
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
+from meshcut.threads import thread_states
 from meshcut.units import describe_bytes
 
 # It tries a mesh of several ranks on one GPU, and has no measured gain. It is off because NCCL then sends through
@@ -37,6 +41,8 @@ NCCL_SETTINGS = {
 
 MEMORY_WAIT_S = 90.0
 """How long a worker waits for its GPU's memory. The paused worker that it replaces may hold that for a minute."""
+LEAST_MEMORY_TRAFFIC = 0.02
+"""A GPU whose memory is busy for this share of the time is at work. A kernel that waits only polls a few words."""
 
 
 def driver_for(bundle: Bundle) -> Driver:
@@ -76,12 +82,16 @@ class StandInDriver:
         """Accepts any machine."""
 
     def open(self, group: Group, slot: int) -> GlooClient:
-        self._member = Member(group, slot)
+        self._member, self._calling_thread = Member(group, slot), threading.get_native_id()
         return GlooClient(group)
 
     def load(self, client: GlooClient) -> AcceleratorFunctions:
         client.load_libraries(self._bundle)
         return AcceleratorFunctions(self._bundle, client, "cpu", self._member)
+
+    def is_at_work(self) -> bool:
+        runs = any(each.runnable and computes(each, self._calling_thread) for each in thread_states(os.getpid()))
+        return runs and bool(Status.latest().is_computing)
 
 
 class CudaDriver:
@@ -115,7 +125,7 @@ class CudaDriver:
 
     def open(self, group: Group, slot: int) -> LocalDevice:
         self._member, gpus = Member(group, slot), cuda.visible_gpus()
-        index = slot % len(gpus)
+        index = self._index = slot % len(gpus)
         self._wait_for_memory(index)
         for name, value in NCCL_SETTINGS.items():
             os.environ.setdefault(name, value)
@@ -138,6 +148,9 @@ class CudaDriver:
 
     def load(self, client: LocalDevice) -> AcceleratorFunctions:
         return AcceleratorFunctions(self._bundle, client, "cuda", self._member)
+
+    def is_at_work(self) -> bool:
+        return cuda.own_memory_traffic(self._index) >= LEAST_MEMORY_TRAFFIC
 
     def _wait_for_memory(self, index: int) -> None:
         deadline = time.monotonic() + MEMORY_WAIT_S

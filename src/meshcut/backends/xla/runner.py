@@ -51,6 +51,9 @@ class Driver(Protocol):
     def load(self, client: Any) -> Functions:
         """Loads the bundle's functions. If this driver has opened the client, all ranks must call this together."""
 
+    def is_at_work(self) -> bool:
+        """Returns whether the open device is sure to be working, and not just spinning in a wait. It may block."""
+
 
 DriverFor = Callable[[Bundle], Driver]
 """Returns the driver for the device that a bundle was built for."""
@@ -78,6 +81,10 @@ class CpuDriver:
 
     def load(self, client: GlooClient) -> Functions:
         return LoadedFunctions(self._bundle, client, self._platform)
+
+    def is_at_work(self) -> bool:
+        """Vouches for nothing. On CPUs the host's threads are watched instead."""
+        return False
 
 
 class Runner:

@@ -26,6 +26,11 @@ TIME_SLICE_S = 0.05
 """The processor time in which a thread can do whatever was waiting for it. It spans several clock ticks."""
 
 
+def computes(thread: ThreadState, calling_thread: int | None) -> bool:
+    """Returns whether XLA may compute on a thread, given the id of the one that calls it."""
+    return thread.id == calling_thread or thread.name.startswith(XLA_THREAD_PREFIX)
+
+
 class GlooProgress:
     """Tells a call that is stalled from one that computes, moves bytes or waits for a core."""
 
@@ -96,7 +101,7 @@ class GlooProgress:
         return has_work or bool(self._sleeps.items() & sleeps_before.items())
 
     def _computes(self, thread: ThreadState) -> bool:
-        return thread.id == self._calling_thread or thread.name.startswith(XLA_THREAD_PREFIX)
+        return computes(thread, self._calling_thread)
 
     def _cpu_s_since_progress(self, thread: ThreadState) -> float:
         return thread.cpu_s - self._cpu_s_at_progress.get(thread.id, 0.0)

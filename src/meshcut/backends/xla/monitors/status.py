@@ -33,6 +33,11 @@ class Status(NamedTuple):
     may_overrun: Any = False
     """Whether an operation that is long, or hard to predict, comes before the next report."""
 
+    @property
+    def may_be_in_long_operation(self) -> bool:
+        """Whether the report says so, or the call has made none yet."""
+        return bool(self.may_overrun or not self.reports)
+
     @staticmethod
     def latest() -> "Status":
         """Returns the latest report of this process's device. It never waits for the device."""

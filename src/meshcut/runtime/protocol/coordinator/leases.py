@@ -48,7 +48,7 @@ def find_hang(now: float, config: CoordinatorConfig, running: GenerationState) -
         reason = "no worker can go on with the step, so one has diverged or is blocked"
         if config.infers_stalls and stall.may_overrun:
             limit_s = config.timing.deadlock_s + _excused_s(config)
-            reason += f", or is in a single operation that takes over {limit_s:g} s. If that is meant to be, "
+            reason += f", or is in a single operation that shows no work for {limit_s:g} s. If that is meant to be, "
             reason += "raise --longest-operation, and accept that a hang there is found as much later"
         return Fault(Cause.HANG, reason)
     if (since := running.awaits_metrics_since) is not None and now - since > config.stall_limit_s:
