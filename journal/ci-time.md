@@ -108,7 +108,7 @@ So the test failed when the machine was *quick*.
 
 With the audit, resizing, `open`, `replay`, the launchers and the new pipelines, at 594dddb1, it passed in **25 minutes 34 s** and used 636 core-minutes, with the promise check beside it for seven.
 At 6b2a8229, nearly alone, it passed in 23 minutes 6 s. The target is missed. An earlier run, on a very busy machine, lost one of the checker's commands to a SIGKILL that no fault explained. Its record was deleted before anyone read it.
-The checker did signal process ids from old events, which that machine reused within seconds, so it now makes sure of each first. That this was the cause is a guess.
+The checker did signal process ids from old events, which that machine reused within seconds, so it now makes sure of each first. That this was the cause is a guess. A failed test of the campaign now copies its records to `build/failed-records`.
 
 ## Failures by chance, and threads that spin
 

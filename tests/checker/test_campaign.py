@@ -3,6 +3,7 @@
 import fcntl
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -27,6 +28,21 @@ def out(tmp_path_factory, worker_id):
     folder = (own if worker_id == "master" else own.parent) / "campaign"
     folder.mkdir(exist_ok=True)
     return folder
+
+
+@pytest.fixture(autouse=True)
+def keep_a_failing_record(request, out, tmp_path):
+    """Copies a failed test's records to build/failed-records, since later runs of pytest delete its own folders."""
+    failures = request.session.testsfailed
+    yield
+    if request.session.testsfailed > failures:
+        folder = out if "system" in request.fixturenames else tmp_path
+        if scenario := request.node.funcargs.get("scenario"):
+            folder /= scenario.name
+        kept = request.config.rootpath / "build" / "failed-records" / time.strftime("%Y%m%d-%H%M%S")
+        kept.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["cp", "-a", folder, kept], check=True)
+        print(f"The record is kept in {kept}.")
 
 
 @pytest.fixture

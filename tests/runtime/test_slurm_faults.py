@@ -603,6 +603,22 @@ def test_with_no_watcher_a_job_that_loses_its_first_node_at_once_is_requeued(tmp
         job.until(lambda: job.field("RestartCnt") != "0")
 
 
+@pytest.mark.xfail(reason="Nothing runs on another node before that.", strict=True, raises=StillQueued)
+def test_with_no_watcher_a_loss_before_the_first_srun_is_noticed(tmp_path):
+    (programs := tmp_path / "programs").mkdir()
+    (programs / "srun").write_text(f"#!/bin/sh\ntouch {programs}/called\nexec sleep 600\n")
+    (programs / "srun").chmod(0o755)
+    with Site(tmp_path, None) as site:
+        slurm = site.start(3)
+        job = Job(site, *THREE_NODES, PATH=f"{programs}{os.pathsep}{os.environ['PATH']}")
+        job.until((programs / "called").exists)
+        slurm.power_off("cpu0")
+        slurm.mark_down("cpu0")
+        time.sleep(2 * SETTLE_S)
+        if job.field("State") == "RUNNING" and job.field("RestartCnt") == "0":
+            raise StillQueued
+
+
 def test_a_second_job_for_the_same_log_is_refused_before_the_first_has_started(tmp_path):
     with Site(tmp_path, None) as site:
         slurm, held = site.start(2, local_disks=True), (*ONE_NODE, "--etcd-name", "sweep", "--sbatch=--hold")
