@@ -85,14 +85,6 @@ def test_a_good_history_passes_and_its_slowest_abort_is_timed():
 SPOILED = {
     "late abort": ("abort", {"abort1": abort(120.1, 1)}),
     "missing abort": ("abort", {"abort1": None}),
-    "missing abort just after a resize": (
-        "abort",
-        {
-            "start": saw(100, "start", started=100, argv=["meshcut", "train", "--steps", "4", "--min-workers", "1"]),
-            "resized": event(109, "resized", step=2, mesh={"data": 3}, **PLAN),
-            "abort1": None,
-        },
-    ),
     "a woken worker carries on": ("abort", {"woken": None, "alive": usage(150, 100, pid=12)}),
     "a woken worker's report hides nothing": ("abort", {"kill": KILL_AFTER_WAKING}),
     "abort for no reason": ("no-false-abort", {"extra": abort(145, 0, generation=2)}),

@@ -166,3 +166,9 @@ def test_a_branch_of_cond_sees_the_gradients():
 
     make, _, batch = job_with(None, lambda n: {})
     assert_matches_eager(make, step, batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The layout of the first eight batches is compiled in.")
+def test_a_ninth_batch_may_have_another_layout():
+    library = written_in("/opt/site-packages/library/model.py", USES_OF_LAYOUT[0])
+    assert not failed_checks(job_with(library, lambda n: {"sizes": np.array([2, 4] if n < 8 else [3, 3])}), 9)
