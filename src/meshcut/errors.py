@@ -21,6 +21,11 @@ class BadInput(MeshcutError):
     exit_code = 2
 
 
+class BrokenRule(BadInput):
+    """The job's code has done what a compiled step cannot follow. It is not tried again, since a new process has
+    forgotten what led up to that, and could train on."""
+
+
 class NoPort(MeshcutError):
     """A worker finds no port to listen on. That may pass, as when a cable is out or paused workers hold the ports."""
 

@@ -113,7 +113,6 @@ def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
     assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only eight states of Python are followed.")
 def test_three_lazy_optimizers_may_skip_their_first_steps():
     """It has a fresh process, as a job file does, since the outcome depends on what the process has run before."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
@@ -350,18 +349,19 @@ def test_a_note_that_nothing_reads_adds_nothing_to_the_state():
 
 LATE = """
 import torch, meshcut.torch
-now = {"epoch": 0}
+now = {"seen": 0, "epoch": 0}
 def build(mesh):
     step = lambda model, _, x: {"y": model(x) * now["epoch"]}
-    batch = lambda n: now.update(epoch=n // 20) or torch.ones(1)
+    batch = lambda n: now.update(seen=now["seen"] + 1, epoch=now["seen"] // 25) or torch.ones(1)
     return meshcut.torch.job(mesh, lambda: (torch.nn.Linear(1, 1), None), step, batch)
 """
 
 
 @pytest.mark.processes
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A loader's refusal counts as a fault, and gives code 1.")
-def test_a_job_file_that_breaks_a_rule_late_exits_with_2(tmp_path):
+def test_a_job_file_that_breaks_a_rule_late_is_not_tried_again(tmp_path):
+    """A new loader would count from 0, and finish. The code is 1, since 2 would promise that nothing was written."""
     (job := tmp_path / "job.py").write_text(LATE)
     with pytest.raises(meshcut.MeshcutError, match=r"now\[epoch\]") as error:
         meshcut.train(job, mesh={"data": 1}, steps=30, run_dir=tmp_path / "run")
-    assert error.value.exit_code == 2
+    assert error.value.exit_code == 1
+    assert 20 < meshcut.load(tmp_path / "run")["steps"] <= 25

@@ -40,7 +40,7 @@ from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.seal import Seal
-from meshcut.frontend.torch.session import NOTICED, Code, Session, leaf_name, storage_id
+from meshcut.frontend.torch.session import Code, Session, changes_between, leaf_name, storage_id
 from meshcut.frontend.torch.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
@@ -322,18 +322,16 @@ class Recorder:
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
         if self.seal.file_read:
             raise self.seal.file_read
-        if found := self._changes_since(before):
+        if found := changes_between(before.snapshot, self._snapshot):
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
         if odd := before.slots.keys() ^ self._slots.keys():
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
         return recorded
 
-    def _changes_since(self, before: Moment) -> list[Change]:
-        return [x for x in before.snapshot.changes_until(self._snapshot) if x.after.group.owner.path not in NOTICED]
-
     def needs_more_state(self, before: Moment, batches: Batches) -> bool:
         """Notes the numbers and the constants that the latest step has changed, and tells whether any is new."""
-        found, known = self._changes_since(before), (len(self._changing.numbers), len(self._changing.tensors))
+        found = changes_between(before.snapshot, self._snapshot)
+        known = len(self._changing.numbers), len(self._changing.tensors)
         lost = sum(not self._snapshot.counterpart(place) for place, _ in self._changing.numbers.values())
         if self._changing.add_numbers(found):
             self._changing.lost.add(lost)

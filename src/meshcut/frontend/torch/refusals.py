@@ -3,7 +3,7 @@
 import traceback
 from typing import Any
 
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, BrokenRule
 from meshcut.frontend.sources import model_frames
 from meshcut.job.user_code import describe_frames
 from meshcut.own_code import installed_path
@@ -15,7 +15,7 @@ _FOR_A_LIBRARY = (
 )
 
 
-class Crossing(BadInput):
+class Crossing(BrokenRule):
     """The host's code and the step share a variable, which they can in the eager loop but not in a run (wall.py)."""
 
 

@@ -13,7 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, random_draws
 from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.device_arguments import with_any_device_map, with_any_generator
-from meshcut.frontend.torch.heap import Snapshot
+from meshcut.frontend.torch.heap import Change, Snapshot
 from meshcut.frontend.torch.holders import state_of_generator
 from meshcut.frontend.torch.settings import SETTINGS
 from meshcut.frontend.torch.tensors import TracedTensor
@@ -28,7 +28,7 @@ _IN_A_STEP = (
 LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _HOOKS = private.HOOKS_OF_ALL_MODULES + private.HOOKS_OF_ALL_OPTIMIZERS
-NOTICED = ("callbacks", "registries")
+_NOTICED = ("callbacks", "registries")
 """The roots that gain items as the recordings come upon them."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
@@ -140,6 +140,11 @@ class Session:
         roots = self.roots() | generators() | {"os.environ": os.environ.copy(), **more} | SETTINGS
         with private.without_function_modes():
             return Snapshot(roots, self.names(), identify)
+
+
+def changes_between(one: Snapshot, other: Snapshot) -> list[Change]:
+    """Returns the changes between two of a session's snapshots. It is none that only one has come upon a root."""
+    return [each for each in one.changes_until(other) if each.after.group.owner.path not in _NOTICED]
 
 
 def leaf_name(path: str) -> str:

@@ -26,12 +26,13 @@ from meshcut.frontend.torch.recorded import Moment, Phase, Recorded
 from meshcut.frontend.torch.recorder import Recorder
 from meshcut.frontend.torch.recordings import Numbering
 from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.session import changes_between
 from meshcut.frontend.torch.values import Value, constant
 
 STATE_OF_PYTHON = "kept/after_skipped_steps"
 _MOST_STATES = 8
 _MOST_RECORDINGS = 48
-"""These are enough for two optimizers with lazy state. Beyond them, a run ends if it has to skip."""
+"""These are enough for three optimizers with lazy state. Beyond them, a run ends if it has to skip."""
 _LOST = "GradScaler cannot skip this step of this optimizer, so lower its scale"
 
 
@@ -164,7 +165,7 @@ def _failing(recorded: Recorded) -> Recorded:
 
 
 def _changes(one: Moment, other: Moment) -> list[Change]:
-    return [each for each in one.snapshot.changes_until(other.snapshot) if not each.after.group.is_in_cache]
+    return [each for each in changes_between(one.snapshot, other.snapshot) if not each.after.group.is_in_cache]
 
 
 def _is_same_state(one: Moment, other: Moment) -> bool:

@@ -14,9 +14,9 @@ HAND_OVER_S = 2.0
 def due_error(progress: MachineProgress) -> Fault | None:
     """Returns why the workers cannot go on, if the batch that they need next cannot be made."""
     if error := progress.due_batch_error():
-        return Fault(Cause.ERROR, error, min(progress.ranks))
+        return Fault(progress.error_causes.get(error, Cause.ERROR), error, min(progress.ranks))
     if error := progress.sets.due_error:
-        return Fault(Cause.ERROR, error, min(progress.ranks), progress.finished + 1)
+        return Fault(progress.error_causes.get(error, Cause.ERROR), error, min(progress.ranks), progress.finished + 1)
     return None
 
 

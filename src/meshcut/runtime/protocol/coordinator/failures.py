@@ -21,7 +21,7 @@ class Failures:
         self.save_before: int | None = None
         """A step to save, because the one after it is likely to fail again."""
         self.overrun: str | None = None
-        """How a worker has broken its memory bound. The run ends with this error, at an earlier last step."""
+        """How a worker has broken its memory bound, or a batch a rule. The run ends with this, at an earlier step."""
         self._membership, self._commits, self._effects = membership, commits, effects
         self._retries = RetryPolicy()
         self._handled_generation = 0
@@ -64,7 +64,7 @@ class Failures:
         fields = {"step": step, "cause": fault.cause.name.lower(), "reason": fault.reason, "suspect": fault.suspect}
         self._effects.append(s.Record("failure", fields))
         may_wait = not self._retries.count(Cause.ERROR)
-        if fault.cause is Cause.MEMORY:
+        if fault.cause in (Cause.MEMORY, Cause.RULE):
             # The step is not tried again. Those before it are replayed and committed, unless this was that very replay.
             is_replay = self.overrun is not None and step > last_step
             self.overrun, last_step = self.overrun or fault.reason, min(step - 1, last_step)

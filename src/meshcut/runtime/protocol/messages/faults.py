@@ -28,6 +28,8 @@ class Cause(enum.IntEnum):
     DAMAGE = enum.auto()
     MEMORY = enum.auto()
     """A worker was refused an allocation that would have broken its bound."""
+    RULE = enum.auto()
+    """A batch has broken a rule of the job's front end."""
 
 
 class Fault(msgspec.Struct, frozen=True):

@@ -5,7 +5,7 @@ from meshcut.job.hashes import Totals
 from meshcut.rpc.links import Traffic
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
-from meshcut.runtime.protocol.messages.faults import Fault
+from meshcut.runtime.protocol.messages.faults import Cause, Fault
 from meshcut.runtime.protocol.repeats import Checked, ExtraRunDone, Repeats
 from meshcut.runtime.protocol.set_batches import SetGrant
 
@@ -189,6 +189,7 @@ class BatchesReady(Message, frozen=True):
     error: str | None = None
     hashes: dict[int, BatchHashes] = {}
     """The hashes of each step that has become ready."""
+    cause: Cause = Cause.ERROR
 
 
 class WantsSetBatches(Message, frozen=True):
@@ -213,6 +214,7 @@ class SetBatchReady(Message, frozen=True):
     number: int
     hashes: BatchHashes
     error: str | None = None
+    cause: Cause = Cause.ERROR
 
 
 ToWorker = Load | Join | Lease | Abort
