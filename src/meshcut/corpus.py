@@ -60,10 +60,10 @@ class Source(Placed):
 
     def _positions(self, step: int) -> Sequence[int]:
         """Returns the numbers of a call's examples."""
-        self._note_call()
+        self.note_call()
         return self.place_call(step)
 
-    def _note_call(self) -> None:
+    def note_call(self) -> None:
         """Records a source that was made earlier, as a notebook's is. Other threads may be serving other jobs."""
         for thread, sources in list(_recordings.values()):
             if thread == threading.get_ident() and self not in sources:

@@ -10,11 +10,14 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
 from meshcut.corpus import recording_sources  # noqa: E402
+from meshcut.data import Examples  # noqa: E402
+from meshcut.job.hashing import identify  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402, F401
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
@@ -295,13 +298,42 @@ def test_make_is_called_again_as_if_for_the_first_time(tmp_path):
         with_a_counter(lambda: not mark.exists() and mark.write_text("x"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dataset's first example is read before make().")
+class Caching:
+    """Prepares all its examples when it is first used, if only for its length."""
+
+    def __init__(self, config):
+        self.config = config
+
+    @functools.cached_property
+    def rows(self):
+        return batch(0).numpy() * self.config["scale"]
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __getitem__(self, index):
+        return self.rows[index]
+
+
 def test_a_dataset_caches_only_what_it_has_made_after_make():
+    config, shows = {"scale": 1}, lambda _, x: {"x": x}
+    given = {"batch": Caching(config), "batch_size": {0: 8}, "evaluate": shows, "eval_batch": Caching(config)}
+    loader = torch.utils.data.DataLoader(Caching(config), 8)
+    given["evaluations"] = {"set": Evaluation(shows, Caching(config), 8), "loader": Evaluation(shows, loader)}
+    job = built(**hidden_state_jobs.prepared(lambda _: config.update(scale=2), **given))
+    for made in job.batch_of_set("set", 0), job.batch_of_set("loader", 0), job.eval_batch(0), job.batch(0):
+        np.testing.assert_array_equal(made[""][:], batch(0) * 2)
+
+
+@pytest.mark.parametrize("wrap", [lambda x: x, lambda x: Examples(x, 8)], ids=["plain", "Examples"])
+def test_the_examples_that_identify_a_dataset_are_made_as_a_batch_would(wrap):
     config = {"scale": 1}
-    example = functools.cache(lambda _, index: batch(index)[0] * config["scale"])
-    dataset = type("Dataset", (), {"__len__": lambda _: 8, "__getitem__": example})()
-    job = built(**hidden_state_jobs.prepared(lambda _: config.update(scale=2), batch=dataset, batch_size=8))
-    np.testing.assert_array_equal(job.batch(0)[""][:1], batch(0)[:1] * 2)
+    example = functools.cache(lambda _, index: batch(index // 8)[index % 8] * config["scale"])
+    dataset = wrap(type("Dataset", (), {"__len__": lambda _: 32, "__getitem__": example})())
+    identify(
+        job := built(**hidden_state_jobs.prepared(lambda _: config.update(scale=2), batch=dataset, batch_size=8)), []
+    )
+    np.testing.assert_array_equal(job.batch(3)[""][:], batch(3) * 2)
 
 
 def test_generators_go_by_their_states():
@@ -364,4 +396,5 @@ def test_a_job_file_that_breaks_a_rule_late_is_not_tried_again(tmp_path):
     with pytest.raises(meshcut.MeshcutError, match=r"now\[epoch\]") as error:
         meshcut.train(job, mesh={"data": 1}, steps=30, run_dir=tmp_path / "run")
     assert error.value.exit_code == 1
-    assert 20 < meshcut.load(tmp_path / "run")["steps"] <= 25
+    meshcut.export(tmp_path / "run", kept := tmp_path / "kept.safetensors")
+    assert f"step {load_file(kept)['steps'] + 1}:" in str(error.value)

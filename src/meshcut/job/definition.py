@@ -96,6 +96,8 @@ class Job:
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
     prepare_batches: Callable[[], None] | None = None
     """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
+    read_data: Callable[[Callable[[], Any]], Any] | None = None
+    """Calls a function that reads the job's sources, among the settings that a front end gives to `batch`."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:

@@ -6,6 +6,7 @@ vouched for by the identity of the data: the whole corpus of each of Meshcut's o
 Unless the leaf says that they are the same everywhere, a second machine loads them too.
 """
 
+import operator
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -87,6 +88,12 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
     return hashes
 
 
+def corpora_of(job: Any, sources: Iterable[Source]) -> set[int]:
+    """Returns the hashes of a job's corpora. They are read as a batch reads them, since a dataset may keep that."""
+    read_data = getattr(job, "read_data", None) or operator.call
+    return set(read_data(lambda: hash_corpora(sources)))
+
+
 def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> Parts:
     """Returns the identity of a job's data, given the sources that were made while the job was built.
 
@@ -95,7 +102,7 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
     with recording_sources() as used:
         first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
-        corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else hash_corpora([*sources, *used])
+        corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else corpora_of(job, [*sources, *used])
     return ({(CORPUS, 0): add(corpora)} if corpora else {}) | first
 
 

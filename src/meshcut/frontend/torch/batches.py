@@ -109,9 +109,16 @@ def _as_slice(numbers: range) -> slice:
 class Batches:
     """One of a job's batch functions, as one that returns a flat dict of arrays."""
 
-    def __init__(self, function: Callable[[int], Any], name: str, number: int = 0, is_numbered: bool = False) -> None:
-        """The step is recorded for the batch of this `number`. If it `is_numbered`, a batch has its own as a leaf."""
-        self.function, self.name, self.number, self.is_numbered = function, name, number, is_numbered
+    def __init__(
+        self, function: Callable[[int], Any], name: str, number: int | Callable[[], int] = 0, is_numbered: bool = False
+    ) -> None:
+        """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
+        self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
+
+    @property
+    def number(self) -> int:
+        """That of the batch which the step is recorded for."""
+        return self._number() if callable(self._number) else self._number
 
     def raw(self, number: int) -> Any:
         """Returns a batch as the user's function does."""

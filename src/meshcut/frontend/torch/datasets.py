@@ -1,16 +1,19 @@
-"""Makes a batch function of a map-style dataset. Each machine reads only the examples that it needs."""
+"""Makes a batch function of a map-style dataset. Each machine reads only the examples that it needs.
+
+Nothing here touches a dataset until a batch is asked for, which is after `make`. Even its `len` may fill a cache.
+"""
 
 import contextlib
 import random
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
-from functools import partial
+from functools import cache, cached_property, partial
 from typing import Any
 
 import numpy as np
 import torch
 
-from meshcut.corpus import hash_dataset
+from meshcut.corpus import Source, hash_dataset
 from meshcut.data import Examples, Schedule, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
@@ -37,23 +40,28 @@ def as_batch_function(
         raise BadInput(f"`{name}` is a {type(source).__name__}. Make it a function of the step's number, or a dataset.")
     if not batch_size:
         raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
-    with user_code(f"reading the dataset `{name}`", remedy="Each example must be a nest of arrays or numbers."):
-        if isinstance(batch_size, Mapping):
-            return Schedule({first: _Batches(source, size, shuffle) for first, size in batch_size.items()})
-        return _Batches(source, batch_size, shuffle)
+    if isinstance(batch_size, Mapping):
+        return Schedule({first: _Batches(source, size, shuffle, name) for first, size in batch_size.items()})
+    return _Batches(source, batch_size, shuffle, name)
 
 
-def one_pass(given: Evaluation, name: str) -> Pass:
-    """Returns the batches of an evaluation, whose data may also be a map-style dataset or a `DataLoader` over one."""
+def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
+    """Returns what gives an evaluation's batches. Its data may also be a map-style dataset or a `DataLoader` of one."""
     data = given.data
     is_loader = isinstance(data, torch.utils.data.DataLoader) and data.batch_size
     if is_loader and not isinstance(data.dataset, torch.utils.data.IterableDataset):
-        with _seeded(0):
-            indices = list(data.sampler)
-        return Pass(partial(_batch_of_loader, data, indices), min(len(data), given.count or len(data)))
+        return cache(partial(_pass_of_loader, data, given.count))
     if given.batch_size and not (callable(data) or isinstance(data, (Mapping, tuple, *ARRAYS))):
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
-    return given.batches
+    if isinstance(given.data, Source):
+        given.data.note_call()  # A run's hash of its corpora has these sources too.
+    return lambda: given.batches
+
+
+def _pass_of_loader(loader: Any, count: int | None) -> Pass:
+    with _seeded(0):
+        indices = list(loader.sampler)
+    return Pass(partial(_batch_of_loader, loader, indices), min(len(loader), count or len(loader)))
 
 
 def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
@@ -66,12 +74,19 @@ def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
 class _Batches(Examples):
     """The batches of a dataset. Random augmentations are seeded by the example's position, so a replay is the same."""
 
-    def __init__(self, dataset: Any, batch_size: int, shuffle: bool) -> None:
-        if not len(dataset):
-            raise BadInput("The dataset has no examples. Check where it reads them from.")
-        self._dataset, self._shuffle = dataset, shuffle
-        self._form = self._read(0, seed=0)
+    _working_state = (*Examples._working_state, "_form")
+    _is_read_late = True
+
+    def __init__(self, dataset: Any, batch_size: int, shuffle: bool, name: str) -> None:
+        self._shuffle, self._name = shuffle, name
         super().__init__(dataset, batch_size)
+
+    @cached_property
+    def _form(self) -> Any:
+        remedy = "Each example must be a nest of arrays or numbers."
+        with user_code(f"reading the dataset `{self._name}`", remedy):
+            _ = self._first
+            return self._read(0, seed=0)
 
     def hash_corpus(self) -> int:
         """Returns a hash of some examples. PyTorch's are not arrays, and may be random."""
@@ -79,11 +94,13 @@ class _Batches(Examples):
         return hash_dataset([count, *map(self._example, range(0, count, max(count // _HASHED_EXAMPLES, 1)))])
 
     def __call__(self, step: int) -> Any:
-        columns = super().__call__(step)
-        return map_leaves(lambda name, x: WideRows(columns[name]) if _is_wide(x) else columns.get(name), self._form)
+        form, columns = self._form, super().__call__(step)
+        return map_leaves(lambda name, x: WideRows(columns[name]) if _is_wide(x) else columns.get(name), form)
 
     def _example(self, position: int) -> dict[str, Any]:
-        passes, index = divmod(position, count := len(self._dataset))
+        if not (count := len(self._dataset)):
+            raise BadInput("The dataset has no examples. Check where it reads them from.")
+        passes, index = divmod(position, count)
         leaves = leaves_of(self._read(shuffled(index, count, str(passes)) if self._shuffle else index, position))
         arrays = {name: leaf for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
         return {name: _as_array(x) for name, x in arrays.items()}

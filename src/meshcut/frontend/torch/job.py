@@ -1,16 +1,17 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
+import inspect
 import os
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, TypeVar
 
 import jax
 import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
-from meshcut.corpus import Source
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.adapters import altered_in_bases
 from meshcut.frontend.torch.batches import Batches, shapes_of
@@ -29,10 +30,12 @@ from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
-from meshcut.job.evaluation import Evaluation
+from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.saved_leaves import ORIGINS, STEPS, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
+
+T = TypeVar("T")
 
 
 def job(
@@ -111,12 +114,23 @@ def job(
             dialect=TorchDialect(lambda: it.wall),
             for_shapes=for_shapes,
             prepare_batches=it.prepare_batches,
+            read_data=it.read_data,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
     first = for_shapes(0)
     it.shapes += [Batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
     return first
+
+
+@dataclass(frozen=True, eq=False)
+class _OfProgram(Evaluation):
+    """An evaluation of a program's state. The number of its batches is not known before `make` has run."""
+
+    length: Callable[[], int] = field(kw_only=True)
+
+    def _whole_pass(self) -> Pass:
+        return Pass(self.data, self.length())
 
 
 class _Translation:
@@ -134,10 +148,14 @@ class _Translation:
 
         Its last batch gets its own recording if need be.
         """
-        make, length = one_pass(given, name)
-        first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, length - 1))
-        if given.batch_size or isinstance(given.data, Source):
-            first.raw(0)  # A run's hash of its corpora has the sources that its job's `build` calls.
+        whole, doing = one_pass(given, name), f'reading the data of the evaluation "{name}"'
+
+        def last_number() -> int:
+            with user_code(doing, remedy=""):
+                return whole().length - 1
+
+        make = given.data if inspect.isroutine(given.data) else lambda number: whole().batch(number)
+        first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, last_number))
         name = SET_PREFIX + name
         self.evaluations |= {name: (given.evaluate, first), name + LAST_BATCH: (given.evaluate, last)}
 
@@ -145,7 +163,10 @@ class _Translation:
             def evaluate(state: Any, batch: Any) -> Any:
                 return program().evaluate(name + LAST_BATCH * (shapes_of(batch) != first.shapes), state, batch)
 
-            return Evaluation(evaluate, lambda number: self.wall.batch(first, number, steps=1), count=length)
+            def batch(number: int) -> Any:
+                return self.wall.batch(first, number, steps=1)
+
+            return _OfProgram(evaluate, batch, length=lambda: self.read_data(last_number) + 1)
 
         return with_program
 
@@ -185,6 +206,9 @@ class _Translation:
 
     def prepare_batches(self) -> None:
         _ = self.wall
+
+    def read_data(self, read: Callable[[], T]) -> T:
+        return self.wall.as_batch(self.shapes[0], 0, read)
 
     def batch(self, step: int) -> dict[str, Any]:
         return self.wall.scheduled(step) | self.wall.batch(self.wall.recorded_run.phase_of(step).batches, step)

@@ -133,10 +133,7 @@ class Wall:
 
     def batch(self, batches: Batches, number: int, steps: int | None = None) -> dict[str, Any]:
         """Makes a batch, as the eager loop would after so many `steps`, which are by default its number."""
-        steps = number if steps is None else steps
-
-        def run(function: Callable[[], T]) -> T:
-            return self._run(batches.name, steps, partial(self._apart_from_scheduler, function), batches.function)
+        run: Callable[..., Any] = partial(self.as_batch, batches, number if steps is None else steps)
 
         def guarded(rows: Rows) -> Rows:
             return DerivedRows(rows, lambda span: run(lambda: rows[span]))
@@ -149,6 +146,10 @@ class Wall:
         if phase:
             self._batch_memory[batches].require_harmless(arrays)
         return {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
+
+    def as_batch(self, batches: Batches, steps: int, read: Callable[[], T]) -> T:
+        """Calls a function that reads the data, under the rules for a batch that follows so many steps."""
+        return self._run(batches.name, steps, partial(self._apart_from_scheduler, read), batches.function)
 
     def scheduled(self, step: int) -> dict[str, Any]:
         """Returns the leaves that the schedule adds to a batch."""

@@ -18,12 +18,13 @@ import numpy as np
 
 from meshcut import places, rpc
 from meshcut.backends.executable import SET_PREFIX
-from meshcut.corpus import hash_corpora, recording_sources
+from meshcut.corpus import recording_sources
 from meshcut.data import Rows
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
+from meshcut.job.hashing import corpora_of
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
 from meshcut.runtime.input.job_thread import JobThread
@@ -200,7 +201,7 @@ def _hash_corpora(job: Job) -> Reply:
                 for leaf in named_leaves(job.batch(0)).values():
                     if isinstance(leaf, Rows):
                         np.asarray(leaf[:1])
-            return Reply({}, corpora=hash_corpora(sources))
+            return Reply({}, corpora=corpora_of(job, sources))
     except MeshcutError as error:
         return Reply({}, str(error))
 
