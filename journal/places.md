@@ -56,7 +56,17 @@ Moving only sources that are themselves stages, as the last release did, was rej
 Probes cannot prove that a corpus is new. A stage is searched further for a source that it refers to, and the rest is left to the record:
 a call whose place the schedule has not seen is marked, and the leader admits it only if it agrees with the places that the run has reached.
 
-Refusing every row that goes by the batch's number barred ordinary jobs with noise. So they count only if the function holds a table with an entry for each example, or if it draws nothing and they are lazy or the corpus is new. Rows that are read from files in any other case are still parted from the source.
+Rows that go by the batch's number count as stored until an experiment shows otherwise (other_rows.py).
+
+| Option | Verdict |
+|---|---|
+| Refuse them all | Tried. It barred ordinary jobs with noise. |
+| Go by the names of generators in the code, and by the lengths of arrays | Tried twice. It missed files, and labels beside an augmentation. |
+| Give the generators other seeds, and admit what changes | Rejected. Augmented images and a shuffled index change too. |
+| Compare batches that lie one pass apart | Rejected. Stored rows with noise differ, and a stream has no known pass. |
+| Make the generators ignore their seeds, and admit what stops changing | Chosen. Stored rows go on changing, whatever is added to them. |
+
+That alone would refuse annealed noise and a seed for each row, which 1bebcaf0 moved rightly. So rows are also admitted if they keep one direction far beyond the data, where stored ones have run out or wrap around.
 
 The record comes before all of these rules. A stage that has begun keeps the offset that its recorded place shows.
 

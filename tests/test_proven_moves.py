@@ -217,7 +217,6 @@ def test_a_seed_for_each_row_is_no_obstacle_to_another_batch_size(change):
     assert change(seeded(2), 5, seeded(4), 1)[0] == [10, 11, 12, 13]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Rows that come from no table may be noise.")
 def test_stored_rows_are_an_obstacle_beside_noise_too():
     def pairs(first):
         labels = corpus(first, 2)

@@ -6,7 +6,7 @@
 
 **Cause.** A fix had taken all rows that go by the batch's number for stored data.
 
-**Fix.** A batch whose executed code names a generator is not refused. Giving its generators other seeds would be more exact, but needs every library patched in a process with the user's threads.
+**Fix.** At first a batch whose code named a generator was not refused. Noise is now [shown by an experiment](rows_from_a_file_are_parted_from_a_moved_source.md).
 
 **Test.** `test_noise_masks_and_rates_that_go_by_the_batchs_number_are_no_obstacle`.
 

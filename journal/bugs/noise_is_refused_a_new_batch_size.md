@@ -6,7 +6,7 @@
 
 **Cause.** Noise was known only by the names in the code.
 
-**Fix.** Plain rows bar a source that goes on only beside such [a table](augmented_images_are_parted_from_their_labels.md).
+**Fix.** At first plain rows counted only beside [a table](augmented_images_are_parted_from_their_labels.md). Noise and counters are now [shown by an experiment](rows_from_a_file_are_parted_from_a_moved_source.md).
 
 **Test.** `test_a_seed_for_each_row_is_no_obstacle_to_another_batch_size`.
 

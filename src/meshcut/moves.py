@@ -4,31 +4,21 @@ A source is moved only if its calls are seen to count up from 0, and if no store
 number. Any other keeps the calls that the job makes, and if that would repeat or skip examples, the job is refused.
 """
 
-import contextlib
 import gc
-import re
-import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
+import jax
 import numpy as np
 
-from meshcut.nests import leaves_in
 from meshcut.objects import closure_of, names_in
-from meshcut.own_code import is_model_file, is_users_module
+from meshcut.other_rows import Experiments
+from meshcut.own_code import is_users_module
 from meshcut.places import HandOver
-from meshcut.rows import Rows
 from meshcut.turns import FIRST_BATCHES, MOST_PROBED, Calls, Name, Placed, probe
 
 Batch = Callable[[int], object]
-OTHER_ROWS = (
-    "The job's {source} is to be moved to its place, but its batches have other rows that go by the batch's number, "
-    "and those would not move with it. If they belong together, as images and labels do, put them in one dataset. If "
-    "not, number the source's calls yourself: source(n - {batch}) begins at its first example."
-)
-_DRAWING = re.compile(r"^rand|random|rng|^Generator$|manual_seed|bernoulli|^normal$", re.IGNORECASE)
-_COMPARED_ROWS = 4
 _MOST_SEARCHED = 20_000
 
 
@@ -67,69 +57,16 @@ def going_back(batch: Batch, last: int, hand_over: HandOver | None = None) -> se
     }
 
 
-def obstacle(batch: Batch, source: Placed, near: int, is_new: bool) -> str | None:
-    """Returns why a source may not be moved, if that would part it from stored rows that go by the batch's number.
+def is_tied(batch: Batch, source: Placed, near: int, is_new: bool) -> bool:
+    """Returns whether moving a source, which batch `near` calls, may part it from stored rows (see other_rows.py)."""
 
-    They count as stored if the function holds something with an entry for each example. Otherwise they may be noise
-    or seeds, and count only if they are lazy or the corpus is new, and the code draws no random numbers.
-    """
-    executed: set[CodeType] = set()
-    lazy: list[bool] = []
-    if isinstance(batch, Placed) or sys.getprofile():
-        return None
+    def holds_a_table() -> bool:
+        """Such rows may not be seen to run out, since JAX takes the last for any index beyond it."""
+        held = (each for each in _held_by(batch) if each is not getattr(source, "_dataset", None))
+        tables = (x for x in held if type(x) in (list, tuple) or (isinstance(x, np.ndarray | jax.Array) and x.ndim))
+        return any(0 < len(each) == source.order.length for each in tables)
 
-    def watched(number: int) -> list[Any]:
-        sys.setprofile(lambda frame, *_: executed.add(frame.f_code))
-        try:
-            made = [(leaf, _first_rows(leaf, source.batch_size)) for leaf in leaves_in(batch(number))]
-            lazy[:] = [isinstance(leaf, Rows) for leaf, rows in made if rows is not None]
-            return [rows for _, rows in made]
-        finally:
-            sys.setprofile(None)
-
-    if not (others := _other_rows(watched, source, near)):
-        return None
-    names = (x for code in executed for x in (code.co_names if is_model_file(code.co_filename) else ()))
-    draws = any(map(_DRAWING.search, names)) or any("jax/_src/random" in code.co_filename for code in executed)
-    is_suspect = not draws and (is_new or any(is_lazy for at, is_lazy in enumerate(lazy) if at in others))
-    tables = (x for x in _held_by(batch) if type(x) in (list, tuple) or (isinstance(x, np.ndarray) and x.ndim))
-    own = getattr(source, "_dataset", None)
-    if not is_suspect and not any(0 < len(each) == source.order.length and each is not own for each in tables):
-        return None
-    return OTHER_ROWS.format(source=type(source).__name__.strip("_"), batch=near)
-
-
-def _first_rows(leaf: Any, batch_size: int) -> np.ndarray | None:
-    with contextlib.suppress(TypeError):  # NumPy has no such dtype.
-        if getattr(leaf, "shape", ()) and leaf.shape[0] % batch_size == 0:
-            return np.array(leaf[:_COMPARED_ROWS] if isinstance(leaf, Rows) else leaf)
-    return None
-
-
-def _other_rows(batch: Callable[[int], list[Any]], source: Placed, near: int) -> list[int]:
-    """Returns the positions of the leaves whose rows follow from the batch's number, and not from its sources.
-
-    It gives the job false rows for that, so it leaves alone a function that keeps its batches.
-    """
-
-    def made(number: int, call: int | None) -> list[np.ndarray]:
-        leaves: list[np.ndarray] = []
-
-        def make(number: int) -> None:
-            leaves.extend(each for each in batch(number) if each is not None)
-
-        called = probe(make, [number], HandOver(), "sample" if call is None else "read", call).values()
-        return leaves if any(each.turn.source.own_name == source.own_name for each in called) else []
-
-    numbers = (each for each in (*FIRST_BATCHES, *range(near, near + 8)) if made(each, None) and made(each, None)[1:])
-    if (first := next(numbers, None)) is None or (second := next((x for x in numbers if x != first), None)) is None:
-        return []
-    compared = zip(made(first, 0), made(first, 1), made(second, 0), strict=False)
-    return [
-        at
-        for at, (rows, moved, later) in enumerate(compared)
-        if rows.tobytes() == moved.tobytes() != later.tobytes() and (len(rows) == 1 or (rows != rows[0]).any())
-    ]
+    return not isinstance(batch, Placed) and Experiments(batch, source, near).find_stored_rows(is_new, holds_a_table)
 
 
 def sources_in(batch: Batch) -> list[Placed]:

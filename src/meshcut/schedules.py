@@ -59,6 +59,10 @@ class Schedule:
                 )
             return self._sources[at](step)
 
+    def function_of(self, step: int) -> Callable[[int], Any]:
+        """Returns the stage that makes a batch, as it was given."""
+        return self._given[self._firsts[bisect.bisect_right(self._firsts, step) - 1]]
+
     @functools.cached_property
     def _held(self) -> list[list[Placed]]:
         return [moves.sources_in(each) for each in self._sources]
@@ -90,8 +94,8 @@ class Schedule:
             if not calls.turn.begins and (source := calls.turn.source).order.hash not in own:
                 earlier = self._last_before(at, source)
                 if earlier or not self._is_hidden_before(at, source):
-                    why = functools.cache(functools.partial(moves.obstacle, function, source, calls.batch, not earlier))
-                    found[calls] = Turn(source, begins, calls.first, earlier, None, epochs, why)
+                    tied = functools.cache(functools.partial(moves.is_tied, function, source, calls.batch, not earlier))
+                    found[calls] = Turn(source, begins, calls.first, earlier, None, epochs, tied)
         for calls, turn in list(found.items()):
             if calls.first and not turn.earlier and (partner := self._partner(at, calls, found)):
                 if (last := found[partner].earlier) and last[0].turn.source.order != partner.turn.source.order:

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -165,8 +165,8 @@ class Turn:
     """The turn that it stays level with, because their rows may belong together."""
     epochs: Mapping[Name, int] | None = None
     """The `Offset.epoch` of its stage's sources, by their own names. One is added before it makes any difference."""
-    obstacle: Callable[[], str | None] = lambda: None
-    """Returns why it may not be moved, if it may not."""
+    is_tied: Callable[[], bool] = lambda: False
+    """Returns whether moving it may part it from other rows of its batches."""
 
     @property
     def key(self) -> Key:
@@ -181,8 +181,8 @@ class Turn:
     def _offset(self, hand_over: HandOver) -> Offset:
         if found := hand_over.by_key.get(self.key) or self._offset_in_format_2(hand_over) or self._recorded(hand_over):
             return found
-        if (offset := self._new_offset(hand_over)).offset and (why := self.obstacle()):
-            raise BadInput(why)
+        if (offset := self._new_offset(hand_over)).offset and self.is_tied():
+            raise parting(self.source, offset)
         return offset
 
     def _recorded(self, hand_over: HandOver) -> Offset | None:
@@ -220,6 +220,18 @@ class Turn:
         if self.earlier and (before := self.earlier[0].turn.source.order.hash) != order.hash:
             order = replace(order, kin=(*order.kin, before))  # That shows which place it has taken over.
         return Place(self.key, order, position, calls, is_threaded, is_unproven)
+
+
+def parting(source: Placed, offset: Offset) -> BadInput:
+    """Returns the refusal to move a source away from other rows of its batches."""
+    remedy = "read them through a source too, such as Examples, or compute them in `step` from the batch's number"
+    if not offset.position(call := offset.offset_from):
+        remedy = f"number the source's calls yourself: source(n - {call}) begins at its first example"
+    return BadInput(
+        f"The job's {type(source).__name__.strip('_')} is to be moved to its place, but its batches have other rows "
+        "that go by the batch's number, and those would not move with it. If they belong together, as images and "
+        f"labels do, put them in one dataset. If not, {remedy}."
+    )
 
 
 def _in_stage(key: Key, begins: int) -> Key:
@@ -300,6 +312,7 @@ def probe(
     hand_over: HandOver | None = None,
     streams: places.Streams = "sample",
     only_call: int | None = None,
+    samples: dict[object, Any] | None = None,
 ) -> Probed:
     """Makes some batches only to learn what they call, by default under the hand-over that is in force.
 
@@ -307,6 +320,7 @@ def probe(
     """
     found, calls = list[Calls](), list[tuple[Turn, int]]()
     block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
+    block.samples = {} if samples is None else samples
     with places.placing(block), stage({}):
         for number in numbers:
             with contextlib.suppress(Exception):

@@ -14,7 +14,7 @@ import jax
 from msgspec.structs import replace
 
 from meshcut import moves, turns
-from meshcut.data import Rows
+from meshcut.data import Rows, Schedule
 from meshcut.epochs import Epochs, Reach
 from meshcut.errors import BadInput
 from meshcut.job.definition import Job
@@ -22,8 +22,8 @@ from meshcut.places import MOST_PLACES, HandOver, Key, Offset, Order, Place, Rec
 from meshcut.turns import Calls, Name, Placed, Probed, Turn, probe
 
 MOST_NOTES = 8
-MOST_EXAMINED = 4
-"""Of the sources that one batch calls, only so many are examined for `moves.obstacle`. The batch is the same."""
+MOST_EXAMINED = 32
+"""A mixture of more kinds of batch than this makes them by a loop, so that these stand for the others."""
 NOT_RECORDED = (
     "The commit of step {step} does not record the place of the job's {source}, so it cannot go on with the next "
     "example. An earlier release wrote the commit. First take one step with the data as it was. For a corpus that "
@@ -139,6 +139,22 @@ class _Survey:
         """The next call of each source that counts up beside one fixed call, as for a statistic of `source(0)`."""
         self._next_call |= self._rereading
         self._going_back -= self._rereading.keys()
+        self._latest_stage = max((self._all[name].turn.begins for name in self._next_call), default=0)
+        self._examined: set[tuple[int, int, bool]] = set()
+
+    def _is_in_use(self, name: Name) -> bool:
+        return name in self._next or self._all[name].turn.begins == self._latest_stage
+
+    def _require_no_other_rows(self, name: Name, offset: Offset, is_new: bool) -> None:
+        """Asks `moves.is_tied`, but only once for the sources that one batch calls with one size."""
+        calls, batch = self._next.get(name, self._all[name]), self._job.batch
+        kind = calls.batch, offset.batch_size, is_new
+        is_due = kind not in self._examined and len(self._examined) < MOST_EXAMINED
+        if offset.offset and is_due and self._is_in_use(name):
+            self._examined.add(kind)
+            function = batch.function_of(calls.batch) if isinstance(batch, Schedule) else batch
+            if moves.is_tied(function, calls.turn.source, calls.batch, is_new):
+                raise turns.parting(calls.turn.source, offset)
 
     def _stays_in_doubt(self, source: Placed, call: int, base: HandOver) -> bool:
         """Returns whether a dataset may be one of the run's and is called at that place. At any other, it raises."""
@@ -189,6 +205,8 @@ class _Survey:
         epochs = Epochs(self._job.batch, commit.step, called)
         for name, call in self._next_call.items():
             turn, place = self._all[name].turn, self._place_for(name, base)
+            if name[1] in self._own_positions and place:  # Its shift counts from the place.
+                self._require_no_other_rows(name, turn.offset(base), is_new=False)
             if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
                 continue
             if place and place.is_threaded and place.calls != call:
@@ -207,14 +225,7 @@ class _Survey:
             new += [self._all[name]] if call and not place else []
             offset = Offset.of(turn.key, call, turn.source.take_over(place) if place else 0)
             if offset.offset:
-                is_moved = offset.offset != old.by_key.get(turn.key, Offset(*turn.key)).offset and not turn.begins
-                if (
-                    is_moved
-                    and name in self._next
-                    and len(offsets) < MOST_EXAMINED
-                    and (why := moves.obstacle(self._job.batch, turn.source, commit.step, not place))
-                ):
-                    raise BadInput(why)
+                self._require_no_other_rows(name, offset, is_new=not place)
                 offset = replace(offset, epoch=epochs.of(name, offset, commit.reach))
             if offsets.setdefault(turn.key, offset).offset != offset.offset:
                 raise BadInput(
@@ -238,8 +249,7 @@ class _Survey:
     def describe(self, hand_over: HandOver) -> Iterator[str]:
         """Says where each source that is in use goes on."""
         starts = self._starts(hand_over)
-        latest = max((self._all[name].turn.begins for name in self._next_call), default=0)
-        in_use = [name for name in self._next_call if name in self._next or self._all[name].turn.begins == latest]
+        in_use = list(filter(self._is_in_use, self._next_call))
         for number, name in enumerate(in_use, 1):
             source = f"Source {number} of the data" if len(in_use) > 1 else "The data"
             yield f"{source} {f'goes on with example {starts[name]:,}' if starts[name] else 'begins at its start'}."

@@ -1,0 +1,159 @@
+"""Finds rows of a batch that would be parted from a source if that were moved, as labels would from their images.
+
+Rows that change with the batch's number, and not with the source's, are taken for stored data unless one of two
+experiments shows otherwise. In both, the generators of random numbers ignore their seeds.
+
+1. Noise is then the same in every batch.
+2. A counter or a schedule, with or without noise, keeps one direction far beyond the end of the data. Stored rows have
+   run out by then, or begin again.
+"""
+
+import contextlib
+import itertools
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from meshcut import seeds
+from meshcut.nests import leaves_in
+from meshcut.places import HandOver, Streams
+from meshcut.rows import Rows
+from meshcut.turns import LEAST_PROBED, MOST_PROBED, Placed, probe
+
+_LAZY_ROWS, _LEAST_ROWS = 4, 32
+"""So many rows of a lazy leaf are loaded. Batches are compared until the second number makes chance unlikely."""
+_FAR, _PASSES, _FURTHEST = 20_011, 4, 2**30
+_BEYOND = (0, 1, 2, 3, 1009, 3122, 5557, 9976, 14_983)
+"""The distances between far batches are uneven, so that no cycle passes for a rise."""
+
+Leaves = dict[tuple[int, tuple[int, ...]], np.ndarray]
+"""The leaves that have rows, by their position and shape, each as a matrix with those rows."""
+
+
+class Experiments:
+    """Makes batches that call a source, with the same rows from all their sources."""
+
+    def __init__(self, batch: Callable[[int], object], source: Placed, near: int) -> None:
+        """`near` is the number of a batch that calls the source."""
+        self._batch, self._source, self._near = batch, source, near
+        self._lazy: set[int] = set()
+        self._samples: dict[object, Any] = {}
+
+    def find_stored_rows(self, is_new: bool, holds_a_table: Callable[[], bool]) -> bool:
+        """Returns whether any rows may be stored. Beside a new corpus, or in a lazy leaf, row numbers count too."""
+        made = {number: leaves for number in self._near_numbers() if (leaves := self._made(number))}
+        if not (columns := self._apart_from_sources(made)):
+            return False
+        unseeded = [self._unseeded(number) for number in made]
+        far: list[Leaves] = []
+        for leaf, own in columns.items():
+            if any((leaf in one) != (leaf in other) for one, other in zip(made.values(), unseeded, strict=True)):
+                return True
+            true, near = ([each[leaf][:, own] for each in some if leaf in each] for some in (made.values(), unseeded))
+            if not _changing(near).any():
+                continue
+            is_drawn = any(_changing(pair).any() for pair in zip(true, near, strict=True))
+            if holds_a_table() or not (is_drawn or _keep_direction(near)):
+                return True
+            far = far or list(self._far_batches())
+            if len(beyond := [each[leaf][:, own] for each in far if leaf in each]) < len(_BEYOND):
+                return True
+            if not _keep_direction(beyond):
+                return True
+            if (is_new or leaf[0] in self._lazy) and not is_drawn and _changing(beyond).any():
+                return True
+        return False
+
+    def _near_numbers(self) -> list[int]:
+        """Returns the batches to compare. A function that keeps its batches has none, as it must get no false rows."""
+        near, count = self._near, 2 + _LEAST_ROWS // 2 // self._source.batch_size
+        if not list(self._calling([near])):
+            return []
+        for reach, wanted in ((LEAST_PROBED, count), (MOST_PROBED, 2)):
+            around = [*range(near, -1, -1)[:reach], *range(near + 1, near + reach)]
+            if len(found := list(itertools.islice(self._calling(around), wanted))) > 1:
+                break
+        return sorted({*found, *self._calling({0, near // 4, near // 2}.difference(found))})
+
+    def _calling(self, numbers: Iterable[int]) -> Iterator[int]:
+        """Yields the batches that call the source each time that they are made."""
+        for number in numbers:
+            probes = (probe(self._batch, [number], HandOver()).values() for _ in range(2))
+            if all(any(each.turn.source.own_name == self._source.own_name for each in calls) for calls in probes):
+                yield number
+
+    def _apart_from_sources(self, made: dict[int, Leaves]) -> Leaves:
+        """Returns, for each leaf, the columns whose unequal rows go by the batch's number alone, if it has any."""
+        found = {}
+        for leaf in {leaf for leaves in made.values() for leaf in leaves}:
+            values = [leaves[leaf] for leaves in made.values() if leaf in leaves]
+            found[leaf] = _changing(values) & np.any([_changing(rows) | (len(rows) == 1) for rows in values], axis=0)
+        calls = range(1, 2 + _LEAST_ROWS // min(self._source.batch_size, _LAZY_ROWS if self._lazy else sys.maxsize))
+        pairs = zip(itertools.cycle(made), itertools.cycle(calls), strict=False)
+        for number, call in itertools.islice(pairs, max(len(made), len(calls))):
+            for leaf, rows in self._made(number, call).items() if any(map(np.any, found.values())) else ():
+                if leaf in made[number]:
+                    found[leaf] &= ~_changing([rows, made[number][leaf]])
+        return {leaf: columns for leaf, columns in found.items() if columns.any()}
+
+    def _far_batches(self) -> Iterator[Leaves]:
+        calls = int(_PASSES * (self._source.calls_a_pass() or 0))
+        first = number = _FAR + self._near + (calls if calls < _FURTHEST else 0)
+        for distance in _BEYOND:
+            start = max(first + distance, number + 1)
+            if not (number := next(self._calling(range(start, start + MOST_PROBED)), 0)):
+                return
+            yield self._unseeded(number)
+
+    def _unseeded(self, number: int) -> Leaves:
+        """The true batch comes before and after, so that no cache of the job's keeps a false draw."""
+        if not self._made(number):
+            return {}
+        with seeds.ignored():
+            leaves = self._made(number)
+        self._made(number)
+        return leaves
+
+    def _made(self, number: int, call: int = 0) -> Leaves:
+        """Returns a batch to which each source gives the rows of this call, or nothing if that fails."""
+        leaves = Leaves()
+
+        def make(number: int) -> None:
+            for at, leaf in enumerate(leaves_in(self._batch(number))):
+                with contextlib.suppress(TypeError):  # NumPy has no such dtype.
+                    if (rows := _rows_of(leaf, self._source.batch_size)) is not None:
+                        leaves[at, rows.shape] = rows
+                        self._lazy |= {at} if isinstance(leaf, Rows) else set()
+
+        streams: Streams = "read" if call else "sample"
+        probe(make, [number], HandOver(), streams, call, self._samples)
+        return leaves
+
+
+def _rows_of(leaf: Any, batch_size: int) -> np.ndarray | None:
+    """Returns a leaf as a matrix, if it has rows for each example. They may come after time or microbatches."""
+    if not (shape := tuple(getattr(leaf, "shape", ()))) or 0 in shape:
+        return None
+    is_first = shape[0] % batch_size == 0
+    if not is_first and batch_size not in (shape[1:] and (shape[1], shape[0] * shape[1])):
+        return None
+    if hasattr(leaf, "is_floating_point") and leaf.is_floating_point():  # NumPy takes no bfloat16 from PyTorch.
+        leaf = leaf.detach().float()
+    rows = np.array(leaf[:_LAZY_ROWS] if isinstance(leaf, Rows) and is_first else np.asarray(leaf))
+    rows = rows.swapaxes(0, 1) if not is_first and shape[1] == batch_size else rows
+    return rows.reshape(len(rows) if is_first else batch_size, -1)
+
+
+def _changing(values: Any) -> np.ndarray:
+    """Returns, for each column, whether it differs between these matrices or rows."""
+    first = values[0]
+    differs = [((each != first) & ((each == each) | (first == first))).reshape(-1, first.shape[-1]) for each in values]
+    return np.asarray(np.any([each.any(axis=0) for each in differs], axis=0))
+
+
+def _keep_direction(values: list[np.ndarray]) -> bool:
+    """Returns whether no element both rises and falls."""
+    pairs = list(itertools.pairwise(values))
+    return not (np.any([a < b for a, b in pairs], axis=0) & np.any([a > b for a, b in pairs], axis=0)).any()

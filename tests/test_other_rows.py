@@ -1,0 +1,163 @@
+"""Rows that go by the batch's number keep a source from being moved, unless they are shown not to be stored."""
+
+import cProfile
+import functools
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import jax
+import numpy as np
+import pytest
+from numpy.random import RandomState, default_rng
+
+from meshcut.data import Examples, Rows, Schedule, Stream
+from meshcut.errors import BadInput
+from tests.support.places import PaperRun
+from tests.test_own_numbering import corpus, fork, schedule
+
+KEY, POOL = functools.partial(jax.random.key, 0), ThreadPoolExecutor(2)
+both = pytest.mark.parametrize("change", [fork, schedule])
+
+
+def torch():
+    return pytest.importorskip("torch")
+
+
+@functools.partial(jax.jit, static_argnums=1)
+def jitted(n, size):
+    return jax.random.uniform(jax.random.fold_in(KEY(), n), (size,))
+
+
+COMPUTED = {
+    "numpy": lambda n, size: default_rng([7, n]).integers(0, 1000, size),
+    "a mask": lambda n, size: default_rng(n).random(size) < 0.5,
+    "spawned": lambda n, size: default_rng(np.random.SeedSequence(0, spawn_key=(n,))).random(size),
+    "legacy": lambda n, size: RandomState(n).randn(size),
+    "global": lambda n, size: np.random.seed(n) or np.random.rand(size),
+    "philox": lambda n, size: np.random.Generator(np.random.Philox(key=n)).random(size),
+    "jumped": lambda n, size: np.random.Generator(np.random.PCG64(0).jumped(n)).random(size),
+    "each row": lambda n, size: Rows((size,), "float32", lambda row: default_rng((n, row)).random()),
+    "in a pool": lambda n, size: list(POOL.map(lambda row: default_rng((n, row)).random(), range(size))),
+    "random": lambda n, size: random.Random(f"seed {n}").sample(range(1000), size),
+    "global random": lambda n, size: random.seed(n) or [random.gauss(0, 1) for _ in range(size)],
+    "jax": lambda n, size: jax.random.normal(jax.random.PRNGKey(n), (size,)),
+    "jitted": jitted,
+    "beta": lambda n, size: jax.random.beta(jax.random.key(n), 2.0, 2.0, (size,)),
+    "keys": lambda n, size: jax.random.key_data(jax.random.split(jax.random.fold_in(KEY(), n), size))[:, 0],
+    "torch": lambda n, size: torch().randn(size, generator=torch().Generator().manual_seed(n)),
+    "global torch": lambda n, size: torch().manual_seed(n) and torch().randint(1000, (size,)),
+    "annealed": lambda n, size: default_rng(n).normal(size=size) / (1 + n),
+    "curriculum": lambda n, size: RandomState(n).randint(0, min(10 + 9 * n, 1000), size),
+    "negatives": lambda n, size: np.arange(500, 600)[default_rng(n).integers(0, 100, size)],
+    "a seed a row": lambda n, size: n * size + np.arange(size),
+    "a ramp": lambda n, size: np.arange(size) * min(n / 50, 1),
+    "a rate": lambda n, size: np.full(size, np.cos(n)),
+}
+
+
+def beside(other, source):
+    return lambda n: [np.asarray(source(n), float), np.asarray(np.asarray(other(n, source.batch_size)), float)]
+
+
+@both
+@pytest.mark.parametrize("kind", COMPUTED)
+def test_computed_rows_go_on_beside_a_source_of_another_size(change, kind):
+    other = COMPUTED[kind]
+    before = np.asarray(np.asarray(other(5, 4)), float).tolist()
+    assert change(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1) == [[10, 11, 12, 13], before]
+
+
+def positions(n, size):
+    return (n * size + np.arange(size)) % 100
+
+
+STORED = {
+    "cut": lambda load, n, size: load()[n * size :][:size],
+    "wrapped": lambda load, n, size: load()[positions(n, size)],
+    "noisy": lambda load, n, size: load()[positions(n, size)] + default_rng(n).random(size),
+    "noisy in jax": lambda load, n, size: load()[positions(n, size)] + jitted(n, size),
+    "dropped": lambda load, n, size: load()[positions(n, size)] * (default_rng(n).random(size) < 0.9),
+    "shuffled": lambda load, n, size: load()[default_rng(n * size // 100).permutation(100)[positions(n, size)]],
+}
+
+
+@both
+@pytest.mark.parametrize("values", [np.arange(100), default_rng(0).integers(0, 2, 100)], ids=["sorted", "binary"])
+@pytest.mark.parametrize("kind", STORED)
+def test_rows_from_a_file_are_not_parted_from_a_source_of_another_size(tmp_path, change, kind, values):
+    np.save(path := tmp_path / "labels.npy", values)
+    other = functools.partial(STORED[kind], lambda: np.load(path))
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1)
+
+
+SHAPES = {
+    "a column": lambda source, rows, n: np.stack([source(n), rows], axis=1),
+    "microbatches": lambda source, rows, n: [np.reshape(source(n), (2, -1)), rows.reshape(2, -1)],
+    "time first": lambda source, rows, n: [source(n), np.tile(rows, (3, 1))],
+    "by turns": lambda source, rows, n: [source(n // 2), rows] if n % 2 else [0 * rows, 0 * rows],
+}
+
+
+@pytest.mark.parametrize("kind", SHAPES)
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_stored_rows_are_found_wherever_they_lie_and_under_a_profiler(kind, is_stream):
+    def batch(size):
+        source = Stream(list(np.arange(400).reshape(-1, size))) if is_stream else corpus(0, size)
+        return lambda n: SHAPES[kind](source, positions(n, size), n)
+
+    (run := PaperRun()).train(batch(2), 6)
+    with cProfile.Profile(), pytest.raises(BadInput, match="go by the batch's number"):
+        run.train(batch(4), 2)
+
+
+@both
+def test_each_way_on_that_the_refusal_names_works(change):
+    before, source, new, apart = beside(positions, corpus(0, 2)), corpus(0, 4), corpus(1000, 4), corpus(500, 4, 77)
+    joined = Examples([[np.int32(n), np.int32(500 + n)] for n in range(100)], 4)
+    for refused, advice, after, firsts in [
+        (source, "in one dataset", joined, [10, 510]),
+        (source, "through a source too", lambda n: [source(n), apart(n)], [10, 500]),
+        (new, r"source\(n - 5\)", lambda n: [new(n - 5), positions(n, 4)], [1000, 20]),
+    ]:
+        with pytest.raises(BadInput, match=advice):
+            change(before, 5, beside(positions, refused), 1)
+        assert [each[0] for each in change(before, 5, after, 1)] == firsts
+
+
+@pytest.mark.parametrize("kind", ["shifted", "in a stage", "moved before"])
+def test_any_source_that_is_away_from_its_calls_is_examined(kind):
+    def batch(size, other=positions):
+        source = corpus(0, size)
+        if kind == "shifted":
+            return lambda n: [source(n + 3), other(n + 3, size)]
+        return Schedule({0: source, 2: beside(other, source)}) if kind == "in a stage" else beside(other, source)
+
+    (run := PaperRun()).train(batch(2), 5)
+    if kind == "moved before":
+        run.train(corpus(0, 4), 1)
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        run.train(batch(4), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An augmentation may go by the number too.")
+def test_stored_rows_that_are_added_to_a_sources_own_are_an_obstacle():
+    def batch(size):
+        source = corpus(0, size)
+        return lambda n: np.asarray(source(n)) + positions(n, size)
+
+    with pytest.raises(BadInput):
+        fork(batch(2), 5, batch(4), 1)
+
+
+def test_the_experiment_reaches_no_cache_and_no_thread_of_the_users():
+    def noise(n, size):
+        (thread := threading.Thread(target=lambda: drawn.add((default_rng(5).random(), RandomState(5).rand())))).start()
+        thread.join()
+        return default_rng(n).random(size) + of_epoch(n // 10**6)
+
+    drawn, of_epoch = set(), functools.lru_cache(1)(lambda epoch: default_rng(epoch).random())
+    made = Schedule({0: corpus(0, 2), 5: beside(noise, corpus(0, 4))})(5)[1]
+    assert made.tolist() == (default_rng(5).random(4) + default_rng(0).random()).tolist()
+    assert drawn == {(default_rng(5).random(), RandomState(5).rand())}
