@@ -44,7 +44,7 @@ An epoch that ends over 64 batches after the change looked like calls that count
 | Pass `batch` a number that notes `%` | Rejected. `int(n)` loses it, and a branch hides it. |
 | Find its end, and wrap the offset around there | Chosen. The source goes on with its next example, and takes only the rows that the job names. |
 
-The end is found by doubling and bisecting. Every command looks as far as its steps go, and gives up on a `batch` that grows slow. A schedule must give the same in every process, so it uses no clock, and looks only about twice as far as the run has come.
+The end is found by doubling and bisecting. Every command looks as far as its steps go, and [is refused](bugs/epoch_is_missed_when_the_search_gives_up.md) if it cannot. A schedule must give the same in every process, so it uses no clock, and looks only about twice as far as the run has come.
 
 ## A move needs proof
 

@@ -16,6 +16,12 @@ No file that those tools wrote was at hand, so the tests write their own.
   refusal costs one argument and a wrong choice costs the run.
 - **Rows of another length** are refused, although a stream that was saved as `[N, length]` used to be read rightly. Nothing tells it from packed rows, whose last target would come from the next row.
 
+## What no rule can tell
+
+Take a folder with `a.npy` and `b.npy`, of one dtype, whose numbers have no pattern. For one user they are two shards. For another, `b.npy` holds a teacher's predictions for `a.npy`, which are tokens too.
+The call and the bytes are the same, so any rule that reads the folder is wrong for one of them. Accepting only names that differ in their digits would refuse `books.npy` beside `web.npy`, and would still take `1.npy` beside `0.npy`.
+A pattern therefore means the files that it matches, unless their format, names or numbers show otherwise.
+
 ## Many files
 
 With more than 64 files nearly every row mapped its file afresh, and every row checked its file's stamp. Now the rows that a machine needs are grouped by file. Each file is opened once, read with

@@ -165,3 +165,12 @@ def test_a_dataset_with_one_leaf_edited_must_be_told(edited):
     with pytest.raises(BadInput, match="may be that one or a new one"):
         run.train(Examples(data, 1), 1)
     assert abs(run.train(Examples(data, 2), 1)[0]["tokens"][0, 0]) == 1010  # Its calls already lie at the place.
+
+
+def test_a_dataset_with_every_third_example_corrected_is_not_begun_again():
+    data = np.arange(800).reshape(100, 8)
+    (run := PaperRun()).train(Examples(data, 2), 5)
+    data = np.where(data[:, :1] % 3, data, -data)
+    with pytest.raises(BadInput, match=r"source\(n \+5\) goes on"):
+        run.train(Examples(data, 1), 1)
+    assert run.train(Examples(data, 2), 1)[0][0, 0] == 80

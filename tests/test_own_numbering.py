@@ -107,6 +107,19 @@ def test_a_batch_that_takes_ever_longer_is_not_made_far_ahead(monkeypatch):
     clock, source = [0.0], corpus(0, 2)
     monkeypatch.setattr("meshcut.epochs.time", types.SimpleNamespace(monotonic=lambda: clock[-1]))
     assert fork(corpus(0, 4), 5, batch, 1) == [20, 21] and clock[-1] < 5
+    with pytest.raises(BadInput, match="takes ever longer"):
+        fork(corpus(0, 4), 5, batch, 10_000)
+    assert clock[-1] < 15
+
+
+def test_an_epoch_is_found_although_each_far_batch_loads_a_shard(monkeypatch):
+    def batch(n):
+        clock.append(clock[-1] + 5 * (n > 20))
+        return source(n % 200)
+
+    clock, source = [0.0], corpus(0, 2, 999)
+    monkeypatch.setattr("meshcut.epochs.time", types.SimpleNamespace(monotonic=lambda: clock[-1]))
+    assert fork(corpus(0, 4, 999), 5, batch, 250) == [(20 + n) % 400 for n in range(500)]
 
 
 LABELLED = {

@@ -170,10 +170,27 @@ def test_an_epoch_is_found_in_a_stage_that_ends_soon_after_it():
 def test_a_command_gives_up_a_far_batch_that_waits_for_its_data():
     def batch(n):
         time.sleep(600 * (n > 1000))
-        return source(n)
+        return source(n % 2000)
+
+    def epoch(steps):
+        return Epochs(batch, 10, [(10, 10)]).of(source.own_name, Offset.of(source.key(), 10, 40), Reach(steps, 2))
 
     source = corpus(0, 2)
-    assert not Epochs(batch, 10, [(10, 10)]).of(source.own_name, Offset.of(source.key(), 10, 40), Reach(5000, 0.2))
+    with pytest.raises(BadInput, match=r"wait for its data. Give --steps 510 "):
+        epoch(5000)
+    assert not epoch(510)
+
+
+def test_an_epoch_is_not_missed_behind_files_that_are_yet_to_come():
+    def batch(n):
+        if n >= present:
+            raise FileNotFoundError
+        return source(n % 200)
+
+    present, source = 150, corpus(0, 2, 999)
+    with pytest.raises(BadInput, match=r"batch\(150\) on, which cannot read its data yet. Give --steps 137 "):
+        fork(corpus(0, 4, 999), 10, batch, 300)
+    assert fork(corpus(0, 4, 999), 10, batch, 127) == list(range(40, 294))
 
 
 def test_a_moved_stage_may_not_go_back_where_no_epoch_has_been_found():
@@ -226,7 +243,6 @@ def test_stored_rows_are_an_obstacle_beside_noise_too():
         Schedule({0: pairs(0), 4: pairs(1000)})(4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record is asked only for sources that may be moved.")
 def test_a_rare_source_that_older_rules_have_moved_stays_there():
     def batch(shift):
         return Schedule({0: corpus(0, 2), 4: with_rare(corpus(0, 2), corpus(1000, 2), 10, shift)})
@@ -235,3 +251,12 @@ def test_a_rare_source_that_older_rules_have_moved_stays_there():
     *others, rare = run.places.reached
     run.places = replace(run.places, reached=(*others, replace(rare, calls=11)))  # They undid a shift of 10.
     assert run.train(batch(10), 10, may_change=False)[-1].tolist() == [1002, 1003]
+    assert run.train(batch(10), 10)[-1].tolist() == [1004, 1005]
+
+
+def test_a_shift_that_is_added_to_a_stage_that_has_begun_is_not_taken_for_an_undone_one():
+    def batch(shift):
+        source = corpus(1000, 2)
+        return Schedule({0: corpus(0, 2), 4: lambda n: source(n + shift)})
+
+    assert fork(batch(0), 10, batch(20), 1) == [1052, 1053]

@@ -5,6 +5,7 @@ goes on at call 10 with 2 rows a call, the calls 10 to 89 take the rows 40 to 19
 """
 
 import contextlib
+import itertools
 import signal
 import threading
 import time
@@ -13,13 +14,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from meshcut.errors import BadInput
 from meshcut.places import Offset, Record
 from meshcut.turns import MOST_PROBED, Calls, Name, Placed, Probed, probe
 
 LONGEST_EPOCH = 2**32
-SLOW_S = 0.25
-SLOWING = 8
-"""A command looks no further once batches take `SLOW_S`, and this many times as long as the first."""
+SLOW_S = 1.0
+SLOWING, GROWTH = 8, 1.4
+"""A command looks no further once a batch takes `SLOW_S` and 8 times as long as the first, and each look takes more."""
+NOT_SEEN = (
+    "A source is moved to its place, which is right only if its calls never go back, as in source(n % 1000), before "
+    "the run ends. That is not known from batch({number}) on, which {does}. Give --steps {steps} or fewer for now, or "
+    "change the batch size in a meshcut.data.Schedule, which looks ahead only as the run goes."
+)
 
 
 class Reach(NamedTuple):
@@ -76,6 +83,7 @@ class Epochs:
         self._limit_s = 0.0
         self._probed: dict[int, Probed] = {}
         self._times_s: dict[int, float] = {}
+        self._unreadable: set[int] = set()
 
     def _look(self, name: Name, is_far_enough: Callable[[Calls], bool], last: int = LONGEST_EPOCH) -> None:
         if name not in self._latest:
@@ -98,19 +106,31 @@ class Epochs:
                 self._passed[name, more] = reached.batch
 
     def of(self, name: Name, offset: Offset, reach: Reach) -> int:
-        """Returns a source's `Offset.epoch`, if its end matters to a command. It gives up on a `batch` that slows."""
+        """Returns a source's `Offset.epoch`, if its end matters to a command. It raises if it cannot look that far."""
 
-        def is_slow(calls: Calls) -> bool:
-            limit_s = max(SLOW_S, SLOWING * self._times_s[self._first])
-            looks.append(self._times_s[calls.batch] > limit_s)
-            return all(looks[-2:])  # One slow batch may have been a pause.
+        def refusal(number: int, does: str) -> BadInput:
+            return BadInput(NOT_SEEN.format(number=number, does=does, steps=max(number - ahead, self._first)))
 
-        looks = [False]
-        last = min(reach.steps + (max(offset.offset, 0) // offset.batch_size + 2) * self._rarest, LONGEST_EPOCH)
+        def require_no_slowing(calls: Calls) -> bool:
+            looks.append(self._times_s[calls.batch])
+            is_slow = looks[-1] > max(SLOW_S, SLOWING * self._times_s[self._first])
+            if is_slow and looks[3:] and all(GROWTH * one < later for one, later in itertools.pairwise(looks[-4:])):
+                raise refusal(calls.batch + 1, "takes ever longer")
+            return False
+
+        looks: list[float] = []
+        ahead = (offset.offset // offset.batch_size + 2) * self._rarest + 1 if offset.offset > 0 else 0
+        self._limit_s = 0.0
         self._probe(self._first)
         self._limit_s = reach.limit_s and reach.limit_s + SLOWING * self._times_s[self._first]
-        with contextlib.suppress(_TooLate):
-            self._look(name, is_slow, last)
+        try:
+            self._look(name, require_no_slowing, min(reach.steps + ahead - 1, LONGEST_EPOCH))
+        except _TooLate:
+            latest = self._latest.get(name)
+            raise refusal(latest.batch + 1 if latest else self._first, "may have to wait for its data") from None
+        stop = 1 + max((number for number, calls in self._probed.items() if name in calls), default=-1)
+        if name not in self.found and stop < reach.steps and stop in self._unreadable:
+            raise refusal(stop, "cannot read its data yet")
         return self.found.get(name, 0)
 
     def _last_rise(self, name: Name, risen: Calls, fallen: int) -> Calls:
@@ -126,10 +146,16 @@ class Epochs:
         found = (self._probe(number).get(name) for number in range(first, first + self._longest_gap))
         return next(filter(None, found), None)
 
+    def _make(self, number: int) -> None:
+        try:
+            self._batch(number)
+        except OSError:
+            self._unreadable.add(number)
+
     def _probe(self, number: int) -> Probed:
         if number not in self._probed:
             began_at = time.monotonic()
             with _interrupted_after(self._limit_s):
-                self._probed[number] = probe(self._batch, [number])
+                self._probed[number] = probe(self._make, [number])
             self._times_s[number] = time.monotonic() - began_at
         return self._probed[number]

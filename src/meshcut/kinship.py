@@ -18,6 +18,8 @@ WINDOW = 8
 """So many examples in a row, at the same positions, show that two datasets are one."""
 _DEEPEST_WRAPPER = 4
 _MOST_NEW_LEAVES, _MOST_LEAVES, _MOST_HINTS = 3, 16, 4
+_TELLING_VALUES = 4
+"""A single example of this many values is a hint, for a dataset that was corrected here and there."""
 
 Example = list[np.ndarray]
 
@@ -56,6 +58,9 @@ def of_dataset(dataset: Any, length: int, windows: Mapping[int, list[Example]], 
     hints = [each for column in columns if column[0].size > 1 for each in of_window(-length, column)][:_MOST_HINTS]
     if sum(leaf.size for leaf in first) > len(first) and not leaves_out_its_start(dataset):
         hints.append(hash_dataset(["first", first]))
+    at, middle = max(windows.items())
+    if sum(leaf.size for leaf in first) >= _TELLING_VALUES and len({hash_dataset([x]) for x in middle}) == WINDOW:
+        hints += [hash_dataset(["at", position, example]) for position, example in enumerate(middle, at)]
     return Evidence(own, former, [*hints, *([] if is_from_grain(dataset) else of_records(dataset, is_hint=True))])
 
 

@@ -82,11 +82,13 @@ class Schedule:
     def _find_turns(self, at: int) -> Stage:
         """Returns the turn of each source of a stage that may be moved (see moves.py)."""
         function, begins = self._sources[at], self._firsts[at]
-        called, own = [Calls(Turn(function), begins, begins + 1)], set[int]()
+        called, shifted, own = [Calls(Turn(function), begins, begins + 1)], set[int](), set[int]()
         if not isinstance(function, Source):
             called = self._calls(at, self._numbers(at), self._held[:at])
-            own = moves.with_own_positions(function, [each for each in called if each.first]) if called else own
-            own |= {order for _, order in moves.going_back(function, begins + LEAST_PROBED)} if called else set()
+            if called:
+                back = {order for _, order in moves.going_back(function, begins + LEAST_PROBED)}
+                own = back | moves.with_own_positions(function, [each for each in called if each.first])
+                shifted = own - back
             self._epochs[at] = Epochs(function, begins, [(each.batch, each.first) for each in called])
         epochs = self._epochs[at].found if at in self._epochs else None
         found = {}
@@ -103,6 +105,9 @@ class Schedule:
                 else:
                     found[calls] = dataclasses.replace(turn, beside=found[partner])
         stage = Stage(begins, found.values())
+        for calls in (each for each in called if each.turn.source.order.hash in shifted and not each.turn.begins):
+            earlier = self._last_before(at, source := calls.turn.source)
+            stage.shifted[source.own_name] = Turn(source, begins, calls.first, earlier, is_shifted=True)
         orders = collections.Counter(order for _, order in stage)
         names = (each.turn.source.own_name for each in called)
         stage.proven = {x for x in names if x[1] in own or orders[x[1]] > 1 or (x in stage and stage[x].earlier)}

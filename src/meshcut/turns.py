@@ -122,6 +122,7 @@ class Placed(abc.ABC):
         turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
         if isinstance(own_stage, Stage):
             own_stage.called.add(self.order)
+            turn = own_stage.shifted.get(self.own_name, turn).under(hand_over_in_force()) if own_stage.shifted else turn
         is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
@@ -167,10 +168,19 @@ class Turn:
     """The `Offset.epoch` of its stage's sources, by their own names. One is added before it makes any difference."""
     is_tied: Callable[[], bool] = lambda: False
     """Returns whether moving it may part it from other rows of its batches."""
+    is_shifted: bool = False
+    """Whether its stage shifts its calls, so that it counts only for a run that has already moved it."""
 
     @property
     def key(self) -> Key:
         return _in_stage(self.source.key(), self.begins)
+
+    def under(self, hand_over: HandOver) -> "Turn":
+        """Returns the turn that a run uses. A shift stays undone only if the recorded place shows exactly that."""
+        with contextlib.suppress(BadInput):
+            if not self.is_shifted or ((found := self._recorded(hand_over)) and found == self._new_offset(hand_over)):
+                return self
+        return Turn(self.source)
 
     def offset(self, hand_over: HandOver) -> Offset:
         """Returns where its calls begin."""
@@ -271,6 +281,8 @@ class Stage(dict[Name, Turn]):
         self.begins = begins
         self.proven: set[Name] = set()
         """The sources whose places it has seen, or that it numbers itself. The leader checks the calls of others."""
+        self.shifted: dict[Name, Turn] = {}
+        """The turns that its sources with shifted calls would otherwise have."""
         self.called: set[Order] = set()
         """All that it has ever called in this process, which a probe does not show once it has kept the batches."""
 

@@ -35,7 +35,7 @@ DROPPED = (
     "yourself, as in source(n - first). A single TokenFiles or Grain dataset can stand for any number of sources."
 )
 IN_DOUBT = (
-    "The job's dataset has a leaf, its first example or its records in common with one of the run's, but no more, so "
+    "The job's dataset has a leaf, an example or its records in common with one of the run's, but no more, so "
     "it may be that one or a new one. Say which, by its calls: source(n {shift:+}) goes on from the run's place, and "
     "source(n - {call}) begins at its first example."
 )
@@ -205,9 +205,10 @@ class _Survey:
         epochs = Epochs(self._job.batch, commit.step, called)
         for name, call in self._next_call.items():
             turn, place = self._all[name].turn, self._place_for(name, base)
-            if name[1] in self._own_positions and place:  # Its shift counts from the place.
-                self._require_no_other_rows(name, turn.offset(base), is_new=False)
-            if name[1] in self._own_positions or not (place or name in self._past or call == commit.step):
+            is_shifted = name[1] in self._own_positions or turn.is_shifted
+            if is_shifted and place:  # Its shift counts from the place.
+                self._require_no_other_rows(name, turn.under(base).offset(base), is_new=False)
+            if is_shifted or not (place or name in self._past or call == commit.step):
                 continue
             if place and place.is_threaded and place.calls != call:
                 raise BadInput(AHEAD)
@@ -274,7 +275,8 @@ class _Survey:
         """Returns the example at which each turn's next call begins."""
         numbers = {name: calls.first for name, calls in self._all.items()}
         numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next} | self._rereading
-        return {name: calls.turn.offset(hand_over).position(numbers[name]) for name, calls in self._all.items()}
+        offsets = {name: calls.turn.under(hand_over).offset(hand_over) for name, calls in self._all.items()}
+        return {name: offset.position(numbers[name]) for name, offset in offsets.items()}
 
     def _epochs(self, hand_over: HandOver) -> list[int]:
         return [self._all[name].turn.offset(hand_over).epoch for name in self._next_call]

@@ -40,7 +40,7 @@ from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
 
 POLL_S = 0.05
-FAR_BATCH_LIMIT_S = 10.0
+FAR_BATCH_LIMIT_S = 30.0
 
 
 class DataCheck:
