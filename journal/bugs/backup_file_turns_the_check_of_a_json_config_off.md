@@ -1,4 +1,4 @@
-# An editor's backup turns the check of a JSON configuration off (partly open)
+# An editor's backup turns the check of a JSON configuration off
 
 **Found by.** An independent test of the fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Each start decided afresh which files are configuration.
 
-**Fix.** Every file that the trial noted is compared. One that is created later is still trained: to refuse files that the trial did not read would also refuse those that only a compute node has.
+**Fix.** Every file that the trial noted is compared. One that is created later counts [if it changes the job](shared_cache_fails_a_queued_job.md).
 
-**Test.** `tests/runtime/test_served_source.py`, where the created file is expected to fail.
+**Test.** `tests/runtime/test_served_source.py`.
 
 **Cost.** None.

@@ -204,26 +204,43 @@ def test_a_configuration_is_compared_although_it_was_moved_to_a_backup(is_writte
     assert "a.json, which configures the job" in start(exit_code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the files that the trial read are compared.")
 def test_a_configuration_that_is_created_while_the_job_is_queued_is_not_trained(tmp_path):
     (tmp_path / "configs").mkdir()
     start = submitted(tmp_path, OPTIONAL)
     (tmp_path / "configs" / "a.json").write_text("1")
-    if start() != 4000:
-        pytest.fail("the new file was trained")
+    assert "a.json, which configures the job, has been created" in start(exit_code=2)
+    (tmp_path / "configs" / "a.json").write_text("1000")
+    assert start() == 4000
 
 
-TAKEN_FOR_SETTINGS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like settings.")
-
-
-@pytest.mark.parametrize("name", ["stats_cache.json", pytest.param("stats.json", marks=TAKEN_FOR_SETTINGS)])
+@pytest.mark.parametrize("name", ["stats_cache.json", "stats.json"])
 def test_a_cache_beside_the_job_may_grow(name, tmp_path):
-    (tmp_path / name).write_text("{}")
-    start = submitted(tmp_path, f"open(HERE + '/{name}').read()")
-    (tmp_path / name).write_text('{"other": 1}')
-    try:
-        assert start() == 4
-    except AssertionError as error:
-        if "which configures the job" in str(error):
-            pytest.fail("the job was refused")
-        raise
+    (tmp_path / name).write_text('{"own": 1}')
+    start = submitted(tmp_path, f"import json; STATS = json.load(open(HERE + '/{name}')); late = lambda: STATS['own']")
+    (tmp_path / name).write_text('{"other": 2, "own": 1}')
+    assert start() == 4
+    (tmp_path / name).write_text('{"other": 2, "own": 1, "third": 3}')
+    assert start(steps=5) == 5
+
+
+def test_a_cache_that_the_trial_has_written_is_no_new_configuration(tmp_path):
+    cached = (
+        "FILE = HERE + '/stats.json'\nONE = open(FILE).read() if os.path.exists(FILE) else open(FILE, 'w').write('1')"
+    )
+    assert submitted(tmp_path, f"{cached}\nlate = lambda: int(ONE)")() == 4
+
+
+@pytest.mark.parametrize(
+    ("text", "edit"),
+    [
+        ("END = 2 * read()['end']; late = lambda: END", '{"end": 2}'),
+        ("ALL = read(); late = lambda: ALL.get('new', 1)", '{"end": 1, "new": 2}'),
+        ("import types; np = types.SimpleNamespace(int32=lambda x, f=np.int32: read() and f(x))", '{"end": 2}'),
+    ],
+    ids=["derived", "added", "read by each batch"],
+)
+def test_an_edit_that_only_a_late_batch_would_show_is_refused_whatever_the_name(text, edit, tmp_path):
+    (file := tmp_path / "kv_cache.json").write_text('{"end": 1}')
+    start = submitted(tmp_path, f"import json; read = lambda: json.load(open(HERE + '/{file.name}'))\n{text}")
+    file.write_text(edit)
+    assert "kv_cache.json, which configures the job, has been edited" in start(exit_code=2)

@@ -129,7 +129,7 @@ def train(
     copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
-    started_at, mandate = time.time() - process_age_s(), Mandate.take()
+    started_at, mandate = time.time() - process_age_s(), Mandate.take(str(given.job))
     with keeping_source():  # With --devices, this builds the job.
         mesh = given.mesh_sizes()
     training = runtime.Training(
@@ -160,6 +160,7 @@ def train(
         shrink_after_s=_if_given(shrink_after),
         meshes_from=meshes_from,
         vet_code=mandate.vet_code,
+        note_built=mandate.note_built,
         longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()

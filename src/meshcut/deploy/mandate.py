@@ -23,7 +23,7 @@ from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Parent
 from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job.configuration import Configuration
+from meshcut.job.configuration import TIME, Configuration
 from meshcut.job.frozen import JobCode
 from meshcut.job.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
@@ -37,8 +37,6 @@ LOOK_EVERY_S = 1.0
 _PROGRESS_BYTES = 128
 _SUBMISSION_FILE = "submission"
 _PERMISSION_FILE = "allowed-at"
-_CONFIGURATION = "file:"
-"""Among the digests, this begins the name of a configuration file."""
 _PARENT = "<parent>"
 """The name of a fork's first commit among the digests of what was submitted."""
 
@@ -68,18 +66,18 @@ class Mandate(msgspec.Struct):
     parent: Parent | None = None
     progress: Progress = msgspec.field(default_factory=Progress)
     configuration: Configuration | None = None
-    """Only the command itself has this, and only if there are such files to note or compare."""
+    """Only the command itself has this, and only if a launcher has started it."""
 
     def offer(self) -> dict[str, str]:
         """Returns the variable that gives it to a command."""
         return {MANDATE_VARIABLE: msgspec.json.encode(self).decode()}
 
     @staticmethod
-    def take() -> "Mandate":
+    def take(job_file: str) -> "Mandate":
         """Returns this command's. The commands that the job may start do not get it."""
         mandate = msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
-        if mandate.code_path or any(name.startswith(_CONFIGURATION) for name in submitted_code().digests):
-            mandate.configuration = Configuration()
+        if mandate.code_path or TIME in submitted_code().digests:
+            mandate.configuration = Configuration(job_file)
         return mandate
 
     def for_trial(self, training: Training, cluster: Cluster) -> Training:
@@ -146,6 +144,11 @@ class Mandate(msgspec.Struct):
             if self.is_marked and storage.read_file(_SUBMISSION_FILE).decode() != self.submission:
                 raise MeshcutError(f"{storage.run_dir} has been submitted again since, so this submission leaves it.")
 
+    def note_built(self, name: str, part: object, step: int) -> None:
+        """Keeps what `vet_code` needs in order to tell whether this is the job that was submitted."""
+        if self.configuration:
+            self.configuration.note(name, part, step)
+
     def vet_code(self, code: JobCode) -> JobCode:
         """Refuses other code than was submitted. A trial hands the launcher the very texts that it has run."""
         files, submitted = {"": code.job_file, **code.modules}, submitted_code()
@@ -163,19 +166,12 @@ class Mandate(msgspec.Struct):
         """Returns the digests of the job's configuration files, or refuses one that has changed."""
         if not self.configuration:
             return {}
-        frozen, folder, digests = set(map(os.path.realpath, code.paths)), os.path.dirname(code.job_file.path), {}
-        for path, digest in self.configuration.digests(folder).items():
-            if os.path.realpath(path) not in frozen:
-                is_near = Path(path).is_relative_to(os.getcwd())  # An image has these under its own directory.
-                digests[_CONFIGURATION + (os.path.relpath(path) if is_near else path)] = digest
-        for name, submitted in submitted_code().digests.items():
-            if (path := name.removeprefix(_CONFIGURATION)) == name:
-                continue
-            if (digests.get(name) or self.configuration.digest_on_disk(path) or submitted) != submitted:
-                raise BadInput(
-                    f"{path}, which configures the job, has been edited since the run was submitted, or differs "
-                    "on this machine. Submit the run again, with a file of its own or with its values in --set."
-                )
+        digests = self.configuration.digests(code.paths)
+        if not self.code_path and (change := self.configuration.find_change(submitted_code().digests)):
+            raise BadInput(
+                f"{change[0]}, which configures the job, has been {change[1]} since the run was submitted, or differs "
+                "on this machine. Submit the run again, with a file of its own or with its values in --set."
+            )
         return digests
 
     def observe(self, event: dict[str, Any]) -> None:

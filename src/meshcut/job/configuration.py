@@ -1,68 +1,116 @@
-"""Notes the files from which a job takes its configuration while it is built, and what they held.
+"""Finds the file by which a submitted job has become another one.
 
-They are the settings that it reads, as from YAML, and the Python files that it runs by their paths, as with `runpy` or
-`exec`. They are not frozen, since the job reads them as it would read data. A submitted run compares them instead.
-Data and its indexes, caches, and whatever the job writes itself do not count.
+A job reads its settings as it would read data, so they are not frozen. The trial notes the small files that it reads,
+and a hash of the job that it builds. A later start is refused if one of those files is different, gone or new, *and*
+the job is different. Neither is enough: a cache changes no job, and a job may suit itself to its machine.
+
+Two kinds of file are judged by themselves. What can only be settings, such as YAML and the Python that is run by its
+path, must stay as it is. Data and its indexes, and whatever the job writes itself, may change.
 """
 
 import contextlib
 import functools
 import hashlib
 import itertools
+import json
 import os
 import sys
+import time
+import traceback
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from types import CodeType
 from typing import Any
 
+from meshcut.job.guarded_reads import is_guarding
 from meshcut.own_code import is_users_file
 
 MOST_BYTES = 256 << 10
 """A larger file is data."""
 MOST_FILES = 500
 """So is a folder with as many files as this."""
+TIME = "<time>"
+"""Among the digests, the name of the time at which they were taken."""
 
-_SETTINGS = {".yaml", ".yml", ".toml", ".gin", ".ini", ".cfg", ".conf", ".json5", ".jsonc", ".flags"}
-_SETTINGS_OR_DATA = {".json", ".txt"}
-_BESIDE_SETTINGS = _SETTINGS | {".json", ".py", ".md", ".sh"}
+_FILE, _STEP = "file:", "<step>"
+_WRITTEN = "written"
+_SETTINGS = {".yaml", ".yml", ".toml", ".gin", ".ini", ".cfg", ".conf", ".json5", ".jsonc", ".flags", ".py"}
+_BESIDE_SETTINGS = _SETTINGS | {".json", ".md", ".sh"}
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")
 
 
 class Configuration:
     """Listens to Python's audit events from its creation until `digests` is called."""
 
-    def __init__(self) -> None:
-        self._digests: dict[str, str] = {}
-        self._opened_code: dict[int, tuple[str, str]] = {}
+    def __init__(self, job_file: str) -> None:
+        self._homes = os.path.dirname(os.path.realpath(job_file)), os.getcwd()
+        self._texts: dict[str, bytes] = {}
+        self._read_when_called: set[str] = set()
+        self._opened_code: dict[int, tuple[str, bytes]] = {}
         self._written: set[str] = set()
+        self._job: dict[str, str] = {}
+        self._step, self._room = 0, MOST_FILES
         self._is_listening = True
         sys.addaudithook(self._on_event)
 
-    def stop(self) -> None:
-        """Notes nothing more."""
+    def note(self, name: str, part: object, step: int) -> None:
+        """Hashes a part of a job that goes on from this step. A file that its functions read counts as held."""
+        from meshcut.job.held_values import hash_held_values  # This imports NumPy.
+
+        if self._is_listening:
+            documents = {path: _parsed(text) for path, text in list(self._texts.items())}
+            held = part, [documents[path] for path in sorted(self._read_when_called) if not self._is_written(path)]
+            self._job[f"<{name}>"] = ",".join(hash_held_values(held, list(documents.values()), self._homes))
+            self._step = step
+
+    def digests(self, frozen: Collection[str]) -> dict[str, str]:
+        """Returns the hashes of the job and of its files, other than the `frozen` ones."""
         self._is_listening = False
+        modules = set(map(os.path.realpath, frozen))
+        self._texts = {path: text for path, text in self._texts.items() if os.path.realpath(path) not in modules}
+        files = {path: _digest(text) for path, text in sorted(self._texts.items())}
+        for path in filter(self._is_written, sorted({*self._texts, *self._written})):
+            with contextlib.suppress(OSError):
+                files |= {path: _WRITTEN} if path in files or _text_of_settings(path) is not None else {}
+        named = {self._name_of(path): digest for path, digest in files.items()}
+        return named | self._job | {TIME: str(time.time()), _STEP: str(self._step)}
 
-    def digests(self, job_folder: str) -> dict[str, str]:
-        """Returns a hash of each file, by its absolute path. The imported modules are among them."""
-        self.stop()
-        homes = job_folder, os.getcwd()
-        return {
-            path: digest
-            for path, digest in sorted(self._digests.items())
-            if _is_configuration(Path(path), homes) and os.path.realpath(path) not in self._written
-        }
+    def find_change(self, submitted: Mapping[str, str]) -> tuple[str, str] | None:
+        """Returns a file that keeps this from being the job with those digests, and what has become of it."""
+        is_same_job = all({*submitted[name].split(",")} <= {*own.split(",")} for name, own in self._job.items())
+        for path, fate in self._changed_files(submitted):
+            if not self._is_written(path) and (not is_same_job or (fate != "created" and self._is_settings(path))):
+                return path, fate
+        return None
 
-    def digest_on_disk(self, path: str) -> str | None:
-        """Returns the hash of a file that the trial noted and this start did not, or None if it does not count.
+    def _changed_files(self, submitted: Mapping[str, str]) -> Iterator[tuple[str, str]]:
+        for name, digest in submitted.items():
+            if name.startswith(_FILE) and digest != _WRITTEN:
+                path = os.path.join(self._homes[1], name.removeprefix(_FILE))
+                try:
+                    if _digest(self._texts[path] if path in self._texts else Path(path).read_bytes()) != digest:
+                        yield path, "edited"
+                except OSError:  # One that is elsewhere may belong to the submitting machine.
+                    if any(map(Path(path).is_relative_to, self._homes)):
+                        yield path, "removed"
+        if str(self._step) == submitted[_STEP]:  # Once the run has gone on, its own batches may have made a file.
+            for path in (path for path in self._texts if self._name_of(path) not in submitted):
+                with contextlib.suppress(OSError):
+                    if max(os.stat(path).st_ctime, os.lstat(path).st_ctime) > float(submitted[TIME]):
+                        yield path, "created"
 
-        A file outside the working directory may be missing because it belongs to the submitting machine.
-        """
-        if os.path.realpath(path) in self._written:
-            return None
-        try:
-            return _digest(_read(path))
-        except OSError:
-            return None if os.path.isabs(path) else "missing"
+    def _name_of(self, path: str) -> str:
+        """An image has the working directory's files under its own."""
+        return _FILE + (os.path.relpath(path, self._homes[1]) if Path(path).is_relative_to(self._homes[1]) else path)
+
+    def _is_written(self, path: str) -> bool:
+        return not self._written.isdisjoint((path, os.path.realpath(path)))
+
+    def _is_settings(self, path: str) -> bool:
+        """Leaves out the hidden folders in which libraries keep their caches."""
+        inner = next((Path(path).relative_to(home) for home in self._homes if Path(path).is_relative_to(home)), path)
+        is_hidden = any(part.startswith(".") for part in Path(inner).parent.parts)
+        return _suffix(path) in _SETTINGS and (path in _named_files() or not is_hidden)
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if not self._is_listening or event not in ("open", "exec", "compile", "os.rename"):
@@ -72,30 +120,38 @@ class Configuration:
             if event == "open" and isinstance(subject, str | Path):
                 self._on_open(os.path.abspath(subject), arguments[2])
             elif event == "os.rename":
-                self._written.add(os.path.realpath(os.fsdecode(arguments[1])))
+                self._on_open(os.path.abspath(os.fsdecode(arguments[1])), os.O_WRONLY)
             elif event == "exec" and isinstance(subject, CodeType) and subject.co_filename.endswith(".py"):
                 if is_users_file(path := os.path.abspath(subject.co_filename)):
-                    self._digests[path] = _digest(_read(path))
+                    self._texts[path] = _read(path)
             elif event == "compile" and isinstance(subject, bytes) and (file := self._opened_code.get(_words(subject))):
-                self._digests[file[0]] = file[1]
+                self._texts[file[0]] = file[1]
 
     def _on_open(self, path: str, flags: int) -> None:
-        suffix = _suffix(path)
-        if suffix not in _SETTINGS | _SETTINGS_OR_DATA | {".py"} or flags & os.O_NONBLOCK or not is_users_file(path):
+        if flags & os.O_NONBLOCK or _suffix(path) == ".pyc" or not is_users_file.__wrapped__(path):
             return
+        is_for_the_job = is_guarding() or (path in _named_files() and _suffix(path) in _BESIDE_SETTINGS)
         if flags & (os.O_WRONLY | os.O_RDWR):
-            self._written.add(os.path.realpath(path))
-        elif suffix == ".py":
+            self._written |= {path, os.path.realpath(path)}
+        elif _suffix(path) == ".py":
             text = _read(path)
-            self._opened_code[_words(text)] = path, _digest(text)
-        elif not path.startswith(_OF_THE_MACHINE) and (suffix in _SETTINGS or _may_be_settings(path)):
-            self._digests[path] = _digest(_read(path))
+            self._opened_code[_words(text)] = path, text
+        elif is_for_the_job and self._room and (settings := _text_of_settings(path)) is not None:
+            self._room -= path not in self._texts
+            self._texts[path] = settings
+            if not any(frame.f_code.co_name == "load_job" for frame, _ in traceback.walk_stack(None)):
+                self._read_when_called.add(path)
 
 
-def _may_be_settings(path: str) -> bool:
-    """Judges a file whose format also holds data. It must be named in the command, or lie among code and settings."""
+def _text_of_settings(path: str) -> bytes | None:
+    """Returns a file's text if its format is one for settings, or the command names it, or it lies among those."""
     folder = os.path.dirname(path)
-    return path in _named_files() or folder in (os.getcwd(), *sys.path) or _has_only_settings(folder)
+    if path.startswith(_OF_THE_MACHINE):
+        return None
+    is_beside_code = folder in (os.getcwd(), *sys.path)
+    if _suffix(path) in _SETTINGS or path in _named_files() or is_beside_code or _has_only_settings(folder):
+        return None if b"\0" in (text := _read(path)) else text
+    return None
 
 
 @functools.cache
@@ -105,19 +161,11 @@ def _named_files() -> set[str]:
 
 @functools.cache
 def _has_only_settings(folder: str) -> bool:
-    """A data set's index lies beside its shards, or beside their folders."""
+    """A data set's index lies beside its shards, or beside their folders. A backup counts as what it is a copy of."""
     with os.scandir(folder) as entries:
         names = [each.name for each in itertools.islice(entries, MOST_FILES)]
-    shown = (name for name in names if not name.startswith((".", "__")))
-    return len(names) < MOST_FILES and all(_suffix(name) in _BESIDE_SETTINGS for name in shown)
-
-
-def _is_configuration(path: Path, homes: tuple[str, ...]) -> bool:
-    """Leaves out what is called a cache, and the hidden folders in which libraries keep theirs."""
-    inner = next((path.relative_to(home) for home in homes if path.is_relative_to(home)), path)
-    is_cache = _suffix(path.name) in _SETTINGS_OR_DATA and "cache" in inner.parent.name.lower() + path.stem.lower()
-    is_hidden = any(part.startswith(".") for part in inner.parent.parts)
-    return str(path) in _named_files() or not (is_cache or is_hidden)
+    shown = (Path(name.rstrip("~")) for name in names if not name.startswith((".", "__")))
+    return len(names) < MOST_FILES and all(_BESIDE_SETTINGS.intersection(each.suffixes) for each in shown)
 
 
 def _suffix(path: str) -> str:
@@ -130,6 +178,13 @@ def _read(path: str) -> bytes:
         raise OSError
     with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
         return file.read()
+
+
+def _parsed(text: bytes) -> object:
+    try:
+        return json.loads(text)
+    except (ValueError, RecursionError):
+        return _digest(text)
 
 
 def _digest(text: bytes) -> str:

@@ -37,6 +37,11 @@ def guarding_reads() -> Iterator[None]:
         raise refused[0]
 
 
+def is_guarding() -> bool:
+    """Returns whether such a block is open, as it is whenever the job's code runs."""
+    return bool(_refusals)
+
+
 @functools.cache
 def _listen() -> None:
     sys.addaudithook(_on_event)

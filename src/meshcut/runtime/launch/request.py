@@ -118,6 +118,8 @@ class Training:
     """Which steps to record a timeline of, and what to do with it."""
     vet_code: Callable[[JobCode], JobCode] = _as_it_is
     """Is given a job file's source before anything is written, and may refuse it."""
+    note_built: Callable[[str, object, int], None] = lambda *_: None
+    """Before that, is given each part of the job as it is built, with a name and the step that the run goes on from."""
     step_deadline_s: float | UnsetType = UNSET
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
