@@ -1,4 +1,4 @@
-# An edit reaches joblib's workers
+# An edit reaches joblib's workers, and a Python that the job starts
 
 **Found by.** An independent test of the fixes to the launchers.
 
@@ -6,8 +6,13 @@
 
 **Cause.** joblib starts Python with a copy of `multiprocessing` of its own, and so gets no frozen texts.
 
-**Fix.** Its copy [sends them too](edit_reaches_a_running_job_through_spawned_workers.md). A Python that the job starts by `subprocess` still reads the disk. A `sitecustomize` on `PYTHONPATH` would reach that, but would also hide the user's own and reach Pythons that lack Meshcut. That has not been tried.
+**Fix.** Its copy [sends them too](edit_reaches_a_running_job_through_spawned_workers.md).
 
-**Test.** The reproduction passes. `test_another_python_that_the_job_starts_does_not_import_an_edit` in `tests/runtime/test_served_source.py` is expected to fail.
+A program that the job starts with `subprocess` or `os.system` gets an archive in memory on its `PYTHONPATH`, with the texts and a `sitecustomize` (`job/served_elsewhere.py`). That needs only the standard library, and then runs the user's own `sitecustomize`.
+Scripts that the job's strings name are frozen too, with their imports, unless the job has written them. Refusing every subprocess after an edit was rejected, since it would end a job that only calls `ffmpeg`.
 
-**Cost.** None.
+**Still not reached.** A Python that is started with `-I`, `-E` or `-S`, or in a container, and a script whose name the job computes.
+
+**Test.** `test_another_python_that_the_job_starts_does_not_import_an_edit` in `tests/runtime/test_served_source.py`, and the one after it.
+
+**Cost.** Such a Python reads one small archive as it starts. Nothing in a step.

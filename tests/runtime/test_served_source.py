@@ -89,13 +89,37 @@ def test_a_spawned_process_does_not_import_an_edit_by_a_computed_name(tmp_path):
         assert "settings.py has been edited" in run.refusal(1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It reads the disk, as joblib's workers do.")
+STARTING_PYTHONS = """
+import subprocess
+def late():
+    custom = dict(os.environ, PYTHONPATH=HERE + "/site")
+    return max(
+        int(subprocess.check_output([sys.executable, "-c", "import settings; print(settings.RATE)"], cwd=HERE)),
+        subprocess.call([sys.executable, "-c", "import settings; exit(settings.RATE * OWN)"], cwd=HERE, env=custom) - 1,
+        subprocess.call([sys.executable, "-m", "tool"], cwd=HERE),
+        os.system(f"{sys.executable} {HERE}/tool.py") >> 8,
+    ) * subprocess.call([sys.executable, "-c", "exit(OWN)"], env=custom) // 2
+"""
+
+
 def test_another_python_that_the_job_starts_does_not_import_an_edit(tmp_path):
-    call = "subprocess.check_output([sys.executable, '-c', 'import settings; print(settings.RATE)'], cwd=HERE)"
-    text = f"import settings, subprocess\nlate = lambda: int({call})"
-    with edited_while_running(tmp_path, text, tmp_path / "settings.py") as run:
-        if run.wait() == 0 and run.events("step")[-1]["metrics"]["sum"] != 4:
-            pytest.fail("the edit was trained")
+    (tmp_path / "site").mkdir()
+    (tmp_path / "site" / "sitecustomize.py").write_text("import builtins; builtins.OWN = 2")
+    (tmp_path / "tool.py").write_text("import settings; exit(settings.RATE)")
+    with edited_while_running(tmp_path, STARTING_PYTHONS, tmp_path / "settings.py") as run:
+        run.result()
+        assert run.events("step")[-1]["metrics"]["sum"] == 4
+
+
+def test_a_queued_job_runs_the_submitted_text_of_a_script_but_not_of_one_that_it_writes(tmp_path):
+    (tmp_path / "tools").mkdir()
+    for name in ("tools/rate.py", "made.py"):
+        (tmp_path / name).write_text("print(int(__name__ == '__main__'))")
+    text = "import subprocess; run = lambda *path: int(subprocess.check_output([sys.executable, os.path.join(*path)]))"
+    text += "\nopen(part := f'{HERE}/{os.getpid()}', 'w').write('print(2)'); os.rename(part, HERE + '/made.py')"
+    start = submitted(tmp_path, f"{text}\nRATE = run(HERE, 'tools', 'rate.py') * run(HERE, 'made.py')")
+    (tmp_path / "tools" / "rate.py").write_text("print(1000)")
+    assert start() == 8
 
 
 def test_an_unreadable_module_that_is_never_imported_is_passed_over(tmp_path, monkeypatch):

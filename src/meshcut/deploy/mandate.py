@@ -158,7 +158,7 @@ class Mandate(msgspec.Struct):
         digests |= self._vet_configuration(code)
         if self.code_path:
             digests |= {_PARENT: _name_of(self.parent)} if self.parent else {}
-            planned = replace(submitted, texts={file.path: file.text for file in files.values()}, digests=digests)
+            planned = replace(submitted, texts=code.texts, digests=digests)
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
 

@@ -134,8 +134,9 @@ class Configuration:
         if flags & (os.O_WRONLY | os.O_RDWR):
             self._written |= {path, os.path.realpath(path)}
         elif _suffix(path) == ".py":
-            text = _read(path)
-            self._opened_code[_words(text)] = path, text
+            if is_guarding():  # Meshcut itself compiles a text only to find its imports.
+                text = _read(path)
+                self._opened_code[_words(text)] = path, text
         elif is_for_the_job and self._room and (settings := _text_of_settings(path)) is not None:
             self._room -= path not in self._texts
             self._texts[path] = settings

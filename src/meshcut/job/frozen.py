@@ -23,13 +23,14 @@ from types import CodeType, ModuleType
 import msgspec
 
 from meshcut.garbage import without_garbage_collection
+from meshcut.job.scripts import programs_named_in
 from meshcut.job.served import run_in_children, serve, served_text
 from meshcut.job.submitted import read_source, submitted_code
 from meshcut.own_code import is_users_code, loaded_namespaces
 
 MOST_FOLLOWED_BYTES = 500_000
 """Import statements outside the job's folder are followed in only this much source. A large checkout takes long."""
-_FIRST_PATH = tuple(sys.path)
+_FIRST_PATH, _STARTED_AT = tuple(sys.path), time.time()
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -64,6 +65,8 @@ class JobCode(msgspec.Struct, frozen=True):
     """The Unix time of the capture, or of the run's submission."""
     withheld: tuple[str, ...] = ()
     """The files of the other modules that a Python caller has imported, and may have assigned to."""
+    scripts: dict[str, bytes] = {}
+    """By path, the texts of the other Python programs that the job may start, and of the modules that those import."""
 
     @staticmethod
     def capture(job_file: str, text: bytes) -> "JobCode":
@@ -92,7 +95,15 @@ class JobCode(msgspec.Struct, frozen=True):
                         modules[name] = SourceFile.read(file)
                         unread.append((name, modules[name]))
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        return JobCode(own, others, submitted_code().time or time.time())
+        near = (file for file in others.values() if Path(file.path).is_relative_to(path.parent))
+        return JobCode(own, others, submitted_code().time or time.time(), scripts=_scripts_of([own, *near]))
+
+    @property
+    def texts(self) -> dict[str, bytes]:
+        """Every frozen text by its path, with the job's file first."""
+        own = {file.path: file.text for file in (self.job_file, *self.modules.values())}
+        known = set(map(os.path.realpath, own))
+        return own | {path: text for path, text in self.scripts.items() if path not in known}
 
     @property
     def paths(self) -> list[str]:
@@ -115,11 +126,36 @@ class JobCode(msgspec.Struct, frozen=True):
         """Makes this process's later imports use the frozen modules, and those of the processes that it spawns."""
         run_in_children(_install_encoded, msgspec.msgpack.encode(self))
         sys.meta_path.insert(0, _FrozenFinder(self))
-        serve({file.path: file.text for file in (self.job_file, *self.modules.values())})
+        serve(self.texts)
 
 
 def _install_encoded(code: bytes) -> None:
     msgspec.msgpack.decode(code, type=JobCode).install()
+
+
+def _scripts_of(sources: list[SourceFile]) -> dict[str, bytes]:
+    """Reads the programs that these files name, and all that those import. It leaves out any that the job writes."""
+    submitted, found = submitted_code(), dict[str, bytes]()
+    unread = [each for source in sources for each in _files_named_by(source, set())]
+    while unread and sum(map(len, found.values())) < MOST_FOLLOWED_BYTES:
+        name, path = unread.pop()
+        with contextlib.suppress(OSError):
+            is_as_given = path in submitted.texts or os.path.getmtime(path) < (submitted.time or _STARTED_AT)
+            if path not in found and is_as_given and is_users_code(name, path):
+                found[path] = read_source(path)
+                source = SourceFile.of(path, found[path])
+                unread += _files_named_by(source, _names_imported_by(name, source))
+    return found
+
+
+def _files_named_by(source: SourceFile, imported: set[str]) -> list[tuple[str, str]]:
+    """Returns the module's name, if it has one, and the path of each file that may be meant."""
+    (paths, modules), folder = programs_named_in(source.text), os.path.dirname(source.path)
+    mains = (f"{name}.__main__".rsplit(".", cuts)[0] for name in modules for cuts in range(name.count(".") + 2))
+    files: list[tuple[str, str | Path | None]] = [(name, f"{folder}/{name}.py") for name in imported]
+    files += [(name, _users_file(name, _find_without_importing(name))) for name in {*imported, *mains}]
+    files += [("", f"{home}/{path}") for path in paths for home in (folder, f"{folder}/..", ".", "")]
+    return sorted({(name, os.path.realpath(file)) for name, file in files if file and os.path.isfile(file)})
 
 
 def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:

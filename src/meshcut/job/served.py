@@ -3,6 +3,7 @@
 - Import hooks, such as jaxtyping's, and `spec_from_file_location` make a `SourceFileLoader` of their own.
 - `inspect.getsource`, and so `torch.jit.script`, reads through `linecache`.
 - A process that `multiprocessing` or joblib spawns, as for a data loader, imports everything again.
+- So does a Python program that the job starts with `subprocess` or `os.system` (see served_elsewhere.py).
 
 Only Meshcut's own processes call this, since it holds for as long as they live.
 """
@@ -13,17 +14,23 @@ import hashlib
 import importlib.util
 import io
 import linecache
+import marshal
 import os
+import subprocess
 import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from typing import Any
+from zipfile import ZipFile
 
+from meshcut.job import served_elsewhere
 from meshcut.storage import cache_folder
 
 _SPAWNERS = ("multiprocessing.spawn", "multiprocess.spawn", "loky.backend.spawn", "joblib.externals.loky.backend.spawn")
+_SITECUSTOMIZE = Path(served_elsewhere.__file__).read_bytes()
+_OLD_MARSHAL_FORMAT = 4
+_POSITION_OF_ENV = 10
 
 _texts: dict[str, bytes] = {}
 _calls: dict[object, "_Call"] = {}
@@ -80,20 +87,48 @@ class _Call:
 
 @functools.cache
 def _install() -> None:
-    read, stat = SourceFileLoader.get_data, SourceFileLoader.path_stats
-
-    def get_data(loader: SourceFileLoader, path: str) -> bytes:
-        return read(loader, path) if (text := served_text(os.fspath(path))) is None else text
-
-    def path_stats(loader: SourceFileLoader, path: str) -> Mapping[str, Any]:
+    def text_of(path: str) -> bytes | None:
         _reach_children()  # This runs at every import, and each of those libraries makes one before it first spawns.
-        if served_text(os.fspath(path)) is not None:
-            raise OSError  # Python then neither reads nor writes cached bytecode, which stands for the disk's text.
-        return stat(loader, path)
+        return served_text(path)
 
-    SourceFileLoader.get_data, SourceFileLoader.path_stats = get_data, path_stats  # type: ignore[method-assign,assignment]
+    served_elsewhere.load_source_from(text_of)
+    _reach_programs()
     importlib.import_module(_SPAWNERS[0])
     _reach_children()
+
+
+def _reach_programs() -> None:
+    """Puts the archive first on the PYTHONPATH of each program that is started, other than Meshcut's own."""
+    start, system = subprocess.Popen.__init__, os.system
+
+    @functools.wraps(start)
+    def start_served(process: Any, args: Any, *rest: Any, **options: Any) -> None:
+        is_meshcuts = sys._getframe(1).f_globals.get("__name__", "").startswith("meshcut.")
+        if _texts and not is_meshcuts and len(rest) < _POSITION_OF_ENV:
+            given = os.environ if options.get("env") is None else options["env"]
+            variables = {os.fsdecode(name): value for name, value in given.items()}
+            path = filter(None, [_archive(), os.fsdecode(variables.get("PYTHONPATH", ""))])
+            options["env"] = variables | {"PYTHONPATH": os.pathsep.join(path)}
+        start(process, args, *rest, **options)
+
+    @functools.wraps(system, assigned=("__name__", "__qualname__", "__doc__"))
+    def system_served(command: Any) -> int:
+        return system(f'export PYTHONPATH="{_archive()}${{PYTHONPATH:+:$PYTHONPATH}}"; {os.fsdecode(command)}')
+
+    system_served.__module__ = "os"  # Pickle finds a function by its name.
+    subprocess.Popen.__init__, os.system = start_served, system_served  # type: ignore[method-assign,assignment]
+
+
+def _archive() -> str:
+    return f"/proc/{os.readlink('/proc/self')}/fd/{_archive_of(frozenset(_texts.items()))}"
+
+
+@functools.cache
+def _archive_of(texts: frozenset[tuple[str, bytes]]) -> int:
+    with open(file := os.memfd_create("served"), "wb", closefd=False) as stream, ZipFile(stream, "w") as archive:
+        archive.writestr("sitecustomize.py", _SITECUSTOMIZE)
+        archive.writestr(served_elsewhere.TEXTS_FILE, marshal.dumps(dict(texts), _OLD_MARSHAL_FORMAT))
+    return file
 
 
 def _reach_children() -> None:
