@@ -11,8 +11,11 @@ empty directory of the node's own disk. `submit` creates the directory if it has
 
 Beginning the run wherever the submitting machine has that path was rejected. A laptop's `/home/alice` is not the nodes', and its pods would wait for ever.
 
-No fix is possible for a first pod on a bare mount point that holds other files, unless the submitting machine has the volume from a file server. It sees just what a new run's pod sees.
+A bare mount point that holds other files was thought to look just like a new run's volume. But `/proc/self/mountinfo` gives a bind mount's path within its file system, and that is the whole path only on the node's root.
+Such a directory now counts as not mounted too (`test_a_first_pod_waits_at_a_bare_mount_point_that`). A mount point on a second local disk, below that disk's own, still passes if it holds files.
+
+A pod's process once outlived `test_on_a_claim_deleting_the_job`. That was the stand-in for the kubelet, which killed `unshare` before its child had asked to die with it. Of 400 such kills, 12 left the child alive. It now kills the pod's first process, and waits.
 
 **Test.** `test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount` in `tests/deploy/test_kubernetes.py`, and the two after it. They replace an expected failure that only looked for an id in the manifest.
 
-**Cost.** A new run waits for a `mkdir` if the submitting machine lacks the volume, and either that is an empty local directory or all first pods were lost before they ran.
+**Cost.** A new run waits for a `mkdir` if the submitting machine lacks the volume, and either that is an empty local directory or on the node's root file system, or all first pods were lost before they ran.

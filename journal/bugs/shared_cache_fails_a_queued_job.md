@@ -8,6 +8,7 @@
 
 **Fix.** A start is refused if a small file is different, gone or new, and the job that is built is different too (`job/configuration.py`). The job is its program, its first batch, and the plain values that its functions can reach (`job/held_values.py`).
 YAML and its like must still stay as they are, since a library such as Gin keeps their values where no walk finds them.
+A file among data may be a growing index, so it counts only if the program differs. A second test had found settings that passed for data, because they lay beside a folder or had another suffix.
 
 **What failed.**
 

@@ -106,6 +106,19 @@ def test_the_first_pod_too_waits_at_a_bare_mount_point_until_it_has_what_was_sub
     assert not (tmp_path / "shared").exists()
 
 
+@pytest.mark.needs("mount", "unshare", "mounts")
+@pytest.mark.parametrize("run_dir", ["", "run"])
+def test_a_first_pod_waits_at_a_bare_mount_point_that_holds_other_files(run_dir, mount_point, tmp_path):
+    code = "import sys; from meshcut.deploy.kubernetes import volume; volume.say = sys.exit; "
+    code += "volume.medium_of = lambda _: volume.Medium.LOCAL_DISK; "
+    code += f"volume.await_run_directory('{mount_point / run_dir}', '{mount_point}', lambda: True)"
+    for on_node, exit_code in (f"{tmp_path}{mount_point}", 1), (tmp_path, 0):  # The root's disk, or one of its own.
+        script = f"mount -t tmpfs none {tmp_path}; mkdir -p {on_node}/other; mount --bind {on_node} {mount_point}"
+        command = ["unshare", "--mount", "sh", "-ec", f'{script}; "$@"', "-", sys.executable, "-c", code]
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.returncode == exit_code == ("this pod waits" in done.stderr), done.stderr
+
+
 def test_a_new_run_begins_on_an_empty_file_server(tmp_path, monkeypatch):
     monkeypatch.setattr(volume, "medium_of", lambda _: Medium.UNKNOWN)
     monkeypatch.setattr(volume, "say", pytest.fail)

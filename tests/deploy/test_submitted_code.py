@@ -55,14 +55,17 @@ def test_a_restart_does_not_let_in_an_edit_of_a_module_that_is_imported_by_name(
         assert run.wait() == 1 and "phase.py has been edited" in run.errors
 
 
-@pytest.mark.parametrize("place", ["volume", "image", "elsewhere in the image"])
+@pytest.mark.parametrize("place", ["volume", "image", "elsewhere in the image", "installed", "missing"])
 def test_a_pod_trains_the_submitted_text_or_nothing(place, tmp_path, monkeypatch):
-    for name in ("project", "image", "lib", "secret"):
+    for name in ("project", "image", "lib", "site-packages", "secret"):
         (tmp_path / name).mkdir()
     (tmp_path / "project" / "job.py").write_text("from model import build")
     shutil.copy(JOB, tmp_path / "project" / "model.py")
     (tmp_path / "image" / "job.py").write_text("raise KeyError('an older job')")
-    (tmp_path / ("image" if place == "image" else "lib") / "model.py").write_text(f"{JOB.read_text()}# An older one.")
+    older = {"image": "image", "installed": "site-packages", "missing": ""}.get(place, "lib")
+    (tmp_path / older / "model.py").write_text(
+        "raise KeyError" if place == "installed" else f"{JOB.read_text()}# An older one."
+    )
     monkeypatch.chdir(tmp_path / "project")
     flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--kubernetes", "--image", "x"
     said = meshcut("submit", "job.py", *flags, *["--volume", os.getcwd()] * (place == "volume"), "--dry-run")
@@ -75,7 +78,8 @@ def test_a_pod_trains_the_submitted_text_or_nothing(place, tmp_path, monkeypatch
     arguments = container["args"]
     for flag, value in {"--secret-file": str(secret), "--coordinators": f"127.0.0.1:{free_ports(1)}"}.items():
         arguments[arguments.index(flag) + 1] = value
-    own = {"JOB_COMPLETION_INDEX": "0", "POD_IP": "127.0.0.1", "NODE_NAME": "n", "PYTHONPATH": str(tmp_path / "lib")}
+    own = {"JOB_COMPLETION_INDEX": "0", "POD_IP": "127.0.0.1", "NODE_NAME": "n"}
+    own["PYTHONPATH"] = f"{tmp_path}/lib:{tmp_path}/site-packages"
     command, folder = [sys.executable, *container["command"][1:], *arguments], container.get("workingDir", "../image")
     pod = subprocess.run(command, cwd=folder, env=os.environ | own, capture_output=True, text=True)
     if place == "elsewhere in the image":

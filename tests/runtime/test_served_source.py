@@ -178,7 +178,9 @@ def test_a_file_that_is_run_by_its_path_must_be_as_submitted_at_every_start(text
     assert "has been edited" in start(steps=5, exit_code=2), "a commit says nothing of the later batches"
 
 
-@pytest.mark.parametrize("name", ["config.yaml", "../other/model.toml", "config.json", "configs/a.json", "rate.txt"])
+@pytest.mark.parametrize(
+    "name", ["config.yaml", "../other/model.toml", "config.json", "configs/a.json", "rate.txt", "a/b.env"]
+)
 def test_a_queued_job_does_not_train_an_edited_configuration(name, tmp_path):
     (folder := tmp_path / "job").mkdir()
     (file := folder / name).parent.mkdir(exist_ok=True)
@@ -186,6 +188,24 @@ def test_a_queued_job_does_not_train_an_edited_configuration(name, tmp_path):
     start = submitted(folder, f"RATE = int(open(HERE + '/{name}').read())")
     file.write_text("1000")
     assert f"{file.name}, which configures the job, has been edited" in start(exit_code=2)
+
+
+def test_a_file_among_data_may_change_the_batches_but_not_the_program(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "part.bin").touch()
+    (index := tmp_path / "data" / "index.json").write_text("[1, 1]")
+    start = submitted(tmp_path, f"import json; RATE, ROW = json.load(open('{index}')); late = lambda: ROW")
+    index.write_text("[2, 1]")
+    assert "index.json, which configures the job" in start(exit_code=2)
+    index.write_text("[1, 2]")
+    assert start() == 5
+
+
+def test_a_module_with_a_computed_name_is_not_imported_if_an_older_file_has_replaced_it(tmp_path):
+    (tmp_path / "next.py").write_text(settings(1000))
+    start = submitted(tmp_path, "late = lambda: __import__('settings').RATE")
+    (tmp_path / "next.py").rename(tmp_path / "settings.py")
+    assert "settings.py has been edited" in start(exit_code=1)
 
 
 READING_OTHER_FILES = """

@@ -5,6 +5,7 @@ Slurm, so those of a group run side by side.
 """
 
 import contextlib
+import errno
 import json
 import os
 import shutil
@@ -13,13 +14,19 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import fields
+from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
+from meshcut.deploy.slurm import allocation
+from meshcut.deploy.slurm import job as batch_job
 from meshcut.deploy.slurm import watcher as slurm_watcher
 from meshcut.deploy.slurm.job import SETTLE_S
 from meshcut.deploy.slurm.node import EXIT_PATIENCE_S
+from meshcut.deploy.slurm.submitted import Submitted
+from meshcut.errors import MeshcutError
 from meshcut.runtime import TrainResult, read_events
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import meshcut, meshcut_json
@@ -617,6 +624,46 @@ def test_with_no_watcher_a_loss_before_the_first_srun_is_noticed(tmp_path):
         time.sleep(2 * SETTLE_S)
         if job.field("State") == "RUNNING" and job.field("RestartCnt") == "0":
             raise StillQueued
+
+
+def test_a_job_trains_the_submitted_text_although_sbatchs_answer_was_lost(tmp_path):
+    (programs := tmp_path / "programs").mkdir()
+    (programs / "sbatch").write_text(f'#!/bin/sh\n{shutil.which("sbatch")} "$@"\nexit 1\n')
+    (programs / "sbatch").chmod(0o755)
+    with Site(tmp_path, None) as site:
+        slurm, job = site.start(1), Path(shutil.copy(JOB, tmp_path))
+        arguments = site.arguments(*ONE_NODE, "--steps", 1, "--sbatch=--hold", "--sbatch=--job-name=other", job=job)
+        meshcut(*arguments, exit_code=1, environment=slurm.environment | {"PATH": f"{programs}:{os.environ['PATH']}"})
+        assert "in use by Slurm job" in site.refusal(*ONE_NODE)
+        job.write_text("raise KeyError")
+        slurm.run("scontrol", "release", "1")
+        eventually(lambda: slurm.field("1", "State") in ENDED)
+        assert slurm.field("1", "State") == "COMPLETED"
+
+
+def test_an_allocation_begins_on_a_full_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(allocation, "_ask", lambda _: Mock(restarts=0))
+    monkeypatch.setattr("meshcut.checkpoint.log.files.publish", Mock(side_effect=OSError(errno.ENOSPC, "It is full")))
+    begun = allocation.Allocation(allocation.SubmittedRun(str(tmp_path), 1, None, None), "1", 0, ("a",), False)
+    begun.begin()
+    assert begun.record_at is None
+
+
+def test_a_job_does_not_wait_for_ever_for_a_store_that_refuses_its_keys(tmp_path, monkeypatch):
+    monkeypatch.setattr(batch_job, "REFUSAL_PATIENCE_S", 0.0, raising=False)
+    storage = Mock(read_file=Mock(side_effect=OSError(errno.EKEYREJECTED, "the store answers 403")))
+    with pytest.raises(MeshcutError, match=r"403.*submit the run again"):
+        batch_job._Script._with_log(Mock(_pause=Mock(side_effect=[None] * 3)), lambda: Submitted.read(storage, "", ""))
+
+
+def test_the_watcher_of_an_array_stays_until_its_last_task_has_ended(tmp_path):
+    with Site(tmp_path, None) as site:
+        slurm, job = site.start(3), Job(site, *THREE_NODES, "--sbatch=--array=1-2%1", watched=True)
+        eventually(lambda: "RUNNING" in slurm.run("squeue", "--noheader", "--format=%T"))
+        time.sleep(slurm_watcher.ASK_EVERY_S + 2)
+        assert site.watchers()
+        slurm.run("scancel", job.id)
+        eventually(lambda: not site.watchers())
 
 
 def test_a_second_job_for_the_same_log_is_refused_before_the_first_has_started(tmp_path):

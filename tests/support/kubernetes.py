@@ -187,8 +187,10 @@ class Container:
         self.send(signal.SIGTERM if time.monotonic() < self._kill_at else signal.SIGKILL)
 
     def end(self) -> None:
-        self._process.kill()
-        self._process.wait()
+        """`unshare` takes its child along only once that has asked for it, and does not wait for the namespace."""
+        while self.exit_code is None:
+            self.send(signal.SIGKILL)
+            time.sleep(0.01)
         print(f"---- {self.name} ended with {self.exit_code}\n{self.log.read_text()}")
 
     def _value(self, variable: dict) -> str:

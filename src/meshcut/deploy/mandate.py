@@ -6,7 +6,6 @@ the run's log itself, which gives the run its id. Each coordinator is told that 
 
 import contextlib
 import dataclasses
-import hashlib
 import itertools
 import os
 import secrets
@@ -25,7 +24,7 @@ from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.configuration import TIME, Configuration
 from meshcut.job.frozen import JobCode
-from meshcut.job.submitted import SubmittedCode, submitted_code
+from meshcut.job.submitted import SubmittedCode, digest_of, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning
 from meshcut.runtime.launch.request import Cluster, Training
@@ -152,13 +151,13 @@ class Mandate(msgspec.Struct):
     def vet_code(self, code: JobCode) -> JobCode:
         """Refuses other code than was submitted. A trial hands the launcher the very texts that it has run."""
         files, submitted = {"": code.job_file, **code.modules}, submitted_code()
-        digests = {name: hashlib.sha256(file.text).hexdigest()[:16] for name, file in files.items()}
+        digests = {name: digest_of(file.text) for name, file in files.items()}
         for name in (name for name, digest in digests.items() if submitted.digests.get(name, digest) != digest):
             raise BadInput(f"This machine has another {files[name].path} than was submitted. Give it the same code.")
         digests |= self._vet_configuration(code)
         if self.code_path:
             digests |= {_PARENT: _name_of(self.parent)} if self.parent else {}
-            planned = replace(submitted, texts=code.texts, digests=digests)
+            planned = replace(submitted, texts=code.texts, digests=digests, checksums=code.checksums)
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
 

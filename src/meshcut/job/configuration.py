@@ -4,14 +4,12 @@ A job reads its settings as it would read data, so they are not frozen. The tria
 and a hash of the job that it builds. A later start is refused if one of those files is different, gone or new, *and*
 the job is different. Neither is enough: a cache changes no job, and a job may suit itself to its machine.
 
-Two kinds of file are judged by themselves. What can only be settings, such as YAML and the Python that is run by its
-path, must stay as it is. Data and its indexes, and whatever the job writes itself, may change.
+What can only be settings, such as YAML and the Python that is run by its path, must stay as it is in any case. A file
+among data may be its index, which may grow, so it counts only if the program is different. Whatever the job writes
+itself never counts.
 """
 
 import contextlib
-import functools
-import hashlib
-import itertools
 import json
 import os
 import sys
@@ -22,20 +20,18 @@ from pathlib import Path
 from types import CodeType
 from typing import Any
 
+from meshcut.job.file_kinds import MOST_FILES, SETTINGS, is_among_data, named_files, read_small, suffix_of
 from meshcut.job.guarded_reads import is_guarding
+from meshcut.job.submitted import digest_of
 from meshcut.own_code import is_users_file
 
-MOST_BYTES = 256 << 10
-"""A larger file is data."""
-MOST_FILES = 500
-"""So is a folder with as many files as this."""
+MOST_AMONG_DATA = 32
+"""Only so many of the files that lie among data are noted."""
 TIME = "<time>"
 """Among the digests, the name of the time at which they were taken."""
 
 _FILE, _STEP = "file:", "<step>"
 _WRITTEN = "written"
-_SETTINGS = {".yaml", ".yml", ".toml", ".gin", ".ini", ".cfg", ".conf", ".json5", ".jsonc", ".flags", ".py"}
-_BESIDE_SETTINGS = _SETTINGS | {".json", ".md", ".sh"}
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")
 
 
@@ -49,7 +45,7 @@ class Configuration:
         self._opened_code: dict[int, tuple[str, bytes]] = {}
         self._written: set[str] = set()
         self._job: dict[str, str] = {}
-        self._step, self._room = 0, MOST_FILES
+        self._step, self._among_data = 0, set[str]()
         self._is_listening = True
         sys.addaudithook(self._on_event)
 
@@ -68,18 +64,19 @@ class Configuration:
         self._is_listening = False
         modules = set(map(os.path.realpath, frozen))
         self._texts = {path: text for path, text in self._texts.items() if os.path.realpath(path) not in modules}
-        files = {path: _digest(text) for path, text in sorted(self._texts.items())}
+        files = {path: digest_of(text) for path, text in sorted(self._texts.items())}
         for path in filter(self._is_written, sorted({*self._texts, *self._written})):
-            with contextlib.suppress(OSError):
-                files |= {path: _WRITTEN} if path in files or _text_of_settings(path) is not None else {}
+            if path in files or (os.path.isfile(path) and not self._is_foreign(path) and len(files) < 2 * MOST_FILES):
+                files[path] = _WRITTEN
         named = {self._name_of(path): digest for path, digest in files.items()}
         return named | self._job | {TIME: str(time.time()), _STEP: str(self._step)}
 
     def find_change(self, submitted: Mapping[str, str]) -> tuple[str, str] | None:
         """Returns a file that keeps this from being the job with those digests, and what has become of it."""
-        is_same_job = all({*submitted[name].split(",")} <= {*own.split(",")} for name, own in self._job.items())
+        parts = {name for name, own in self._job.items() if {*submitted[name].split(",")} - {*own.split(",")}}
         for path, fate in self._changed_files(submitted):
-            if not self._is_written(path) and (not is_same_job or (fate != "created" and self._is_settings(path))):
+            matters = "<program>" in parts if is_among_data(path) else bool(parts)
+            if not self._is_written(path) and (matters or (fate != "created" and suffix_of(path) in SETTINGS)):
                 return path, fate
         return None
 
@@ -88,7 +85,7 @@ class Configuration:
             if name.startswith(_FILE) and digest != _WRITTEN:
                 path = os.path.join(self._homes[1], name.removeprefix(_FILE))
                 try:
-                    if _digest(self._texts[path] if path in self._texts else Path(path).read_bytes()) != digest:
+                    if digest_of(self._texts[path] if path in self._texts else Path(path).read_bytes()) != digest:
                         yield path, "edited"
                 except OSError:  # One that is elsewhere may belong to the submitting machine.
                     if any(map(Path(path).is_relative_to, self._homes)):
@@ -106,11 +103,13 @@ class Configuration:
     def _is_written(self, path: str) -> bool:
         return not self._written.isdisjoint((path, os.path.realpath(path)))
 
-    def _is_settings(self, path: str) -> bool:
-        """Leaves out the hidden folders in which libraries keep their caches."""
-        inner = next((Path(path).relative_to(home) for home in self._homes if Path(path).is_relative_to(home)), path)
-        is_hidden = any(part.startswith(".") for part in Path(inner).parent.parts)
-        return _suffix(path) in _SETTINGS and (path in _named_files() or not is_hidden)
+    def _is_foreign(self, path: str) -> bool:
+        """Returns whether a file is the machine's, or is hidden as the caches and credentials of libraries are."""
+        inner = next(
+            (Path(path).relative_to(home).parent for home in self._homes if Path(path).is_relative_to(home)), path
+        )
+        is_hidden = any(part.startswith(".") for part in Path(inner).parts)
+        return path.startswith(_OF_THE_MACHINE) or (is_hidden and path not in named_files())
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if not self._is_listening or event not in ("open", "exec", "compile", "os.rename"):
@@ -122,74 +121,42 @@ class Configuration:
             elif event == "os.rename":
                 self._on_open(os.path.abspath(os.fsdecode(arguments[1])), os.O_WRONLY)
             elif event == "exec" and isinstance(subject, CodeType) and subject.co_filename.endswith(".py"):
-                if is_users_file(path := os.path.abspath(subject.co_filename)):
-                    self._texts[path] = _read(path)
+                if is_users_file(path := os.path.abspath(subject.co_filename)) and not self._is_foreign(path):
+                    self._texts[path] = read_small(path)
             elif event == "compile" and isinstance(subject, bytes) and (file := self._opened_code.get(_words(subject))):
                 self._texts[file[0]] = file[1]
 
     def _on_open(self, path: str, flags: int) -> None:
-        if flags & os.O_NONBLOCK or _suffix(path) == ".pyc" or not is_users_file.__wrapped__(path):
+        if flags & os.O_NONBLOCK or "/__pycache__/" in path or not is_users_file.__wrapped__(path):
             return
-        is_for_the_job = is_guarding() or (path in _named_files() and _suffix(path) in _BESIDE_SETTINGS)
+        if not is_guarding() and not (path in named_files() and suffix_of(path) == ".json"):  # A plan or a target.
+            return
         if flags & (os.O_WRONLY | os.O_RDWR):
             self._written |= {path, os.path.realpath(path)}
-        elif _suffix(path) == ".py":
-            if is_guarding():  # Meshcut itself compiles a text only to find its imports.
-                text = _read(path)
-                self._opened_code[_words(text)] = path, text
-        elif is_for_the_job and self._room and (settings := _text_of_settings(path)) is not None:
-            self._room -= path not in self._texts
-            self._texts[path] = settings
+        elif self._is_foreign(path):
+            return
+        elif suffix_of(path) == ".py":
+            text = read_small(path)
+            self._opened_code[_words(text)] = path, text
+        else:
+            self._on_read(path)
+
+    def _on_read(self, path: str) -> None:
+        if is_among_data(path):
+            if len(self._among_data) < MOST_AMONG_DATA:
+                self._texts[path] = read_small(path)
+                self._among_data.add(path)
+        elif sum(suffix_of(each) != ".py" for each in list(self._texts)) < MOST_FILES:
+            self._texts[path] = read_small(path)
             if not any(frame.f_code.co_name == "load_job" for frame, _ in traceback.walk_stack(None)):
                 self._read_when_called.add(path)
-
-
-def _text_of_settings(path: str) -> bytes | None:
-    """Returns a file's text if its format is one for settings, or the command names it, or it lies among those."""
-    folder = os.path.dirname(path)
-    if path.startswith(_OF_THE_MACHINE):
-        return None
-    is_beside_code = folder in (os.getcwd(), *sys.path)
-    if _suffix(path) in _SETTINGS or path in _named_files() or is_beside_code or _has_only_settings(folder):
-        return None if b"\0" in (text := _read(path)) else text
-    return None
-
-
-@functools.cache
-def _named_files() -> set[str]:
-    return {os.path.abspath(os.path.expanduser(word.rpartition("=")[2])) for word in sys.argv}
-
-
-@functools.cache
-def _has_only_settings(folder: str) -> bool:
-    """A data set's index lies beside its shards, or beside their folders. A backup counts as what it is a copy of."""
-    with os.scandir(folder) as entries:
-        names = [each.name for each in itertools.islice(entries, MOST_FILES)]
-    shown = (Path(name.rstrip("~")) for name in names if not name.startswith((".", "__")))
-    return len(names) < MOST_FILES and all(_BESIDE_SETTINGS.intersection(each.suffixes) for each in shown)
-
-
-def _suffix(path: str) -> str:
-    return path[path.rfind(".") :].lower()
-
-
-def _read(path: str) -> bytes:
-    """Reads a small file, with a flag by which the hook knows its own reading. It raises OSError for anything else."""
-    if not os.path.isfile(path) or os.path.getsize(path) > MOST_BYTES:
-        raise OSError
-    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
-        return file.read()
 
 
 def _parsed(text: bytes) -> object:
     try:
         return json.loads(text)
     except (ValueError, RecursionError):
-        return _digest(text)
-
-
-def _digest(text: bytes) -> str:
-    return hashlib.sha256(text).hexdigest()[:16]
+        return digest_of(text)
 
 
 def _words(text: bytes) -> int:

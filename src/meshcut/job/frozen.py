@@ -12,17 +12,20 @@ import hashlib
 import importlib.abc
 import importlib.machinery
 import importlib.util
+import itertools
 import os
 import sys
 import time
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from types import CodeType, ModuleType
 
 import msgspec
 
+from meshcut.errors import BadInput
 from meshcut.garbage import without_garbage_collection
+from meshcut.job.file_kinds import MOST_FILES, read_small
 from meshcut.job.scripts import programs_named_in
 from meshcut.job.served import run_in_children, serve, served_text
 from meshcut.job.submitted import read_source, submitted_code
@@ -67,6 +70,8 @@ class JobCode(msgspec.Struct, frozen=True):
     """The files of the other modules that a Python caller has imported, and may have assigned to."""
     scripts: dict[str, bytes] = {}
     """By path, the texts of the other Python programs that the job may start, and of the modules that those import."""
+    checksums: dict[str, int] = {}
+    """By path, those of the Python files beside these, which the job may import by a computed name."""
 
     @staticmethod
     def capture(job_file: str, text: bytes) -> "JobCode":
@@ -81,6 +86,11 @@ class JobCode(msgspec.Struct, frozen=True):
                 modules[name] = spec.loader.file
             elif file := _users_file(name, spec):
                 modules[name] = SourceFile.read(file)
+        for name in submitted_code().digests.keys() - modules.keys():  # A function may import it later.
+            if submitted_code().module(name) and (
+                planned := _as_submitted(name, functools.partial(_find_without_importing, name))
+            ):
+                modules[name] = planned
         own = SourceFile.of(path, text)
         unread = [*modules.items(), ("", own)]
         room = MOST_FOLLOWED_BYTES
@@ -95,8 +105,9 @@ class JobCode(msgspec.Struct, frozen=True):
                         modules[name] = SourceFile.read(file)
                         unread.append((name, modules[name]))
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
-        near = (file for file in others.values() if Path(file.path).is_relative_to(path.parent))
-        return JobCode(own, others, submitted_code().time or time.time(), scripts=_scripts_of([own, *near]))
+        near = [own, *(file for file in others.values() if Path(file.path).is_relative_to(path.parent))]
+        checksums = submitted_code().checksums or _checksums_beside([*near, *others.values()])
+        return JobCode(own, others, submitted_code().time or time.time(), (), _scripts_of(near), checksums)
 
     @property
     def texts(self) -> dict[str, bytes]:
@@ -117,7 +128,10 @@ class JobCode(msgspec.Struct, frozen=True):
         return hashlib.blake2b(msgspec.msgpack.encode(texts), digest_size=8).hexdigest()
 
     def agrees_with(self, other: "JobCode") -> bool:
-        """Returns whether the two have the same text for every file that both include."""
+        """Returns whether this process, which has built the job from this code, would have done so from the other."""
+        for name in other.modules.keys() - self.modules.keys():
+            if not _users_file(name, _find_without_importing(name)):  # It is missing here, or is installed.
+                return False
         shared = self.modules.keys() & other.modules.keys()
         pairs = [(self.job_file, other.job_file), *((self.modules[name], other.modules[name]) for name in shared)]
         return all(ours.text == theirs.text for ours, theirs in pairs)
@@ -146,6 +160,40 @@ def _scripts_of(sources: list[SourceFile]) -> dict[str, bytes]:
                 source = SourceFile.of(path, found[path])
                 unread += _files_named_by(source, _names_imported_by(name, source))
     return found
+
+
+def _checksums_beside(sources: list[SourceFile]) -> dict[str, int]:
+    """A file's time does not show that `mv`, `tar` or `rsync` has replaced it."""
+    folders = dict.fromkeys(Path(source.path).resolve().parent for source in sources)
+    files = (os.path.realpath(file) for folder in folders for file in folder.glob("*.py"))
+    found = {}
+    for file in itertools.islice(files, MOST_FILES):
+        with contextlib.suppress(OSError):
+            found[file] = zlib.crc32(read_small(file))
+    return {path: checksum for path, checksum in found.items() if path.isprintable()}
+
+
+def _as_submitted(name: str, find: Callable[[], importlib.machinery.ModuleSpec | None]) -> SourceFile | None:
+    """Returns a submitted module that this machine lacks, or has installed as a pod's image may."""
+    submitted = submitted_code()
+    if name not in submitted.digests or not name.partition(".")[0].isidentifier() or _users_file(name, spec := find()):
+        return None
+    installed = spec.origin if spec and isinstance(spec.loader, importlib.machinery.SourceFileLoader) else None
+    if found := submitted.module(name):
+        return SourceFile.of(installed or found[0], found[1])
+    if not installed:
+        raise BadInput(f"This machine lacks the module {name}, which was submitted. Give it the same code.")
+    return SourceFile.read(installed)
+
+
+def _frozen_spec(name: str, file: SourceFile) -> importlib.machinery.ModuleSpec | None:
+    return importlib.util.spec_from_file_location(name, file.path, loader=_FrozenLoader(name, file))
+
+
+def _folder_of(name: str, modules: Iterable[str]) -> importlib.machinery.ModuleSpec | None:
+    """Stands in for a plain folder that this machine lacks, if any of these modules was in it."""
+    is_needed = any(each.startswith(f"{name}.") for each in modules)
+    return importlib.machinery.ModuleSpec(name, None, is_package=True) if is_needed else None
 
 
 def _files_named_by(source: SourceFile, imported: set[str]) -> list[tuple[str, str]]:
@@ -231,9 +279,11 @@ class _RecordingFinder(importlib.abc.MetaPathFinder):
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> importlib.machinery.ModuleSpec | None:
         spec = _find(fullname, path)
+        if planned := _as_submitted(fullname, lambda: spec):
+            return _frozen_spec(fullname, planned)
         if spec and type(spec.loader) is importlib.machinery.SourceFileLoader and (file := _users_file(fullname, spec)):
             spec.loader = _FrozenLoader(fullname, SourceFile.read(file))
-        return spec
+        return spec or _folder_of(fullname, submitted_code().digests)
 
 
 class _FrozenFinder(importlib.abc.MetaPathFinder):
@@ -247,10 +297,10 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
     ) -> importlib.machinery.ModuleSpec | None:
         code = self._code
         if file := code.modules.get(fullname):
-            return importlib.util.spec_from_file_location(fullname, file.path, loader=_FrozenLoader(fullname, file))
+            return _frozen_spec(fullname, file)
         spec = _find(fullname, path)
         if on_disk := _users_file(fullname, spec):
-            if on_disk.stat().st_mtime > code.frozen_at and self._is_jobs(fullname, on_disk):
+            if self._is_edited(on_disk) and self._is_jobs(fullname, on_disk):
                 raise RuntimeError(
                     f"{on_disk} has been edited since the command began, and its earlier text is not known. "
                     f"Run the command again. To be able to edit it meanwhile, write `import {fullname}` in the job."
@@ -260,7 +310,12 @@ class _FrozenFinder(importlib.abc.MetaPathFinder):
                     f"The caller of meshcut.train has imported {on_disk} too, and the job would not see what it has "
                     f"assigned there. Write `import {fullname}` in the job, so that this can be checked at the start."
                 )
-        return spec
+        return spec or _folder_of(fullname, code.modules)
+
+    def _is_edited(self, file: Path) -> bool:
+        checksum = zlib.crc32(file.read_bytes())
+        is_replaced = self._code.checksums.get(os.path.realpath(file), checksum) != checksum
+        return is_replaced or file.stat().st_mtime > self._code.frozen_at
 
     def _is_jobs(self, name: str, file: Path) -> bool:
         """Tells the user's modules from those that a library writes, in a folder that it adds to the path itself."""

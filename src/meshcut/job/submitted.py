@@ -6,6 +6,7 @@ when that command began.
 """
 
 import functools
+import hashlib
 import os
 import time
 from pathlib import Path
@@ -28,14 +29,22 @@ class SubmittedCode(msgspec.Struct, frozen=True):
     """Where the user's own code is. Elsewhere, a library may write the modules that it then imports."""
     digests: dict[str, str] = {}
     """A hash of each planned module, by name, and of the job's file under "". They hold wherever a machine finds it."""
+    checksums: dict[str, int] = {}
+    """Those of the Python files beside the job's, as in `JobCode`."""
 
     def offer(self) -> dict[str, str]:
         """Returns the variables under which this process's children read these texts in place of the files'."""
         with open(file := os.memfd_create("sources"), "wb", closefd=False) as stream:
             texts = {os.path.realpath(path): text for path, text in self.texts.items()}
             folders = tuple(map(os.path.realpath, self.folders))
-            stream.write(msgspec.msgpack.encode(SubmittedCode(texts, self.time, folders, self.digests)))
+            stream.write(msgspec.msgpack.encode(SubmittedCode(texts, self.time, folders, self.digests, self.checksums)))
         return {SOURCES_VARIABLE: f"/proc/{os.readlink('/proc/self')}/fd/{file}"}
+
+    def module(self, name: str) -> tuple[str, bytes] | None:
+        """Returns the path and the text of the module that was planned under a name."""
+        tails = (f"/{name.replace('.', '/')}.py", f"/{name.replace('.', '/')}/__init__.py")
+        named = (item for item in self.texts.items() if name in self.digests and item[0].endswith(tails))
+        return next((item for item in named if digest_of(item[1]) == self.digests[name]), None)
 
     def refuse_if_edited(self, path: str | Path) -> None:
         """Raises BadInput if this is one of the user's files, and has been written since the submission began."""
@@ -45,6 +54,11 @@ class SubmittedCode(msgspec.Struct, frozen=True):
                 f"{path} has been edited since `meshcut submit` began, and its earlier text is not known. "
                 "Submit the run again."
             )
+
+
+def digest_of(text: bytes) -> str:
+    """Returns the hash that `digests` has for a text."""
+    return hashlib.sha256(text).hexdigest()[:16]
 
 
 def read_source(path: str | Path) -> bytes:

@@ -6,8 +6,10 @@ the run being new. Every other pod waits for that directory, and writes nothing 
 """
 
 import os
+import re
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from meshcut.deploy.kubernetes.image import IMAGES_FOLDER
 from meshcut.deploy.mandate import LOOK_EVERY_S
@@ -33,7 +35,7 @@ def prepare_here(run_dir: str, volume: str) -> bool:
 def await_run_directory(run_dir: str, volume: str, may_be_new: Callable[[], bool]) -> None:
     """Returns once the volume has the run's directory. `may_be_new` says that no earlier pod can have made it."""
     has_said = False
-    while not os.path.isdir(run_dir) or _looks_unmounted(volume):
+    while not _has_run(run_dir, volume):
         if not _looks_unmounted(volume) and may_be_new():
             _create(run_dir)
             return
@@ -51,6 +53,21 @@ def _create(run_dir: str) -> None:
     make_run_directory(os.path.join(run_dir, IMAGES_FOLDER))
 
 
+def _has_run(run_dir: str, volume: str) -> bool:
+    """Where nothing seems to be mounted, the directory is not enough. It may be the mount point itself."""
+    signs = (IMAGES_FOLDER, "log") if _looks_unmounted(volume) else ("",)
+    return any(os.path.isdir(os.path.join(run_dir, sign)) for sign in signs)
+
+
 def _looks_unmounted(volume: str) -> bool:
-    """Returns whether it is an empty directory of the node's own."""
-    return medium_of(volume) is not Medium.UNKNOWN and os.access(volume, os.R_OK) and not os.listdir(volume)
+    """Returns whether it is a directory of the node's own that is empty, or is on its root file system."""
+    is_empty = os.access(volume, os.R_OK) and not os.listdir(volume)
+    return medium_of(volume) is not Medium.UNKNOWN and (is_empty or _is_on_nodes_root(volume))
+
+
+def _is_on_nodes_root(volume: str) -> bool:
+    """Linux gives a bind mount's path within its file system. That is the whole path only if no mount lies above it."""
+    escaped = re.sub(r"[ \t\n\\]", lambda found: f"\\{ord(found[0]):03o}", volume)
+    mounts = [line.split(" ") for line in os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).splitlines()]
+    own = [each for each in mounts if each[4] == escaped][-1:]
+    return any(each[3].endswith(escaped) for each in own)

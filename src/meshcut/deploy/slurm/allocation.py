@@ -16,6 +16,7 @@ No commit depends on this list. The commit log fences an old coordinator in any 
 
 import argparse
 import contextlib
+import errno
 import itertools
 import os
 import re
@@ -199,8 +200,13 @@ class Allocation(msgspec.Struct):
             if (state := _ask(self.job)) is None or state.restarts != self.restarts:
                 raise MeshcutError("Slurm has requeued the job meanwhile, so this allocation leaves.")
             own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir, audited=audited)
-            if records.create(index + 1, msgspec.json.encode(own)):
-                self.record_at = index + 1
+            try:
+                if records.create(index + 1, msgspec.json.encode(own)):
+                    self.record_at = index + 1
+            except checkpoint.LogUnavailable as error:
+                if getattr(error.__context__, "errno", None) in (errno.ENOSPC, errno.EDQUOT):
+                    return  # Only the run can make room, by retiring older commits.
+                raise
 
     def check_is_latest(self, records: EntryStore) -> None:
         """Raises Superseded if a later allocation has begun. A list that cannot be read says nothing."""

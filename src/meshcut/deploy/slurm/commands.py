@@ -27,6 +27,9 @@ SCRIPT_NAME = SLURM_SCRIPT
 WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"
 """The script sets this when it runs job.py a second time, only to send the job back to the queue."""
 
+MARK_VARIABLE = "MESHCUT_SCRIPT_ARGUMENT"
+
+_MARK = "submission-"
 _ERRAND_NAME = "meshcut-nodes-for-"
 _FILTERS = ("SQUEUE_", "SINFO_", "SCANCEL_")
 """Variables with these prefixes hold a user's own filters and formats."""
@@ -116,6 +119,7 @@ def batch_script(request: Request) -> str:
             "",
             "trap '' TERM  # Until Python has a handler for it.",
             f"cd {shlex.quote(os.getcwd())} || exit 2",
+            f'export {MARK_VARIABLE}="${{1-}}"',
             "export SLURM_EXPORT_ENV=ALL  # Otherwise srun would follow sbatch's --export.",
             *[f"export {TRUST_VARIABLE}=1"] * trusts_network(),
             *[f"export {REHEARSAL_VARIABLE}=1"] * is_rehearsal(),
@@ -153,9 +157,18 @@ def _output_pattern(request: Request) -> str:
     return os.path.join(str(directory).replace("%", "%%"), name)
 
 
-def submit(script: Path) -> str:
+def new_mark() -> str:
+    """Returns an argument for a batch script, by which its job is known even if sbatch's answer is lost."""
+    return f"{_MARK}{secrets.token_hex(8)}"
+
+
+def submit(script: Path, mark: str) -> str:
     """Queues a batch script, and returns the Slurm job's number."""
-    return ask_slurm("sbatch", "--parsable", str(script)).partition(";")[0]
+    return ask_slurm("sbatch", "--parsable", str(script), mark).partition(";")[0]
+
+
+def _script_of(command: str) -> str:
+    return re.sub(f" {_MARK}[0-9a-f]+$", "", command)
 
 
 def submit_errand(job: str, command: Sequence[str]) -> None:
@@ -186,7 +199,7 @@ def queued_jobs(run_dir: str | Path, timeout_s: float | None = None) -> list[str
     return [
         description.strip()
         for description, user, its_name, command in rows
-        if its_name == name or (command.endswith(SCRIPT_NAME) and os.path.realpath(command) == script)
+        if its_name == name or (SCRIPT_NAME in command and os.path.realpath(_script_of(command)) == script)
         if may_write_to(folder_of(run_dir), int(user))
     ]
 
@@ -232,8 +245,20 @@ def job_state(job: str) -> JobState | None:
         may_be_requeued=requeue != "0",
         has_lost_its_script=is_running and first not in ["n/a", *host_names(nodes)],  # n/a: they are booting.
         required_nodes=required,
-        script=script.removesuffix("|"),
+        script=_script_of(script.removesuffix("|")),
     )
+
+
+def tasks_of(job: str) -> list[str]:
+    """Returns those of an array's queued tasks that have ever started, and the first of all, such as ["17_2"]."""
+    try:
+        listed = ask_slurm("squeue", "--noheader", "--array", f"--jobs={job}", "--Format=JobArrayID,State,RestartCnt")
+    except MeshcutError as error:
+        if "Invalid job id" in str(error):
+            return []
+        raise
+    rows = [line.split() for line in listed.splitlines()]
+    return [task for task, *rest in rows if rest != ["PENDING", "0"]] + [task for task, *_ in rows[:1]]
 
 
 def requeue(job: str, state: JobState) -> None:

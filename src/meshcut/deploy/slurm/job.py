@@ -13,6 +13,7 @@ Whatever else happens, it goes back to the queue. node.py sees to that if this p
 
 import argparse
 import contextlib
+import errno
 import math
 import os
 import re
@@ -44,6 +45,8 @@ PREDECESSOR_PATIENCE_S = 30.0
 OLD_STEPS_S = 5.0
 """Slurm numbers each allocation's steps from 0, and takes the end of an old one for that of a new one. So the steps of
 a predecessor that has just left get this long to end."""
+REFUSAL_PATIENCE_S = 60.0
+"""A store that refuses the job's keys is waited for only this long, since the job holds its nodes meanwhile."""
 POLL_S = 0.05
 
 _STEP_OPTION = re.compile("SLURM_(CPU_BIND|MEM_BIND|GPU_BIND|DISTRIBUTION|LABELIO|STD(IN|OUT|ERR)MODE)")
@@ -165,7 +168,7 @@ class _Script:
 
     def _with_log(self, function: Callable[[], T]) -> T:
         """Calls a function that uses the commit log, and waits out an outage of that."""
-        has_failed = False
+        has_failed, give_up_at = False, math.inf
         while True:
             try:
                 return function()
@@ -173,7 +176,10 @@ class _Script:
                 if not has_failed:
                     say(f"waiting for the commit log. {error}")
                     self._start_steps()  # Only they can requeue the job if this node is lost meanwhile.
-                has_failed = True
+                has_failed, is_refused = True, getattr(error.__context__, "errno", None) == errno.EKEYREJECTED
+                give_up_at = min(give_up_at, time.monotonic() + REFUSAL_PATIENCE_S) if is_refused else math.inf
+                if time.monotonic() > give_up_at:
+                    raise MeshcutError(f"{error} If the job's keys have expired, submit the run again.") from None
             self._pause(RETRY_S)
 
     def _await_predecessor(self) -> None:

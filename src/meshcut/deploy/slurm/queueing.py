@@ -67,15 +67,14 @@ def queue(request: slurm.Request) -> str:
         rpc.Secret.read_or_create(request.secret_file)
         storage = checkpoint.storage_of(run.run_dir, run.etcd)
         request = dataclasses.replace(request, run_id=begin_run(storage))
-        script, job = _write_files(request, storage), "none"
-        Submitted(request.run_id, request.code).write(storage, request.secret_file)
-        try:
-            job = slurm.submit(script)
-        finally:
-            with contextlib.suppress(checkpoint.LogUnavailable):  # The job is queued, and needs no number.
-                Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
-                run.reserve_for(job)
-    Watcher(run, job, request.nodes, bool(run.etcd) and not request.named_nodes, str(script)).start()
+        script, job = _write_files(request, storage), slurm.new_mark()
+        Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
+        job = slurm.submit(script, job)
+        with contextlib.suppress(checkpoint.LogUnavailable):  # The job is queued, and needs no number.
+            Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
+            run.reserve_for(job)
+    follows_shards, is_array = bool(run.etcd) and not request.named_nodes, bool(request.option("--array", "-a"))
+    Watcher(run, job, request.nodes, follows_shards, str(script), is_array).start()
     return job
 
 

@@ -12,6 +12,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from meshcut.checkpoint import LogUnavailable, Storage
+from meshcut.deploy.slurm.commands import MARK_VARIABLE
 from meshcut.errors import MeshcutError
 from meshcut.job.submitted import SubmittedCode
 from meshcut.rpc import Secret
@@ -27,7 +28,7 @@ class Submitted(msgspec.Struct, frozen=True):
     run_id: str = ""
     code: SubmittedCode = msgspec.field(default_factory=SubmittedCode)
     job: str = ""
-    """Slurm's number for it. The job may start before that is known."""
+    """Slurm's number for it. Until that is known, this is the mark that its script is given."""
 
     def write(self, storage: Storage, secret_file: Path) -> None:
         """Stores it durably."""
@@ -52,7 +53,7 @@ class Submitted(msgspec.Struct, frozen=True):
         except OSError as error:
             raise LogUnavailable(f"Cannot read {storage.run_dir}: {error.strerror or error}.") from None
         found = msgspec.msgpack.decode(data, type=Submitted)
-        return found if found.job in ("", job) else Submitted(found.run_id)
+        return found if found.job in ("", job, os.environ.get(MARK_VARIABLE)) else Submitted(found.run_id)
 
 
 def _cipher(secret_file: Path) -> AESGCM:

@@ -37,6 +37,7 @@ class Watcher(msgspec.Struct, frozen=True):
     follows_shards: bool
     """Whether the job's list of required nodes is Meshcut's to set."""
     script: str
+    is_array: bool = False
 
     def start(self) -> None:
         """Starts the watcher as a process that outlives this one and its terminal, if the job has a use for it."""
@@ -52,33 +53,37 @@ class Watcher(msgspec.Struct, frozen=True):
 
     def watch(self) -> None:
         """Returns when the job has ended. Whatever Slurm or the commit log refuses is tried again."""
-        answered_at, earlier = time.monotonic(), None
+        answered_at, earlier = time.monotonic(), dict[str, slurm.JobState | None]({self.job: None})
         while time.monotonic() < answered_at + CONTROLLER_PATIENCE_S:
             with contextlib.suppress(MeshcutError, OSError):
-                state, answered_at = self._state(), time.monotonic()
-                if state is None or not (state.is_running or state.is_waiting):
-                    slurm.cancel_errands(self.job)
+                states = {job: self._state(job) for job in (slurm.tasks_of(self.job) if self.is_array else [self.job])}
+                live = {job: state for job, state in states.items() if state and (state.is_running or state.is_waiting)}
+                answered_at = time.monotonic()
+                for job in earlier.keys() - live.keys():
+                    slurm.cancel_errands(job)
+                if not live:
                     return
-                if state.has_lost_its_script and state == earlier:  # The job's own nodes have had their turn.
-                    slurm.requeue(self.job, state)
-                if state.is_waiting and state.required_nodes and self.follows_shards:
-                    self._do_without_failed_nodes(slurm.host_names(state.required_nodes), state.restarts)
-                earlier = state
+                for job, state in live.items():
+                    if state.has_lost_its_script and state == earlier.get(job):  # Its own nodes have had their turn.
+                        slurm.requeue(job, state)
+                    if state.is_waiting and state.required_nodes and self.follows_shards:
+                        self._do_without_failed_nodes(job, slurm.host_names(state.required_nodes), state.restarts)
+                earlier = dict(live)
             time.sleep(ASK_EVERY_S)
 
-    def _state(self) -> slurm.JobState | None:
+    def _state(self, job: str) -> slurm.JobState | None:
         """Returns None if Slurm has forgotten the job, even if it has since given the number to another."""
-        state = slurm.job_state(self.job)
+        state = slurm.job_state(job)
         return state if state and state.script == self.script else None
 
-    def _do_without_failed_nodes(self, required: list[str], restarts: int) -> None:
+    def _do_without_failed_nodes(self, job: str, required: list[str], restarts: int) -> None:
         """Chooses afresh if a required node is down. Then the job cannot start meanwhile, and shrink to the list."""
         if all(map((cluster := slurm.cluster_nodes()).get, required)):
             return
         holders = _choose(self, restarts, tuple(cluster.items()))
-        state = self._state()  # Reading the log may have taken long.
+        state = self._state(job)  # Reading the log may have taken long.
         if set(holders) != set(required) and state and state.is_waiting and state.restarts == restarts:
-            slurm.require_nodes(self.job, holders)
+            slurm.require_nodes(job, holders)
 
 
 @functools.lru_cache(maxsize=1)
