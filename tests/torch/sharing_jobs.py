@@ -1,6 +1,7 @@
 """More of stateful_jobs.py: state in shared memory, in PyTorch's settings, in packages and in objects in C."""
 
 import collections
+import ctypes
 import decimal
 import functools
 import io
@@ -14,7 +15,9 @@ import zlib
 from types import ModuleType, SimpleNamespace
 
 import numpy as np
+import tokenizers
 import torch
+import xxhash
 from torch.compiler import is_compiling
 from torch.nn.modules.module import register_module_forward_hook
 from torch.optim.lr_scheduler import StepLR
@@ -310,6 +313,21 @@ class Losses:
 
     def get(self, name):
         return self._by_name[name]
+
+import queue, threading
+
+class Shared:
+    def __init__(self, **parts):
+        self.parts, self.values = parts, {"weight": 1}
+
+_LOCKED = Shared(lock=threading.Lock(), queue=queue.Queue())
+_LARGE = Shared(names={str(number): [number] for number in range(3000)})
+
+def locked():
+    return _LOCKED.values
+
+def large():
+    return _LARGE.values
 """
 
 
@@ -339,6 +357,60 @@ REFUSED["batch_changes_a_classs_registry"] = (
     ),
     "_by_name[main]",
 )
+
+
+def counted(values):
+    values["calls"] = values.get("calls", 0) + 1
+    return values["calls"]
+
+
+REFUSED["batch_changes_a_registry_with_a_lock"] = (
+    lambda: using_a_package(lambda lab: lab.locked()["weight"], lambda lab, n: lab.locked().update(weight=1 + n // 5)),
+    "_LOCKED",
+)
+REFUSED["batch_changes_a_large_registry"] = (
+    lambda: using_a_package(lambda lab: lab.large()["weight"], lambda lab, n: lab.large().update(weight=1 + n // 5)),
+    "_LARGE",
+)
+REFUSED["step_counts_in_a_registry_with_a_lock"] = (
+    lambda: using_a_package(lambda lab: 1 + counted(lab.locked()) // 9),
+    "_LOCKED",
+)
+MATCHING["both_sides_log_to_a_registry_with_a_lock"] = lambda: using_a_package(
+    lambda lab: counted(lab.locked()) and 2, lambda lab, _: counted(lab.locked())
+)
+
+
+def with_a_tokenizer(factor, action):
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel({"a": 0}, "a"))
+    return job(lambda: factor(tokenizer), batch=after(lambda n: action(tokenizer, n)))
+
+
+def padded(tokenizer, length):
+    tokenizer.enable_padding(length=length)
+    return len(tokenizer.encode("a"))
+
+
+MATCHING["both_sides_set_a_tokenizers_padding"] = lambda: with_a_tokenizer(lambda it: padded(it, 2), padded)
+REFUSED["batch_sets_a_tokenizers_padding"] = (
+    lambda: with_a_tokenizer(lambda it: len(it.encode("a")), lambda it, n: padded(it, 1 + n // 5)),
+    "tokenizer",
+)
+REFUSED["batch_adds_a_token"] = (
+    lambda: with_a_tokenizer(lambda it: it.get_vocab_size(), lambda it, n: n == 5 and it.add_tokens(["b"])),
+    "tokenizer",
+)
+
+
+@refused("libc")
+def batch_sets_a_compiled_librarys_variable():
+    libc = ctypes.CDLL(None)
+    libc.getenv.restype = ctypes.c_char_p
+    sets = after(lambda n: libc.setenv(b"MESHCUT_TEST_IN_C", b"%d" % (1 + n // 5), 1))
+    return job(lambda: int(libc.getenv(b"MESHCUT_TEST_IN_C")), batch=sets)
+
+
+MATCHING["step_calls_a_compiled_function"] = lambda: job(lambda: 1 + xxhash.xxh32_intdigest(b"") % 2)
 
 
 @refused("stages")

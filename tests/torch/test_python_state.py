@@ -158,7 +158,8 @@ def test_a_datasets_float64_tensors_keep_their_bits():
 
 def evaluated(job, name):
     state, given = initial_state(job), job.evaluations[name]
-    return [given.evaluate(state, job.batch_of_set(name, number)) for number in range(given.batches.length)]
+    batches = (job.batch_of_set(name, number) for number in range(given.batches.length))
+    return [given.evaluate(state, {key: np.asarray(leaf) for key, leaf in each.items()}) for each in batches]
 
 
 def test_each_evaluation_starts_from_the_trained_model():
@@ -188,6 +189,14 @@ def test_an_evaluations_dataset_is_among_the_corpora_by_which_stored_runs_know_t
     with recording_sources() as sources:
         built(evaluations={"valid": Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(0)), batch_size=4)})
     assert len(sources) == 1
+
+
+@pytest.mark.parametrize("kind", [dict, dataclasses.make_dataclass("Example", ["ids", "attention"])])
+def test_the_short_last_batch_of_a_dataset_keeps_its_form(kind):
+    examples = [kind(ids=torch.tensor(number), attention=torch.ones(())) for number in range(3)]
+    ids = lambda _, given: {"ids": given["ids"] if kind is dict else given.ids}
+    job = built(evaluations={"all": Evaluation(ids, examples, batch_size=2)})
+    assert [each["ids"].tolist() for each in evaluated(job, "all")] == [[0, 1], [2]]
 
 
 def test_an_evaluation_keeps_its_samplers_order():
@@ -328,7 +337,7 @@ def test_a_dataset_caches_only_what_it_has_made_after_make():
 @pytest.mark.parametrize("wrap", [lambda x: x, lambda x: Examples(x, 8)], ids=["plain", "Examples"])
 def test_the_examples_that_identify_a_dataset_are_made_as_a_batch_would(wrap):
     config = {"scale": 1}
-    example = functools.cache(lambda _, index: batch(index // 8)[index % 8] * config["scale"])
+    example = functools.cache(lambda _, index: batch(index // 8).numpy()[index % 8] * config["scale"])
     dataset = wrap(type("Dataset", (), {"__len__": lambda _: 32, "__getitem__": example})())
     identify(
         job := built(**hidden_state_jobs.prepared(lambda _: config.update(scale=2), batch=dataset, batch_size=8)), []

@@ -51,7 +51,7 @@ class _Recording:
         self.title = run.__name__ = getattr(function, "__name__", "the function")
         self.function, self.number, self.recorded, self.kinds = function, phase.batches.number, record(), returned.kinds
         roots = {name: recorded_run.roots()[name] for name in ("model", "os.environ")} | {"function": function}
-        self.sentry = Sentry(roots, lambda: record().is_like(self.recorded))
+        self.sentry = Sentry(roots, lambda: record().is_like(self.recorded), clues=recorded_run.recorder.clues)
         self.original = self
         """The earliest recording that computes the same. That one is compiled already."""
 
@@ -92,6 +92,7 @@ class TorchDialect:
         """Returns a recording that stands for what the function would do now. It is a new one if it has to be."""
         with (wall := self._wall()).as_recorded():
             for entry in self._recordings:
+                entry[1].sentry.clues.doubt()
                 if (entry[0], entry[1].function) == (signature, function) and not entry[1].sentry.find_stale():
                     break
             else:

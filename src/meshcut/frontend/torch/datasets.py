@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 from meshcut.corpus import Source, hash_dataset
-from meshcut.data import Examples, Schedule, shuffled
+from meshcut.data import Examples, Rows, Schedule, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves
@@ -55,6 +55,8 @@ def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
     if isinstance(given.data, Source):
         given.data.note_call()  # A run's hash of its corpora has these sources too.
+    if isinstance(given.data, _Batches):
+        return lambda: given.batches._replace(batch=given.data.of_first_pass)
     return lambda: given.batches
 
 
@@ -96,6 +98,11 @@ class _Batches(Examples):
     def __call__(self, step: int) -> Any:
         form, columns = self._form, super().__call__(step)
         return map_leaves(lambda name, x: WideRows(columns[name]) if _is_wide(x) else columns.get(name), form)
+
+    def of_first_pass(self, number: int) -> Any:
+        """Returns a batch without the examples of the second pass. Its containers need not be JAX's."""
+        batch, rows = self(number), self.examples_a_pass - number * self.batch_size
+        return map_leaves(lambda _, x: x[:rows] if isinstance(x, Rows) and rows < self.batch_size else x, batch)
 
     def _example(self, position: int) -> dict[str, Any]:
         if not (count := len(self._dataset)):

@@ -243,6 +243,10 @@ class Snapshot:
         """Returns the objects of a class that were reached."""
         return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
+    def by_path(self) -> Iterator[tuple[str, Any]]:
+        """Yields each object that was reached, after its path."""
+        return ((path, found.thing) for path, found in self._by_path.items())
+
     def groups(self) -> Iterator[_Group]:
         """Yields every group of places."""
         return (group for found in self._by_path.values() for group in found.groups)

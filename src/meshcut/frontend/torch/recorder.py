@@ -26,6 +26,7 @@ from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.callbacks import noticing_callbacks
+from meshcut.frontend.torch.clues import Clue
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
@@ -89,6 +90,9 @@ class Recorder:
         self.schedule = self._start_schedule()
         self.before_callbacks: list[Snapshot] = []
         """For each of the session's callbacks, what it reached before it first ran."""
+        self.clues: dict[str, Clue] = {}
+        """What cannot be among the session's registries, as the latest recording to use each has first met it."""
+        self._met: dict[str, Clue] = {}
         self.noted: list[Place] = []
         """The variables in which an evaluation would leave one of its results."""
         self.varying: list[Place] = []
@@ -224,12 +228,13 @@ class Recorder:
         batch, memory = self._begin(batches, reached), self._replay.memory
         functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
         namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
-        changed_array = memory.watch(reached)
+        changed_array, self._met = memory.watch(reached), {}
         with recording_prints(self._replay.value) as (prints, printed), tracing_python_math(reached):
             with self._without_unknowns(reached), self.seal.closed(namespaces):
                 returned = noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow)(call)(
                     batch
                 )
+            self.clues.update(self._met)
             if place := changed_array():
                 raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
             return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
@@ -239,7 +244,9 @@ class Recorder:
         self.before_callbacks.append(untouched)
 
     def _add_data(self, path: str, thing: Any) -> None:
-        if path not in self.session.registries:
+        if isinstance(thing, Clue):
+            self._met.setdefault(path, thing)
+        elif path not in self.session.registries:
             self.session.registries[path] = thing
             self.before_callbacks.append(Snapshot({path: thing}))
 

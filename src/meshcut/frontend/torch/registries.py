@@ -1,8 +1,8 @@
 """Finds the data that recorded code keeps in an installed package's globals and classes, such as a registry.
 
 No snapshot walks a whole package, since that leads to the whole process. So each function that runs in a recording adds
-the data that it names, which is then under the same rules as the user's variables. Only plain data counts. What has a
-lock, a socket or the like may be changed by another thread at any time.
+the data that it names, which is then under the same rules as the user's variables. Only plain data can be. What has a
+lock, a socket or the like may be changed by another thread at any time, so that is only watched (clues.py).
 """
 
 import builtins
@@ -18,9 +18,11 @@ from typing import Any
 import numpy as np
 import torch
 
+from meshcut.frontend.torch.clues import Clue
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.holders import Holder, attributes, is_opaque, is_setting
 from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.objects_in_c import is_compiled
 from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import names_in
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_module
@@ -32,20 +34,24 @@ _CODE = (type, FunctionType, BuiltinFunctionType)
 _SEQUENCES = (list, tuple, set, frozenset, collections.deque)
 
 
-def named_data(frame: FrameType, reached: Snapshot) -> Iterator[tuple[str, Holder]]:
-    """Yields the places in installed packages that a function names, by their paths."""
+def named_data(frame: FrameType, reached: Snapshot) -> Iterator[tuple[str, Holder | Clue]]:
+    """Yields what a function names in installed packages, by its path: places for plain data, and else a clue."""
     names = [name for name in names_in(frame.f_code) if not name.startswith("__")]
     is_users = is_users_file(frame.f_code.co_filename)
     for path, owner in _owners(frame, names, is_users):
         for name in sorted(vars(owner).keys() & names):
             value = vars(owner)[name]
+            if is_compiled(value):
+                yield f"{path}.{name}", Clue(value)
             if hasattr(kind := type(value), "__get__") or issubclass(kind, _CODE) or kind is Tripwire:
                 continue
             if reached.has(owner) and is_setting(value):
                 continue
             if _is_plain(value):
                 yield f"{path}.{name}", _place(path, owner, [name])
-            elif is_users and _is_in_python(value):
+                continue
+            yield f"{path}.{name}", Clue(value)
+            if is_users and _is_in_python(value):
                 parts = [key for key, part in vars(value).items() if _is_plain(part)]
                 yield f"{path}.{name}", _place(f"{path}.{name}", value, parts)
 

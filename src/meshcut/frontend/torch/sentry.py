@@ -8,7 +8,7 @@ place. If both give the same graph, the code does not read that place, and it is
 import collections
 import enum
 import operator
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence, Sized
 from itertools import chain
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -17,9 +17,11 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.clues import Clue, Clues
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same
 from meshcut.frontend.torch.holders import bytes_of, hash_of_bytes
 from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
+from meshcut.frontend.torch.objects_in_c import is_compiled, is_tokenizer
 from meshcut.frontend.torch.overlay import wired
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
@@ -36,13 +38,20 @@ class Stale(NamedTuple):
     path: str
     lines: list[str]
     """The user's lines that read it, as far as they are known."""
+    is_clue: bool = False
 
 
 class Sentry:
     """Watches all that some `roots` reach. `repeats` records the code again, and tells if the graph is the same."""
 
-    def __init__(self, roots: dict[str, Any], repeats: Callable[[], bool], left_out: Sequence[Any] = ()) -> None:
-        """The code is known not to read the contents of the objects that are `left_out`."""
+    def __init__(
+        self,
+        roots: dict[str, Any],
+        repeats: Callable[[], bool],
+        left_out: Sequence[Any] = (),
+        clues: Mapping[str, Clue] = {},
+    ) -> None:
+        """The code has also met the `clues`. It is known not to read the contents of the objects `left_out`."""
         self._left_out = left_out
         self._roots, self._repeats, self._alarm = roots, repeats, Alarm()
         self._unread: list[Place] = []
@@ -52,15 +61,21 @@ class Sentry:
         """A weight keeps its path, or it would seem to change when another way to it is cut."""
         self._accept()
         self._alarm.lengths = self._seen.lengths()
-        large = [place for thing in large_objects(self._seen) for place in self._seen.places_of(thing)]
+        costly = [*large_objects(self._seen), *filter(is_compiled, self._seen.instances(object))]
+        large = [place for thing in costly for place in self._seen.places_of(thing)]
         while large and not self._passes(large):
             large = [place for place in large if self._alarm.path not in (place.path, None)]
         if large:
             self._unread += large
             self._accept()
+        reached = {path: Clue(x) for path, x in self._seen.by_path() if is_tokenizer(x) or is_compiled(x)}
+        self.clues = Clues({**reached, **clues}, lambda: self._passes([], is_true_to_life=True))
 
     def find_stale(self) -> Stale | None:
-        """Returns a variable that has changed and that the code reads, if there is one."""
+        """Returns something that has changed and that the code reads, if there is any."""
+        return self._find_variable() or (Stale(path, [], True) if (path := self.clues.find_stale()) else None)
+
+    def _find_variable(self) -> Stale | None:
         untried = [place for place in self._unread if self._identity_in(place) not in self._tried]
         if self._watch.is_unchanged() and not untried:
             return None

@@ -92,7 +92,8 @@ class Wall:
             reached = Snapshot({"batch": [*_behind(sources)]} if recorded_run.memory else {}, most_items=LEAST_DATASET)
             self._of_step.add(recorded_run.memory.outdated_in(reached))
             self._changed_array = recorded_run.memory.watch(reached)
-            self._sentry = Sentry(roots, partial(recorded_run.repeats, self._reset_by_step.add), reseeded)
+            repeats = partial(recorded_run.repeats, self._reset_by_step.add)
+            self._sentry = Sentry(roots, repeats, reseeded, recorded_run.recorder.clues)
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
             self._of_batch.alarm.lengths = reached.lengths()
             self._of_scheduler = Watch(reached, [*large_objects(reached), *reached.instances(TracedTensor)])
@@ -142,6 +143,7 @@ class Wall:
         if phase and batches not in self._batch_memory:
             inputs = self.recorded_run.recorder.inputs
             self._batch_memory[batches] = BatchMemory(phase, inputs, lambda other: run(partial(batches.raw, other)))
+        self._sentry.clues.doubt()
         arrays = run(partial(batches, number))
         if phase:
             self._batch_memory[batches].require_harmless(arrays)
@@ -166,6 +168,7 @@ class Wall:
     def require_unchanged(self) -> None:
         """Refuses a step for which the caller of an open run has set a variable."""
         with self.as_recorded():
+            self._sentry.clues.doubt()
             self._require_unchanged("Code outside the step")
 
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
@@ -206,6 +209,9 @@ class Wall:
         if stale := self._sentry.find_stale():
             lines = stale.lines or changes.definition_of(source)
             reason = f"{who} changes `{stale.path}`, which the step or an evaluation reads."
+            if stale.is_clue:
+                lines = changes.definition_of(self.recorded_run.recorder.session.code.step)
+                reason = f"The step or an evaluation uses `{stale.path}`, and now computes something else with it."
             raise Crossing("\n".join([reason, *lines, _TELL_THE_STEP]))
 
 
