@@ -9,6 +9,7 @@ There is one walker. Each of its users says only which parts of an object to fol
 
 import contextlib
 import dis
+import inspect
 import types
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
@@ -96,9 +97,10 @@ def names_in(code: types.CodeType) -> tuple[str, ...]:
 
 @cache
 def slots_of(kind: type) -> tuple[str, ...]:
-    """Returns the attributes that a class and its bases keep in `__slots__`."""
+    """Returns the attributes that a class and its bases keep in `__slots__`, but for those that a subclass hides."""
     members = [item for each in kind.__mro__ if "__slots__" in vars(each) for item in vars(each).items()]
-    return tuple(name for name, member in members if isinstance(member, types.MemberDescriptorType))
+    slots = (name for name, member in members if isinstance(member, types.MemberDescriptorType))
+    return tuple(name for name in slots if isinstance(inspect.getattr_static(kind, name), types.MemberDescriptorType))
 
 
 def delegates_of(thing: Any) -> dict[str, Any] | None:

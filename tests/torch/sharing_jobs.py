@@ -2,6 +2,7 @@
 
 import collections
 import ctypes
+import dataclasses
 import decimal
 import functools
 import io
@@ -17,6 +18,7 @@ from types import ModuleType, SimpleNamespace
 import numpy as np
 import tokenizers
 import torch
+import transformers
 import xxhash
 from torch.compiler import is_compiling
 from torch.nn.modules.module import register_module_forward_hook
@@ -520,3 +522,61 @@ def weight_is_a_slice_of_the_data():
 def step_fills_a_deque():
     window = collections.deque(maxlen=9)
     return job(lambda: window.append(1) or 1)
+
+
+# What a batch holds beside its items.
+
+
+class ByAttribute(dict):
+    def __init__(self, **items):
+        super().__init__(items)
+        self.__dict__ = self
+
+
+@dataclasses.dataclass
+class Weighted:
+    x: torch.Tensor
+
+    def __post_init__(self):
+        self.weight, self.count = self.x.abs().mean(), int((self.x > 0).sum())
+
+
+def weighted_dict(n):
+    given = collections.UserDict(x=batch(n))
+    vars(given).update(weight=batch(n).abs().mean(), count=n)
+    return given
+
+
+def reading(factor, make_batch):
+    return lambda: job(step=lambda m, o, given: step(m, o, batch(0), factor(given)), batch=make_batch)
+
+
+MATCHING["dict_is_read_by_attribute"] = reading(lambda it: it.x.abs().mean(), lambda n: ByAttribute(x=batch(n)))
+MATCHING["dataclass_has_more_than_fields"] = reading(lambda it: it.weight * it.count / 9, lambda n: Weighted(batch(n)))
+MATCHING["dict_has_attributes"] = reading(lambda it: it.weight * it.count / 9, weighted_dict)
+MATCHING["batch_requires_a_gradient"] = reading(
+    lambda x: torch.autograd.grad(x.square().mean(), x)[0].norm(), lambda n: batch(n).requires_grad_()
+)
+
+
+@refused("_encodings")
+def step_asks_a_batch_for_its_words():
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel({"a": 0}, "a"))
+    encodes = lambda n: transformers.BatchEncoding({"x": batch(n)}, [tokenizer.encode("a" * (n + 1))])
+    return reading(lambda given: given.token_to_chars(0).end, encodes)()
+
+
+@matches
+def make_is_the_first_to_use_a_path():
+    class Base:
+        __slots__ = ("parts", "text")
+
+    class Hiding(Base):
+        """As `pathlib`'s classes are in Python 3.13."""
+
+        __slots__ = ()
+        text = property(lambda self: self.parts + "/")
+
+    path = Hiding()
+    path.parts = "a"
+    return prepared(lambda _: setattr(path, "parts", "b"))

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import itertools
+import math
 import multiprocessing
 import random
 from concurrent.futures import ProcessPoolExecutor
@@ -197,6 +198,34 @@ def test_the_short_last_batch_of_a_dataset_keeps_its_form(kind):
     ids = lambda _, given: {"ids": given["ids"] if kind is dict else given.ids}
     job = built(evaluations={"all": Evaluation(ids, examples, batch_size=2)})
     assert [each["ids"].tolist() for each in evaluated(job, "all")] == [[0, 1], [2]]
+
+
+def test_an_evaluation_keeps_the_order_of_a_dict_of_tensors():
+    first = lambda _, given: {"first": next(iter(given.values()))}
+    job = built(evaluations={"all": Evaluation(first, {"x": torch.ones(1), "labels": torch.zeros(1)}, batch_size=2)})
+    assert evaluated(job, "all")[0]["first"] == 1
+
+
+def test_a_datasets_text_is_there_but_cannot_be_used():
+    examples = [{"x": row, "kind": "smooth"} for row in batch(0)]
+    using = lambda use: built(step=lambda _, __, given: {"it": use(given["kind"])}, batch=examples, batch_size=8)
+    assert not translated(job := using(lambda kind: kind is None), initial_state(job), 2).metrics[1]["it"]
+    with pytest.raises(BadInput, match=r'(?s)"kind".*test_python_state.py:\d+'):
+        initial_state(using(lambda kind: kind == ["smooth"] * 8))
+
+
+@pytest.mark.parametrize("compute", [lambda x: 1 / x, lambda x: math.log(x)], ids=["division", "log"])
+def test_an_error_that_the_step_would_catch_ends_the_run(compute):
+    def catches(model, optimizer, x):
+        try:
+            return {"it": compute(x.item())}
+        except (ZeroDivisionError, ValueError):
+            return {"it": 0.0}
+
+    job = built(step=catches, batch=lambda n: torch.tensor(1.0 - n))
+    for steps in (1, 2):
+        state = translated(job, initial_state(job), steps).tensors
+        assert any(np.isnan(leaf) for name, leaf in state.items() if "cannot catch" in name) == (steps == 2)
 
 
 def test_an_evaluation_keeps_its_samplers_order():

@@ -6,7 +6,7 @@ arrays by leaf name, and is put together again, with tensors, for the step.
 
 import copy
 import dataclasses
-from collections.abc import Callable, Mapping, MutableMapping
+from collections.abc import Callable, KeysView, Mapping, MutableMapping
 from functools import cached_property
 from typing import Any
 
@@ -17,13 +17,31 @@ import torch
 from meshcut.data import Rows
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
+from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.frontend.torch.dtypes import array_of
+from meshcut.frontend.torch.refusals import lines_of_the_job
 from meshcut.frontend.torch.settings import keeping_settings
 from meshcut.job.user_code import user_code
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
 NUMBER = "_number"
 """The leaf with the number of an evaluation's batch, so that each batch draws other random numbers."""
+
+
+class Unsent:
+    """Stands in the step for a part of each batch that is no array, and so cannot travel. Any use is refused."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+
+    def _refuse(self, *_: Any) -> Any:
+        reason = f'This uses the batch\'s "{self._name}", but only arrays and numbers reach a compiled step.'
+        raise BadInput("\n".join([reason, *lines_of_the_job(), "Turn it into numbers where the batch is made."]))
+
+    __eq__ = __hash__ = __bool__ = __len__ = __iter__ = __getitem__ = __contains__ = _refuse
+
+    def __repr__(self) -> str:
+        return f"<{self._name}>" if is_only_shown() else str(self._refuse())
 
 
 def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -> Any:
@@ -36,7 +54,7 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
         items = {key: inside(key, child) for key, child in tree.items()}
         if not isinstance(tree, MutableMapping):
             return items
-        result: Any = copy.copy(tree)
+        result: Any = _copy_with_attributes(tree, items.keys(), inside)
         for key, child in items.items():
             result[key] = child
         return result
@@ -45,11 +63,30 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
     if isinstance(tree, tuple | list):
         return (list if isinstance(tree, list) else tuple)(inside(*item) for item in enumerate(tree))
     if dataclasses.is_dataclass(tree) and not isinstance(tree, type):
-        result = copy.copy(tree)
-        for field in dataclasses.fields(tree):
-            object.__setattr__(result, field.name, inside(field.name, getattr(tree, field.name)))
+        fields = {field.name: inside(field.name, getattr(tree, field.name)) for field in dataclasses.fields(tree)}
+        result = _copy_with_attributes(tree, fields.keys(), inside)
+        for key, child in fields.items():
+            object.__setattr__(result, key, child)
         return result
     return function(name, tree)
+
+
+def _copy_with_attributes(container: Any, keys: KeysView[Any], inside: Callable[[Any, Any], Any]) -> Any:
+    """Copies a container. What it holds beside its `keys` counts as an item too, or it would stay that of batch 0."""
+    result = copy.copy(container)
+    if (attributes := getattr(container, "__dict__", None)) is container:
+        object.__setattr__(result, "__dict__", result)
+        return result
+    for key, value in (attributes or {}).items():
+        if key in keys or value is None:
+            continue
+        if isinstance(container, Mapping) and isinstance(value, dict) and value.keys() == keys:
+            vars(result)[key] = copy.copy(value)  # It keeps its items there.
+        elif not key.startswith("_") or isinstance(value, np.ndarray | torch.Tensor | Rows):
+            vars(result)[key] = inside(key, value)
+        elif isinstance(value, list) and not all(isinstance(each, str) and each in keys for each in value):
+            vars(result)[key] = Unsent(key)  # A `BatchEncoding` has each row's words in such a list.
+    return result
 
 
 def leaves_of(tree: Any) -> dict[str, Any]:
@@ -78,6 +115,11 @@ def dtype_in_step(leaf: Any) -> torch.dtype:
     name = np.dtype(leaf.dtype if hasattr(leaf, "dtype") else type(leaf)).name
     dtype: torch.dtype = getattr(torch, {"int32": "int64", "float64": "float32"}.get(name, name))
     return dtype
+
+
+def requires_grad(leaf: Any) -> bool:
+    """Tells whether a leaf of a batch requires a gradient in the step."""
+    return isinstance(leaf, torch.Tensor | Rows) and getattr(leaf, "requires_grad", False)
 
 
 class DerivedRows(Rows):
@@ -204,5 +246,7 @@ def shapes_of(arrays: Mapping[str, Any]) -> dict[str, tuple[int, ...]]:
 
 
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
-    """Returns what the program depends on: the dtype of each array, and everything else as it is."""
-    return {name: dtype_in_step(leaf) if isinstance(leaf, ARRAYS) else leaf for name, leaf in leaves.items()}
+    """Returns what the program depends on: each array's dtype and need of a gradient, and all else as it is."""
+    form = {name: dtype_in_step(leaf) if isinstance(leaf, ARRAYS) else leaf for name, leaf in leaves.items()}
+    form |= {name: Unsent for name, leaf in leaves.items() if isinstance(leaf, Unsent)}
+    return form | {f"{name}.requires_grad": True for name, leaf in leaves.items() if requires_grad(leaf)}

@@ -8,6 +8,7 @@ import dis
 import inspect
 import linecache
 import sys
+from functools import lru_cache
 from itertools import dropwhile
 from types import FrameType
 
@@ -80,6 +81,36 @@ def is_only_shown(frame: FrameType | None = None) -> bool:
         return True
     nodes = ast.walk(ast.parse("".join(linecache.getlines(path, frame.f_globals))))
     return any(_shows(node) and node.lineno <= frame.f_lineno <= node.end_lineno for node in nodes)  # type: ignore[attr-defined]
+
+
+def may_catch(*errors: str) -> bool:
+    """Tells whether a line of the user's is calling, inside a `try` with a handler for an error of these names."""
+    frame, names = _caller(), {*errors, "Exception", "BaseException"}
+    if not frame or not is_users_file(frame.f_code.co_filename):
+        return False
+    while frame and frame.f_globals.get("__name__") != f"{__package__}.session":
+        if is_users_file(path := frame.f_code.co_filename) and frame.f_code.co_exceptiontable:
+            for body, caught in _handled("".join(linecache.getlines(path, frame.f_globals))):
+                if frame.f_lineno in body and (not caught or caught & names):
+                    return True
+        frame = frame.f_back
+    return False
+
+
+@lru_cache(64)
+def _handled(source: str) -> list[tuple[range, set[str]]]:
+    """Returns the lines under each `except` or `suppress`, with the names that it lists."""
+    found = []
+    for node in ast.walk(ast.parse(source)):
+        if isinstance(node, ast.Try):
+            lists = [each.type or ast.Pass() for each in node.handlers if not isinstance(each.body[-1], ast.Raise)]
+        elif isinstance(node, ast.With):
+            lists = [each.context_expr for each in node.items if "suppress(" in ast.unparse(each)]
+        else:
+            continue
+        body = range(node.body[0].lineno, (node.body[-1].end_lineno or 0) + 1)
+        found += [(body, {x.id for x in ast.walk(each) if isinstance(x, ast.Name)}) for each in lists]
+    return found
 
 
 def _is_pythons(frame: FrameType) -> bool:

@@ -17,7 +17,7 @@ from meshcut.corpus import Source, hash_dataset
 from meshcut.data import Examples, Rows, Schedule, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves
+from meshcut.frontend.torch.batches import ARRAYS, Unsent, WideRows, leaves_of, map_leaves, requires_grad
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.user_code import user_code
@@ -51,13 +51,22 @@ def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
     is_loader = isinstance(data, torch.utils.data.DataLoader) and data.batch_size
     if is_loader and not isinstance(data.dataset, torch.utils.data.IterableDataset):
         return cache(partial(_pass_of_loader, data, given.count))
-    if given.batch_size and not (callable(data) or isinstance(data, (Mapping, tuple, *ARRAYS))):
+    if given.batch_size and isinstance(data, (Mapping, tuple, *ARRAYS)):
+        of_columns = partial(_batch_of_columns, data, given.batch_size)
+        return lambda: given.batches._replace(batch=of_columns)
+    if given.batch_size and not callable(data):
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
     if isinstance(given.data, Source):
         given.data.note_call()  # A run's hash of its corpora has these sources too.
     if isinstance(given.data, _Batches):
         return lambda: given.batches._replace(batch=given.data.of_first_pass)
     return lambda: given.batches
+
+
+def _batch_of_columns(columns: Any, size: int, number: int) -> Any:
+    """Returns some rows of a nest of arrays. Unlike JAX, it keeps the order of a dict."""
+    columns = dict(columns) if isinstance(columns, Mapping) else columns
+    return map_leaves(lambda _, x: None if x is None else x[number * size : (number + 1) * size], columns)
 
 
 def _pass_of_loader(loader: Any, count: int | None) -> Pass:
@@ -97,7 +106,15 @@ class _Batches(Examples):
 
     def __call__(self, step: int) -> Any:
         form, columns = self._form, super().__call__(step)
-        return map_leaves(lambda name, x: WideRows(columns[name]) if _is_wide(x) else columns.get(name), form)
+
+        def column(name: str, leaf: Any) -> Any:
+            if name not in columns:
+                return None if leaf is None else Unsent(name)
+            rows: Any = WideRows(columns[name]) if _is_wide(leaf) else columns[name]
+            rows.requires_grad = requires_grad(leaf)
+            return rows
+
+        return map_leaves(column, form)
 
     def of_first_pass(self, number: int) -> Any:
         """Returns a batch without the examples of the second pass. Its containers need not be JAX's."""

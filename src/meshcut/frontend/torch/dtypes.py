@@ -16,7 +16,7 @@ WIDE = frozenset(map(np.dtype, (np.int64, np.uint64, np.float64, np.complex128))
 @cache
 def to_numpy(dtype: torch.dtype) -> DType:
     """Returns the dtype of the same name, and raises NotImplementedError if JAX has none."""
-    if not hasattr(jnp, name := str(dtype).removeprefix("torch.")):
+    if not hasattr(jnp, name := str(dtype).removeprefix("torch.")) or dtype == torch.complex32:  # XLA lacks it.
         raise NotImplementedError(f"JAX has no {name}")
     found: DType = np.dtype(getattr(jnp, name))
     return found

@@ -16,7 +16,15 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
-from meshcut.frontend.torch.batches import ARRAYS, Batches, Evaluations, dtype_in_step, leaves_of, map_leaves
+from meshcut.frontend.torch.batches import (
+    ARRAYS,
+    Batches,
+    Evaluations,
+    dtype_in_step,
+    leaves_of,
+    map_leaves,
+    requires_grad,
+)
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.guarded_functions import Unpatched
 from meshcut.frontend.torch.overlay import Overlay
@@ -148,7 +156,8 @@ def _as_in_step(_: str, leaf: Any) -> Any:
     """Makes a tensor of an array. Tensors and Python's numbers stay as they are."""
     if isinstance(leaf, torch.Tensor) or type(leaf) in (bool, int, float) or not isinstance(leaf, ARRAYS):
         return leaf
-    return tensor_of(np.asarray(leaf)).to(dtype_in_step(leaf))
+    tensor = tensor_of(np.asarray(leaf)).to(dtype_in_step(leaf))
+    return tensor.requires_grad_().clone() if requires_grad(leaf) else tensor
 
 
 class _SameDraws(private.DispatchMode):

@@ -8,6 +8,7 @@ and names each object by the shortest path to it, such as `model.norm.running_me
 
 import enum
 import math
+import pathlib
 import types
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -24,7 +25,7 @@ from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import Visit, Walk
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, types.CodeType})
-_ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire}
+_ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire, pathlib.PosixPath, pathlib.PurePosixPath}
 _SIZED = (list, dict, np.ndarray, torch.Tensor)
 _MODULE_PARTS = ("_modules", "_parameters", "_buffers")
 """The dicts whose items a module shows as its attributes."""

@@ -15,6 +15,7 @@ _UFUNCS |= {"subtract": "sub", "multiply": "mul", "divide": "truediv", "floor_di
 _UFUNCS |= {"power": "pow", "absolute": "abs", "negative": "neg", "equal": "eq", "not_equal": "ne", "less": "lt"}
 _UFUNCS |= {"less_equal": "le", "greater": "gt", "greater_equal": "ge"}
 _UFUNCS |= {"bitwise_and": "and_", "bitwise_or": "or_", "bitwise_xor": "xor"}
+NOT_CAUGHT = "a compiled step cannot catch {}, so choose with torch.where"
 
 
 class Number:
@@ -125,6 +126,9 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
         if dtype == torch.int64 and name in ("mul", "pow"):  # Python's integers do not wrap.
             is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
             private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
+        is_division = name in ("truediv", "floordiv", "mod") and isinstance(operands[not is_reflected], Number)
+        if is_division and callers.may_catch("ZeroDivisionError", "ArithmeticError"):
+            private.assert_in_step(tensors[1] != 0, NOT_CAUGHT.format("a division by zero"))
         result = Number(function(*tensors), is_own=True)
         result.seems_negative = name == "neg" or (name == "mul" and any(type(x) is int and x < 0 for x in operands))
         return result

@@ -23,7 +23,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch import changes, private, refusals, tensors, values
 from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
-from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of
+from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of, requires_grad
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.callbacks import noticing_callbacks
 from meshcut.frontend.torch.clues import Clue
@@ -186,6 +186,8 @@ class Recorder:
             tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
             if isinstance(leaf, torch.Tensor):
                 self._given[name] = tensor.detach(), tensors.contents_of(tensor)
+            if requires_grad(leaf):
+                return tensor.requires_grad_() if getattr(leaf, "is_leaf", False) else tensor.requires_grad_().clone()
             return Number(tensor) if type(leaf) in (bool, int, float) else tensor
 
         self._replay.begin_step(self._key.call.arrays[0], values.next_serial() + 1)

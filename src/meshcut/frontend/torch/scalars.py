@@ -13,14 +13,17 @@ from typing import Any
 import torch
 
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.callers import may_catch
 from meshcut.frontend.torch.heap import Snapshot
-from meshcut.frontend.torch.numbers import Number
+from meshcut.frontend.torch.numbers import NOT_CAUGHT, Number
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.own_code import is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
+_ERRORS = ("ValueError",), ("OverflowError", "ArithmeticError")
+"""The names by which code can catch an error of `math`: for an operand outside its domain, and for an overflow."""
 
 
 class Setting(Number):
@@ -118,7 +121,10 @@ def _unary(name: str) -> Callable[..., Any]:
     def function(x: Any, *others: Any) -> Any:
         if others or not isinstance(x, Number | TracedTensor):
             return original(x, *others)
-        return getattr(torch, name)((x.tensor if isinstance(x, Number) else x).detach().double()).item()
+        result = getattr(torch, name)(operand := (x.tensor if isinstance(x, Number) else x).detach().double())
+        if name.startswith(("sqrt", "log", "exp")) and may_catch(*_ERRORS[name.startswith("exp")]):
+            private.assert_in_step(result.isfinite() | ~operand.isfinite(), NOT_CAUGHT.format(f"an error of {name}"))
+        return result.item()
 
     return function
 
