@@ -14,10 +14,10 @@
 | Running the optimizer twice inside `scaler.step`, with and without its state | It is right inside the optimizer, but not for the code around it. |
 | Not calling the optimizer in the second recording | Every weight would get a second select, also in a job whose hook only logs. |
 
-Adam's absent state is still taken for zeros, unless the user's code looks at `optimizer.state`. It follows eight states, which is enough for two optimizers with lazy state. An independent test with several such optimizers, or several calls of one, still ends its run, although the limit was raised from four. A run that comes to a ninth ends with an error.
+Adam's absent state is still taken for zeros, unless the user's code looks at `optimizer.state`. It follows eight states, which is enough for three optimizers with lazy state. A run that comes to a ninth ends with an error. Each further optimizer would treble the recordings, and the program with them: 26 for three, and 80 for four.
 
 **Test.** The jobs of `tests/torch/skipping_jobs.py`.
 
 **Cost.** Such a job is recorded three more times for one optimizer. Others pay nothing.
 
-**A lead for the case that remains.** `test_three_lazy_optimizers_…` fails only the first time that a process builds that job. So some first use probably makes equal states look different.
+**Three optimizers failed only in a fresh process.** A lazy import in the first recording ran an import hook, whose global was then among the registries. That made equal states look different, and used up the eight. `changes_between` now leaves out the roots that only one snapshot has come upon, for all who compare. `test_three_lazy_optimizers_may_skip_their_first_steps` shows it. The test for four is expected to fail.

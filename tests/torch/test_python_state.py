@@ -73,6 +73,15 @@ def test_the_wall_stands_at_any_step_of_a_resumed_run():
             job.batch(5001)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Trials get only a share of the time.")
+def test_a_compiled_variable_is_watched_at_every_step(monkeypatch):
+    monkeypatch.setattr("meshcut.frontend.torch.clues.FREE_S", 0.0)  # A longer run would have used that up.
+    job = built(**REFUSED["batch_sets_a_compiled_librarys_variable"][0]())
+    with pytest.raises(BadInput):
+        for number in range(6):
+            job.batch(number)
+
+
 def test_a_refused_batch_is_refused_again():
     made, epochs = [], {0}
     resets = lambda n: n // 5 not in epochs and (epochs.add(n // 5), made[0].bias.data.zero_())
@@ -120,14 +129,18 @@ def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
 def test_three_lazy_optimizers_may_skip_their_first_steps():
     """It has a fresh process, as a job file does, since the outcome depends on what the process has run before."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-        pool.submit(skip_with_three_lazy_optimizers).result()
+        pool.submit(skip_with, torch.optim.Adafactor, torch.optim.Rprop, torch.optim.NAdam).result()
 
 
-def skip_with_three_lazy_optimizers():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only eight states of Python are followed.")
+def test_four_lazy_optimizers_may_skip_their_first_steps():
+    skip_with(*[functools.partial(torch.optim.SGD, momentum=0.9, dampening=0.1)] * 4)
+
+
+def skip_with(*kinds):
     def make():
-        model = torch.nn.ParameterList(torch.ones(2, 2) for _ in range(3))
+        model = torch.nn.ParameterList(torch.ones(2, 2) for _ in kinds)
         model.scaler = torch.amp.GradScaler("cpu")
-        kinds = torch.optim.Adafactor, torch.optim.Rprop, torch.optim.NAdam
         return model, tuple(kind([each]) for kind, each in zip(kinds, model, strict=True))
 
     def step(model, optimizers, x):
@@ -190,6 +203,16 @@ def test_an_evaluations_dataset_is_among_the_corpora_by_which_stored_runs_know_t
     with recording_sources() as sources:
         built(evaluations={"valid": Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(0)), batch_size=4)})
     assert len(sources) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stored runs hold one hash for all their corpora.")
+def test_a_resume_may_add_an_evaluation_of_a_dataset():
+    def identity(**evaluations):
+        with recording_sources() as sources:
+            job = built(evaluations=evaluations)
+        return identify(job, sources)
+
+    assert identity() == identity(valid=Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(0)), 4))
 
 
 @pytest.mark.parametrize("kind", [dict, dataclasses.make_dataclass("Example", ["ids", "attention"])])
