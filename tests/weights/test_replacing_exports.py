@@ -1,10 +1,14 @@
 """An earlier export stays whole until the one that replaces it is."""
 
+import contextlib
+import functools
+import itertools
 import json
 from pathlib import Path
 
 import pytest
 
+import meshcut
 from meshcut import checkpoint
 from meshcut.checkpoint.formats import huggingface
 from meshcut.checkpoint.formats.uploads import Upload
@@ -132,3 +136,80 @@ def test_an_export_whose_lease_was_taken_for_dead_leaves_its_successors_folder_a
     with pytest.raises(MeshcutError, match="Another export"):
         export(run, 1, f"{bucket}/out")
     assert [contents(f"{bucket}/out")] == seen
+
+
+@pytest.mark.parametrize("has_earlier_export", [True, False])
+def test_a_file_that_is_added_while_an_export_runs_is_not_deleted(run, tmp_path, monkeypatch, has_earlier_export):
+    out, read = tmp_path / "out", checkpoint.Reader.read
+    if has_earlier_export:
+        export(run, 1, out)
+    before = contents(out) if has_earlier_export else {}
+
+    def add_notes_and_read(*arguments):
+        out.mkdir(exist_ok=True)
+        (out / "notes.txt").write_bytes(b"mine")
+        read(*arguments)
+
+    monkeypatch.setattr(checkpoint.Reader, "read", add_notes_and_read)
+    with pytest.raises(BadInput, match="Cannot write a folder"):
+        export(run, 2, out)
+    assert contents(out) == before | {"notes.txt": b"mine"}
+
+
+def test_an_empty_folder_does_not_replace_an_export_that_a_kill_has_left_aside(run, tmp_path):
+    export(run, 1, out := tmp_path / "out")
+    before = contents(out.rename(tmp_path / ".out.replaced"))
+    out.mkdir()
+    for shard in run.glob("shards/step-000000002*/*"):
+        shard.unlink()
+    with pytest.raises(checkpoint.Damaged):
+        export(run, 2, out)
+    assert contents(out) == before
+
+
+def test_no_export_replaces_the_description_of_a_runs_model_in_a_bucket(bucket):
+    start_run(bucket, small_schema())
+    with pytest.raises(BadInput, match="belongs to the run"):
+        Upload(f"{bucket}/model.msgpack")
+
+
+WITH_BASE = ModelFolder(
+    ADAPTER.weights | {"base/model.safetensors": WeightsFile({"w": ARRAY})}, ADAPTER.files | {"base/config.json": b"{}"}
+)
+
+
+def refuse_uploads(proxy, is_refused):
+    """Has the store refuse those uploads of an export whose numbers are chosen."""
+    numbers = itertools.count()
+    proxy.fault = lambda method, path: (
+        "read only" if method == "PUT" and "/out/" in path and is_refused(next(numbers)) else None
+    )
+
+
+@pytest.mark.parametrize("stays_refused", [False, True])
+def test_no_refused_upload_loses_a_file_of_an_adapter_and_its_base(run, bucket, proxy, stays_refused):
+    for first in itertools.count():
+        export(run, 1, out := f"{bucket}/{first}/out", WITH_BASE)
+        before = contents(out)
+        refuse_uploads(proxy, first.__le__ if stays_refused else first.__eq__)
+        with contextlib.suppress(MeshcutError):
+            export(run, 2, out, WITH_BASE)
+            break
+        after, proxy.fault = contents(out), lambda *_: None
+        kept = {name.removeprefix(".replaced/"): data for name, data in after.items() if name.startswith(".replaced/")}
+        assert before.items() <= (after | kept if stays_refused else after).items()
+        export(run, 2, out, WITH_BASE)
+        assert len(contents(out)) == len(before)
+    assert first >= 5 and len(contents(out)) == len(before)
+
+
+def test_an_orbax_upload_that_failed_can_be_run_again(run, bucket, proxy):
+    pytest.importorskip("orbax.checkpoint")
+    upload = functools.partial(meshcut.export, run, out := f"{bucket}/out", orbax=True, only=["params/w"])
+    refuse_uploads(proxy, (2).__le__)
+    with pytest.raises(MeshcutError, match="Cannot write"):
+        upload()
+    proxy.fail(None)
+    assert upload() == 2 and "_METADATA" in contents(out) and not any(name[0] == "." for name in contents(out))
+    with pytest.raises(BadInput, match="Name a new one"):
+        upload()

@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
+REPLACED = ".replaced/"
+"""In a bucket, an export's files are copied to this subfolder before several of them are replaced."""
 _SHARD_NUMBER = re.compile(r"(-v[0-9]+)?-[0-9]{5}-of-[0-9]{5}(?=\.safetensors$)")
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
@@ -35,8 +37,7 @@ def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: s
     """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
     files = list(folder_files(reader, _placed_at(path, folder), dtype))
     aside = path.with_name(f".{path.name}.replaced")
-    if not path.parent.is_dir() or (path.exists() and not is_replaceable(path, folder)):
-        raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
+    _require_replaceable(path, folder)
     try:
         with draft_of(path) as draft:
             _settle(path, aside)
@@ -44,6 +45,7 @@ def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: s
                 (draft / name).parent.mkdir(parents=True, exist_ok=True)
                 publish(Disk(), draft / name, content(), replace=True)
             Disk().sync_directory(draft)
+            _require_replaceable(path, folder)  # Somebody may have put a file there meanwhile.
             try:
                 if path.exists():
                     path.rename(aside)
@@ -52,6 +54,11 @@ def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: s
                 _settle(path, aside)
     except OSError as error:
         raise MeshcutError(f"Cannot write {path}: {error.strerror}. Choose another place.") from None
+
+
+def _require_replaceable(path: Path, folder: ModelFolder) -> None:
+    if not path.parent.is_dir() or (path.exists() and not is_replaceable(path, folder)):
+        raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
 
 
 def _placed_at(path: Path, folder: ModelFolder) -> ModelFolder:
@@ -66,7 +73,7 @@ def _placed_at(path: Path, folder: ModelFolder) -> ModelFolder:
 
 def _settle(path: Path, aside: Path) -> None:
     """Deletes an earlier export that was moved aside if another has taken its place, and otherwise puts it back."""
-    if aside.is_dir() and path.exists():
+    if aside.is_dir() and any(path.rglob("*.safetensors")):
         shutil.rmtree(aside)
     elif aside.is_dir():
         aside.rename(path)
@@ -83,7 +90,8 @@ def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
 
 def is_replaceable(path: "Path | ObjectPath", folder: ModelFolder) -> bool:
     """Tells whether a directory is empty, or holds an earlier export and nothing else."""
-    files = {each.relative_to(str(path)).as_posix(): each for each in path.rglob("*") if not each.is_dir()}
+    found = (each for each in path.rglob("*") if not each.is_dir())
+    files = {each.relative_to(str(path)).as_posix().removeprefix(REPLACED): each for each in found}
     weights = {name: file for name, file in files.items() if _SHARD_NUMBER.sub("", name) in folder.weights}
     known = {*weights, *folder.files, *(f"{name}.index.json" for name in folder.weights)}
     is_export = bool(weights) and files.keys() <= known and all(map(_is_exported, weights.values()))

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -21,6 +22,8 @@ from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import ModelFolder
 
+_UNFINISHED = ".unfinished"
+"""An upload of an Orbax checkpoint lists its files here until all are there, so that the next may replace them."""
 _CONFIG = 3
 _LAST_FILES = {TREE_FILE: 2, "config.json": _CONFIG, "adapter_config.json": _CONFIG, "commit_success.txt": 4}
 
@@ -35,7 +38,8 @@ class Upload:
         with self._bucket.first_contact():
             self._taken = self._bucket.walk() if self._path.name else self._bucket.names()
             for entry in (self._path, *self._path.parents):
-                if entry.name in (*RUN_FILES, "leases", "events") and _is_run(entry.parent):
+                may_be_runs = entry.name in (*RUN_FILES, "leases", "events") or entry.name.endswith(".msgpack")
+                if may_be_runs and _is_run(entry.parent):
                     raise BadInput(f"{entry} belongs to the run in {entry.parent}. Export to another place.")
 
     def safetensors(self, selection: Selection) -> None:
@@ -58,15 +62,15 @@ class Upload:
             files = dict(huggingface.folder_files(reader, folder, dtype, self._taken))
             if self._path.exists() and not huggingface.is_replaceable(self._path, folder):
                 raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
-            with private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700) as scratch:
+            with _scratch() as scratch:
                 fixed = {name: scratch / str(at) for at, name in enumerate(files) if not huggingface.is_shard(name)}
                 for name, copy in fixed.items():
                     with open(copy, "wb") as file:
                         file.writelines(files[name]())
                 self._put_shards({name: content for name, content in files.items() if name not in fixed})
                 self._switch(fixed)
-            for name in self._taken:
-                if name not in files:
+            for name in self._bucket.walk():
+                if name.startswith(huggingface.REPLACED) or (name in self._taken and name not in files):
                     self._delete(name)
 
     @contextlib.contextmanager
@@ -110,26 +114,57 @@ class Upload:
         return is_description and self._bucket.get(name)[0] == copy.read_bytes()
 
     def _switch(self, fixed: Mapping[str, Path]) -> None:
-        """One changed file, such as the index, switches a folder at once. While several change, it has no config."""
-        changed = {name: copy for name, copy in fixed.items() if not self._holds(name, copy)}
-        if len(changed) > 1:
-            configs = {name: copy for name, copy in fixed.items() if _LAST_FILES.get(Path(name).name) == _CONFIG}
-            changed = {**changed, **configs}
-            for name in configs.keys() & self._taken:
+        """One changed file, such as the index, switches a folder at once. Several need a way back."""
+        changed = {name for name, copy in fixed.items() if not self._holds(name, copy)}
+        configs = set(filter(_is_config, fixed)) if len(changed) > 1 else set()
+        earlier = (changed | configs) & set(self._taken) if configs else set()
+        if any(huggingface.REPLACED + name in self._taken for name in configs - earlier):
+            earlier = set()  # An export has failed half way, and the copies are of the last that was whole.
+        with _scratch() as scratch:
+            copies = {name: scratch / str(at) for at, name in enumerate(sorted(earlier))}
+            for name, copy in copies.items():
+                with (self._path / name).open("rb") as stored, open(copy, "wb") as file:
+                    shutil.copyfileobj(stored, file)
+                self._put(huggingface.REPLACED + name, functools.partial(_content_of, copy))
+            versions = {name: self._bucket.version(name) for name in earlier - configs}
+            try:
+                self._replace({name: fixed[name] for name in changed | configs})
+            except (Refusal, KeyboardInterrupt):  # After any other error, a request may yet land.
+                with contextlib.suppress(OSError):
+                    intact = {name for name, version in versions.items() if self._bucket.version(name) == version}
+                    self._replace({name: copy for name, copy in copies.items() if name not in intact})
+                raise
+
+    def _replace(self, files: Mapping[str, Path]) -> None:
+        """While several files change, the folder has no config, so that nobody loads a mixture of two steps."""
+        for name in filter(_is_config, files) if len(files) > 1 else ():
+            if name in self._taken:
                 self._delete(name)
-        for name in sorted(changed, key=_turn):
-            self._put(name, functools.partial(_content_of, changed[name]))
+        for name in sorted(sorted(files), key=_turn):
+            self._put(name, functools.partial(_content_of, files[name]))
 
     def orbax(self, selection: Selection) -> None:
         """Has Orbax write to this machine's disk, and uploads that, with the files that mark it as whole last."""
-        if self._taken or not self._path.name:
-            raise BadInput(f"Cannot create the folder {self._path}. Name a new one.")
-        with private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700) as scratch:
+        with self._writing(0):
+            self._require_no_checkpoint()
+        with _scratch() as scratch:
             export_orbax(selection, tree := scratch / self._path.name)
             files = {path.relative_to(tree).as_posix(): path for path in tree.rglob("*") if path.is_file()}
-            with self._writing(max(path.stat().st_size for path in files.values())):
-                for name in sorted(files, key=_turn):
-                    self._put(name, functools.partial(_content_of, files[name]))
+            with self._writing(max(path.stat().st_size for path in files.values())), self._alone():
+                self._taken = self._bucket.walk()
+                self._require_no_checkpoint()
+                for name in set(self._taken) - {_UNFINISHED}:
+                    self._delete(name)
+                self._put(_UNFINISHED, lambda: ["\0".join(files).encode()])
+                self._replace(files)
+                with contextlib.suppress(Refusal):
+                    self._delete(_UNFINISHED)
+
+    def _require_no_checkpoint(self) -> None:
+        """Refuses a folder unless it is empty, or has only some of the files of an upload that never finished."""
+        planned = self._bucket.get(_UNFINISHED)[0].decode().split("\0") if _UNFINISHED in self._taken else []
+        if not self._path.name or not set(self._taken) < {_UNFINISHED, *planned}:
+            raise BadInput(f"Cannot create the folder {self._path}. Name a new one.")
 
     def _put(self, name: str, content: Content) -> None:
         pieces_taken = 0
@@ -152,6 +187,14 @@ class Upload:
                 yield
         except OSError as error:
             raise MeshcutError(f"Cannot write {self._path}: {error.strerror}. {advice(self._bucket.url)}") from None
+
+
+def _scratch() -> contextlib.AbstractContextManager[Path]:
+    return private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700)
+
+
+def _is_config(name: str) -> bool:
+    return _LAST_FILES.get(Path(name).name) == _CONFIG
 
 
 def _is_run(folder: ObjectPath) -> bool:
