@@ -1,5 +1,8 @@
 """Describes the Hugging Face folder that a run's state exports to. A run keeps this, so an export needs no job."""
 
+import os
+from pathlib import Path
+
 import msgspec
 
 EXACT = "exact/"
@@ -41,3 +44,10 @@ class ModelFolder(msgspec.Struct, frozen=True):
     def leaves(self) -> set[str]:
         """The leaves of the state that the folder holds."""
         return {array.leaf for file in self.weights.values() for array in file.arrays.values()}
+
+
+def is_in_base(base: str, file: str) -> bool:
+    """Returns whether a file belongs to the base that an adapter names. One with no name is for its user to load."""
+    if os.path.isdir(base):
+        return Path(file).parent.resolve().is_relative_to(Path(base).resolve())
+    return not base or f"/models--{base.replace('/', '--')}/" in file

@@ -5,6 +5,7 @@ the run's record has that name. No command can then change what an earlier commi
 """
 
 import hashlib
+import json
 import re
 from pathlib import PurePosixPath
 
@@ -15,7 +16,7 @@ from meshcut.checkpoint.log.reader import LogReader
 from meshcut.checkpoint.records import Run
 from meshcut.checkpoint.storages import Storage
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.model_folder import ModelFolder
+from meshcut.model_folder import ADAPTER_CONFIG, ModelFolder, is_in_base
 
 _STORE_AGAIN = "Run `meshcut train` on it again with that job, which stores it."
 
@@ -39,6 +40,11 @@ def describe_commit(storage: Storage, log: LogReader, run: Run, step: int) -> Mo
         folder = read(storage, run.invocation.model)
         if run.invocation.model == upgrade.SHARED_DESCRIPTION:
             _require_last_writer(storage, log, run, step)
+            if lacking := left_out(run, folder):
+                raise BadInput(
+                    f"The release that committed step {step} described only the adapter, but the weights of its base "
+                    f"came from {min(lacking.values())}. {_describe_again(storage, step)}"
+                )
         return folder
     except MeshcutError:
         latest = log.run
@@ -72,14 +78,32 @@ def read(storage: Storage, name: str) -> ModelFolder:
     return folder
 
 
+def left_out(run: Run, folder: ModelFolder) -> dict[str, str]:
+    """Returns the file of each leaf that `--init-from` gave to a base, if an earlier release did not describe that."""
+    weights = run.invocation.weights
+    if run.invocation.model != upgrade.SHARED_DESCRIPTION or not weights or ADAPTER_CONFIG not in folder.files:
+        return {}
+    base, described = json.loads(folder.files[ADAPTER_CONFIG]).get("base_model_name_or_path") or "", folder.leaves
+    files = {array.path for array in weights.arrays.values()}
+    given = {file for file in files if any(PurePosixPath(file).is_relative_to(each.path) for each in weights.sources)}
+    foreign = {file for file in given if not is_in_base(base, file)}
+    return {leaf: each.path for leaf, each in weights.arrays.items() if each.path in foreign and leaf not in described}
+
+
 def _require_last_writer(storage: Storage, log: LogReader, run: Run, step: int) -> None:
     """Refuses the one file that every command of an earlier release replaced, if it may be another program's."""
     if not all(each.has_program_of(run) for each in log.last_runs_until(upgrade.LAST_FORMAT_WITH_SHARED_DESCRIPTION)):
         raise BadInput(
             f"The release that committed step {step} kept only the latest command's config, and that command ran "
-            f"another program. Run `meshcut train` with the job of step {step}, a new --run-dir, --steps {step} and "
-            f"--fork-from {storage.run_dir}@{step}. That trains nothing, and you can export the fork."
+            f"another program. {_describe_again(storage, step)}"
         )
+
+
+def _describe_again(storage: Storage, step: int) -> str:
+    return (
+        f"Run `meshcut train` with the job of step {step}, a new --run-dir, --steps {step} and "
+        f"--fork-from {storage.run_dir}@{step}. That trains nothing, and you can export the fork."
+    )
 
 
 def _name(data: bytes) -> str:

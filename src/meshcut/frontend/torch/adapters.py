@@ -2,16 +2,15 @@
 
 import contextlib
 import json
-import os
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache
-from pathlib import Path, PurePosixPath
+from pathlib import PurePosixPath
 from typing import Any
 from unittest import mock
 
 import torch
 
-from meshcut.model_folder import ADAPTER_CONFIG
+from meshcut.model_folder import ADAPTER_CONFIG, is_in_base
 
 _CHANGE_THE_BASE = ("pissa", "olora", "corda", "loftq", "lora_ga")
 """PEFT runs these initialisers again when it loads an adapter, but the saved base has been through them already."""
@@ -50,7 +49,11 @@ def altered_in_bases(model: torch.nn.Module, files_of: Callable[[torch.Tensor], 
                 source = str(getattr(base, "name_or_path", None) or "")
                 for tensor in base.state_dict(keep_vars=True).values():
                     files = files_of(tensor)
-                    if id(tensor) not in redone if files is None else not all(_is_in(source, each) for each in files):
+                    if (
+                        id(tensor) not in redone
+                        if files is None
+                        else not all(is_in_base(source, each) for each in files)
+                    ):
                         yield id(tensor)
 
 
@@ -59,13 +62,6 @@ def _changed_by_loading(adapted: Any) -> set[int]:
     if not any(getattr(each, "init_lora_weights", None) in ("pissa", "olora") for each in adapted.peft_config.values()):
         return set()
     return {id(x) for each in adapted.modules() if hasattr(each, "lora_A") for x in each.parameters()}
-
-
-def _is_in(source: str, file: str) -> bool:
-    """A base that has no name is loaded by its user, from wherever `make` loads it."""
-    if os.path.isdir(source):
-        return Path(file).parent.resolve().is_relative_to(Path(source).resolve())
-    return not source or f"/models--{source.replace('/', '--')}/" in file
 
 
 def finding_renamed_weights(model: Any) -> contextlib.AbstractContextManager[Any]:

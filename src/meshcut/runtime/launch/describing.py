@@ -1,6 +1,6 @@
 """Has a job describe the folder that its model exports to, given where the run's weights have come from."""
 
-import contextlib
+from collections.abc import Iterable
 
 from meshcut import checkpoint
 from meshcut.checkpoint import descriptions
@@ -16,15 +16,23 @@ def describe_model(
     job: Job, weights: checkpoint.InitialWeights | None, beginning: Beginning, storage: Storage
 ) -> ModelFolder | None:
     """A folder leaves out a frozen weight only if the job's own file has it, and no earlier job has trained it."""
-    if not job.model_folder:
+    if not (model_folder := job.model_folder):
         return None
     origins = {leaf: array.path for leaf, array in (weights.absent | weights.arrays).items()} if weights else {}
-    if beginning.checkpoint and beginning.run:
-        with contextlib.suppress(MeshcutError):  # That commit cannot be exported as a folder.
-            storage = checkpoint.storage_of(beginning.borrowed.run_dir) if beginning.borrowed else storage
-            origins |= dict.fromkeys(descriptions.read(storage, beginning.run.invocation.model).leaves, "")
-    token = ORIGINS.set(origins)
+
+    def describe(changed: Iterable[str]) -> ModelFolder:
+        token = ORIGINS.set(origins | dict.fromkeys(changed, ""))
+        try:
+            return model_folder()
+        finally:
+            ORIGINS.reset(token)
+
+    if not (beginning.checkpoint and (run := beginning.run)):
+        return describe(())
     try:
-        return job.model_folder()
-    finally:
-        ORIGINS.reset(token)
+        storage = checkpoint.find_storage(beginning.borrowed.run_dir) if beginning.borrowed else storage
+        earlier = descriptions.read(storage, run.invocation.model)
+    except MeshcutError:  # Unless this job gives that very description, any leaf may have been trained.
+        is_same = descriptions.name_of(own := describe(())) == run.invocation.model
+        return own if is_same else describe(beginning.leaves)
+    return describe({*earlier.leaves, *descriptions.left_out(run, earlier)})
