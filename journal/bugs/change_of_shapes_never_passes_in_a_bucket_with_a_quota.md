@@ -6,8 +6,8 @@
 
 **Cause.** [The whole save](base_lost_at_a_change_of_shapes_loses_the_run.md) fell back on its bases only in a directory, since a first upload may land late.
 
-**Fix.** In a bucket the second try also writes a spare copy. If a base is then lost too, a third try has other bytes again, and late uploads of both names would spoil it.
+**Fix.** The first had the second try write a spare copy. Now there is no whole save. The ordinary commit comes first, and a reserve that finds no room holds nothing up.
 
-**Test.** `test_the_bases_serve_again_if_a_whole_save_fails` in tests/checkpoint/test_reuse.py.
+**Test.** `test_a_drain_needs_no_room_while_the_commit_is_whole` in tests/simulation/test_planned_ends.py, and `test_a_restart_needs_no_room_for_reserves` in tests/runtime/test_confirming.py.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import os
 import shutil
 import socket
 from unittest import mock
@@ -10,6 +11,7 @@ from meshcut import rpc
 from meshcut.checkpoint import (
     CopyService,
     Damaged,
+    Disk,
     Machine,
     Placement,
     Save,
@@ -24,6 +26,7 @@ from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
 from meshcut.checkpoint.shards import peers
 from meshcut.checkpoint.store import FileStore
+from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
 from meshcut.sharding import Mesh
@@ -308,3 +311,22 @@ async def test_an_export_pins_its_commit_on_every_machine_even_one_whose_disk_wa
         assert shards.saves() == [first, last]
     await asyncio.to_thread(assert_holds_step, reader)
     reading.__exit__(None, None, None)
+
+
+def test_a_hang_anywhere_in_showing_the_copies_counts_as_the_disks(tmp_path):
+    """The leader leaves a machine that reports a stuck disk to the stall limit, and aborts for any other."""
+    timer = DiskTimer(Disk())
+    os.mkfifo(stuck := tmp_path / "directory-id")
+
+    async def reported_s():
+        service = await CopyService.start(Shards(tmp_path, timer.disk), SECRET, "m0", rpc.Address())
+        channel = await rpc.connect(service.address, SECRET, peers.Reply, 5)
+        channel.send(peers.ShowCopies(Save(1, 1)))
+        with await asyncio.to_thread(open, stuck, "wb"):
+            await asyncio.sleep(0.2)
+            waited_s = timer.longest_call_s()
+        assert isinstance(await channel.receive(), peers.Shown)
+        channel.close(), service.close()
+        return waited_s
+
+    assert asyncio.run(reported_s()) >= 0.2

@@ -283,6 +283,28 @@ def test_an_export_that_cannot_pin_the_latest_commit_takes_the_next(tmp_path, mo
     assert meshcut.export(tmp_path / "run", tmp_path / "out.safetensors") == 2
 
 
+@pytest.mark.parametrize("older", [4, 0])
+def test_an_export_that_cannot_pin_and_outlasts_many_commits_finds_one_that_stays(tmp_path, monkeypatch, older):
+    log, shards = start_run(tmp_path / "run", small_schema()), checkpoint.Shards(tmp_path / "run")
+    steps, read = itertools.count(1), checkpoint.Reader.read
+
+    def commit():
+        step = next(steps)
+        log.commit(step, write_step(shards, small_schema(), checkpoint.Save(log.generation, step)), older=older)
+        shards.collect(log.retained)
+
+    for _ in range(20):
+        commit()
+    monkeypatch.setattr(os, "preadv", preadv_as_on_nfs)
+    monkeypatch.setattr(checkpoint.Reader, "read", lambda *given: [commit(), commit(), commit(), read(*given)])
+    if older:
+        assert meshcut.export(tmp_path / "run", tmp_path / "out.safetensors") >= 20
+    else:
+        with pytest.raises(checkpoint.Unreachable, match="was retired"):
+            meshcut.export(tmp_path / "run", tmp_path / "out.safetensors")
+        assert next(steps) <= 30
+
+
 def test_a_commit_that_gets_further_on_a_slow_store_does_not_count_as_unanswered(tmp_path, monkeypatch):
     log, storage = start_run(tmp_path, small_schema()), checkpoint.storage_of(tmp_path)
     setup = mock.Mock(storage=storage, welcome=log, machine="a", run_key=None, proposal_at=None, others=())

@@ -44,10 +44,6 @@ class Run:
         ranks = range(self.schema.mesh.size)
         self.writers = [reuse.ShardWriter(self.shards, self.schema, rank, resumed, *hooks) for rank in ranks]
 
-    def save_whole(self, is_so):
-        for writer in self.writers:
-            writer.saves_whole = is_so
-
     def write(self):
         save = Save(self.log.generation, self.step)
         return [writer.write(save, blocks_of(self.schema, self.state, writer.rank)) for writer in self.writers]
@@ -234,29 +230,6 @@ def test_the_log_refuses_a_base_that_the_latest_commit_does_not_use(run):
     run.commit(*LAYERS)
     with pytest.raises(ValueError, match="uses a file that the latest commit does not"):
         run.log.commit(3, first.by_rank, bases=(first,))
-
-
-def test_a_whole_save_uses_no_base_and_becomes_the_next_one(run):
-    assert [run.commit(), run.commit()] == [[], [1]]
-    run.save_whole(True)
-    assert run.commit() == []
-    run.save_whole(False)
-    assert run.commit() == [3] and run.steps_on_disk == [3, 4]
-    run.check_step()
-
-
-@pytest.mark.parametrize(("is_tried_again", "is_remote"), [(True, False), (True, True), (False, False)])
-def test_the_bases_serve_again_if_a_whole_save_fails(run, is_tried_again, is_remote):
-    run.shards.is_remote = is_remote
-    run.commit()
-    run.save_whole(True)
-    run.train()
-    assert not any(each.reused for each in run.write())
-    if is_tried_again:
-        assert all(each.reused for each in run.write())
-    run.save_whole(False)
-    assert run.commit() == [1]
-    run.check_step()
 
 
 @pytest.mark.parametrize(("errors", "damage"), [(2, []), (100, [1])])

@@ -55,8 +55,9 @@ def test_the_commit_at_a_change_of_shapes_needs_no_earlier_file(job, tmp_path):
         eventually(lambda: 6 in (event["step"] for event in run.events("commit")))
         next(tmp_path.glob("run/shards/step-000000002*/rank-*")).unlink()
         run.result()
-        bases = {each.step: [base.step for base in each.bases] for each in checkpoint.open_log(run.run_dir).commits}
-        assert bases == {2: [], 4: [2], 6: [], 8: [6]} and committed_w(run) == 6 * 4 + 2 * 8
+        assert committed_w(run) == 6 * 4 + 2 * 8 and not run.events("failure")
+    with checkpoint.read_saved(run.run_dir, 6) as reader:
+        assert np.array_equal(reader.read_whole("frozen"), np.arange(1_000_000))
 
 
 @pytest.mark.parametrize("is_committed", [True, False])
@@ -69,7 +70,7 @@ def test_a_new_function_keeps_the_state_although_a_base_is_lost(tmp_path, is_com
         for _ in range(2):
             run.step()
             run.commit()
-        assert run.call(lambda state: state["w"]) == 1 and not list(tmp_path.glob("shards/*/.reserve*"))
+        assert run.call(lambda state: state["w"]) == 1
         run.step()
         if is_committed:
             run.commit()

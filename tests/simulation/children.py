@@ -4,6 +4,8 @@ Its device never notices a dead peer, so every abort has to come from the protoc
 """
 
 from collections.abc import Callable
+from contextlib import nullcontext
+from functools import partial
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 from meshcut.backends.self_test import CPU_ANSWER
 from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
 from meshcut.checkpoint.failures import DiskFull
+from meshcut.checkpoint.shards.confirmation import Confirmation
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
@@ -257,13 +260,17 @@ class WorkerProcess(ChildProcess):
             if (turn := self._await_turn(generation, step)) == "again":
                 self._repeater.run_third(step)
                 continue
+            if isinstance(turn, m.Confirm):
+                slow = arithmetic.slow_blocks(self.world.setup.periods, rank, step)
+                self._confirm(generation, start, writer, turn, [self._snapshot, *slow])
+                continue
             if turn == "call":
                 self._call(generation, rank, self._state)
                 continue
             if turn == "save":
                 self._snapshot[0] = self._state ^ self._flip("snapshot", generation, step)
                 self._snapshot_of, self._expected = (rank, Save(generation, step)), self._repeater.state_hash
-                self._saving, writer.saves_whole = True, self.lease.saves_whole(step)
+                self._saving = True
                 self.start_thread(self._write, writer, Save(generation, step))
                 continue
             step += 1
@@ -321,13 +328,15 @@ class WorkerProcess(ChildProcess):
         results[rank] = self._all_reduce(generation, CALLS + call, state) + argument
         self.apply(m.Returned(generation, call))
 
-    def _await_turn(self, generation: int, step: int) -> str:
-        def turn() -> str | None:
+    def _await_turn(self, generation: int, step: int) -> str | m.Confirm:
+        def turn() -> str | m.Confirm | None:
             now = self.clock.read()
             if step in self.lease.repeats.steps:
                 return "again" if self._repeater.owes_third_run(step, self.lease.repeats) else None
             if self.lease.owes_save(step):
                 return "save" if not self._saving and self.lease.begin_save(now, generation, step) else None
+            if not self._saving and (request := self.lease.begin_confirmation(now, generation, step)):
+                return request
             if self.lease.due_call(now, generation):
                 return "call"
             return "step" if self.lease.allows(now, generation, step + 1) else None
@@ -356,15 +365,30 @@ class WorkerProcess(ChildProcess):
         if self._snapshot_of != (rank, checkpoint.commit.save):
             self._wait(lambda: not self._saving, generation)
             self._snapshot_of = self._expected = None
-            peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
-            reader = Reader(checkpoint, lambda *shard: self._shards.sources(checkpoint, peers, *shard))
             slow = [np.empty(leaf.block_shape, leaf.dtype) for leaf in self.world.schema.leaves[1:]]
-            reader.read_blocks(self.world.schema.leaves, rank, [self._snapshot, *slow])
+            self._reader(checkpoint).read_blocks(self.world.schema.leaves, rank, [self._snapshot, *slow])
             self.world.oracle.read_slow(rank, checkpoint.commit.step, slow)
             self._snapshot_of = rank, checkpoint.commit.save
         return int(self._snapshot[0])
 
+    def _reader(self, checkpoint: Checkpoint) -> Reader:
+        peers = SimulatedPeers(self.machine) if self.world.setup.copies else None
+        sources = partial(self._shards.sources, checkpoint, peers)
+        return Reader(checkpoint, sources, find_reserves=partial(self._shards.find_reserves, checkpoint, None))
+
     # The saving thread.
+
+    def _confirm(self, generation: int, start: m.Start, writer: ShardWriter, request: m.Confirm, blocks: list) -> None:
+        def run() -> None:
+            latest = writer.checkpoint_of(start.save_of(generation, request.step), request.digest, start.placement)
+            reader = nullcontext(self._reader(latest))
+            confirmation = Confirmation(self._shards, writer, latest, lambda _: reader, lambda *_: None)
+            error, self._saving = confirmation.run(request.restarts, lambda: blocks), False
+            self.tell(m.Confirmed(generation, request.serial, error))
+            self.thread.unpark()
+
+        self._saving = True
+        self.start_thread(run)
 
     def _may_be_base(self, save: Save) -> bool:
         while self.lease.awaits_commit(save):

@@ -45,6 +45,8 @@ class Oracle:
         self.world = world
         self.reported_step = -1
         self.disks_lost = 0
+        self.purged: Save | None = None
+        """A base that the test has deleted. A commit that uses it needs a reserve of every rank instead."""
         self.made_nans: dict[tuple[int, int], m.NanChanges] = {}
         self.slowest_abort_s = 0.0
         self._reported_before: dict[int, int] = {}
@@ -153,7 +155,13 @@ class Oracle:
         shards, needed = Shards(world.run_dir), max((world.setup.copies or 1) - self.disks_lost, 1)
         holders = world.machines.values()
         bases = _entry(backend, head.latest_at).body.bases if world.setup.periods else ()
-        for path in (*(shards.path(latest, rank) for rank in self.savers_of(latest.step)), *_paths(shards, bases)):
+        files = list(self.savers_of(latest.step))
+        if bases != (bases := tuple(base for base in bases if base.save != self.purged)):
+            reserves = Shards(world.run_dir, world.shared_disk).find_reserves(world.open_log().checkpoint(), None)
+            if len(reserves) < len(files):
+                raise Violation("durability", f"step {latest.step} needs a base that is gone")
+            files += reserves
+        for path in (*(shards.path(latest, number) for number in files), *_paths(shards, bases)):
             if len({each.failure_domain for each in holders if each.disk.is_durable(path)}) < needed:
                 raise Violation("durability", f"{path} is synced in fewer than {needed} domains")
 

@@ -13,6 +13,7 @@ import numpy as np
 from meshcut.checkpoint import Commit, Reader, Save, SaveFailed, Schema, digest
 from meshcut.checkpoint.course import StoredPlan
 from meshcut.checkpoint.failures import DiskFull
+from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -71,10 +72,14 @@ class ResizingWorker(WorkerProcess):
             reader = Reader(checkpoint, lambda *shard: self._shards.sources(checkpoint, peers, *shard))
             reader.read_blocks(schema.leaves, rank, [block])
         self.tell(m.HasState(generation))
+        writer = ShardWriter(self._shards, schema, rank, checkpoint, self._may_be_base, lambda *_: None)
         while True:
-            if self._await_turn(generation, step) == "save":
+            if (turn := self._await_turn(generation, step)) == "save":
                 self._saving = True
-                self.start_thread(self._save, schema, Save(generation, step), rank, block)
+                self.start_thread(self._save, writer, Save(generation, step), block)
+                continue
+            if isinstance(turn, m.Confirm):
+                self._confirm(generation, start, writer, turn, [block])
                 continue
             step += 1
             self._compute(self.world.setup.step_s)
@@ -83,19 +88,10 @@ class ResizingWorker(WorkerProcess):
             self.world.oracle.stepped_in(generation)
             self.apply(m.StepDone(generation, step, m.StepMetrics(step, {}) if rank == 0 else None))
 
-    def _await_turn(self, generation: int, step: int) -> str:
-        def turn() -> str | None:
-            if self.lease.owes_save(step):
-                return (
-                    "save" if not self._saving and self.lease.begin_save(self.clock.read(), generation, step) else None
-                )
-            return "step" if self.lease.allows(self.clock.read(), generation, step + 1) else None
-
-        return self._wait(turn, generation)
-
-    def _save(self, schema: Schema, save: Save, rank: int, block: np.ndarray) -> None:
+    def _save(self, writer: ShardWriter, save: Save, block: np.ndarray) -> None:
+        schema, rank = writer.schema, writer.rank
         try:
-            checksums = {rank: self._shards.write(schema, save, rank, [block])}
+            checksums = {rank: writer.write(save, [block]).checksum}
             report = m.SaveReport(save.step, checksums, partial_digest=digest.partial_digest(schema, rank, [block]))
         except SaveFailed as failure:
             report = m.SaveReport(save.step, {}, str(failure), is_disk_full=isinstance(failure, DiskFull))

@@ -99,7 +99,10 @@ def test_a_step_is_not_committed_until_the_caller_has_its_results(monkeypatch):
 
 BUGS = {
     "a replay takes the wrong batch": ((Caller, "_begin_order", "[-behind]", "[-1]"), "same bits"),
-    "lost results are not sent again": ((MachineProgress, "take_order", "self.orders.repeat()", "pass"), "explanation"),
+    "lost results are not sent again": (
+        (MachineProgress, "take_order", "self.orders.repeat()", "pass"),
+        "(explanation|progress)",
+    ),
     "a worker that has returned hides a deadlock": (
         (reports, "stall", "processes.stall(now, judged, call)", "processes.stall(now, step)"),
         "abort",

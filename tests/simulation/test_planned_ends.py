@@ -57,19 +57,79 @@ def test_a_base_that_is_lost_as_the_workers_restart_costs_nothing(end, commit_ev
         ENDS[end](world)
         run_until(world, lambda: has_left(world))
         assert world.commits[-1] == last_step(world)
+        world.oracle.purged = base.save
         Shards(world.run_dir, world.shared_disk).discard(base.save)
         world.run(15)
         assert_goes_on(world)
 
 
-def test_a_drain_first_makes_the_quick_commit_and_does_not_wait_long_for_a_whole_one():
-    with with_spare(periods=(1000,)) as world:
+@pytest.mark.parametrize("is_lost_first", [True, False])
+@pytest.mark.parametrize("end", ["hand-over", "drain"])
+def test_a_drain_beside_a_stuck_batch_needs_no_base(end, is_lost_first):
+    with with_spare(periods=(1000,), survives_abort=False) as world:
         for machine in world.machines.values():
             machine.stuck_batch = 46
         run_until(world, lambda: last_step(world) == 45)
-        ENDS["drain"](world)
+        ENDS[end](world)
         run_until(world, lambda: world.commits[-1] == 45, patience_s=1)
+        if is_lost_first:
+            lose_base(world)
         run_until(world, lambda: has_left(world), patience_s=8)
+        lose_base(world)
+        assert_goes_on_with_batches(world)
+
+
+def lose_base(world: Scripted) -> None:
+    world.oracle.purged = world.open_log().latest.bases[0].save
+    Shards(world.run_dir, world.shared_disk).discard(world.oracle.purged)
+
+
+def assert_goes_on_with_batches(world: Scripted) -> None:
+    for machine in world.machines.values():
+        machine.stuck_batch = None
+    world.run(15)
+    assert_goes_on(world)
+
+
+def idle_on_a_full_disk() -> Scripted:
+    """Returns a run whose last step is committed with a base, and whose next batch does not come."""
+    world = with_spare(periods=(1000,), survives_abort=False)
+    for machine in world.machines.values():
+        machine.stuck_batch = 41
+    run_until(world, lambda: 40 in world.commits)
+    world.shared_disk.full = 1
+    return world
+
+
+def test_a_drain_needs_no_room_while_the_commit_is_whole():
+    with idle_on_a_full_disk() as world:
+        ENDS["drain"](world)
+        run_until(world, lambda: has_left(world), patience_s=1)
+        assert not world.events("save_failed")
+
+
+def test_a_drain_waits_for_the_room_to_write_a_lost_base_again():
+    with idle_on_a_full_disk() as world:
+        lose_base(world)
+        ENDS["drain"](world)
+        world.run(3)
+        assert world.events("save_failed") and not has_left(world)
+        world.shared_disk.full = 0
+        run_until(world, lambda: has_left(world), patience_s=3)
+        assert_goes_on_with_batches(world)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_stop_ends_well_only_with_a_commit_that_can_be_read(has_room):
+    with idle_on_a_full_disk() as world:
+        lose_base(world)
+        world.shared_disk.full = not has_room
+        ENDS["stop all"](world)
+        run_until(world, lambda: world.outcome(0), patience_s=10)
+        assert bool(world.outcome(0).error) != has_room
+        if has_room:
+            with Shards(world.run_dir, world.shared_disk).reader(world.open_log().checkpoint()) as reader:
+                reader.verify()
 
 
 @pytest.mark.parametrize(("end", "copies"), [("stop", None), ("drain", 2)])
@@ -79,6 +139,9 @@ def test_no_leaf_is_written_again_for_a_stop_or_where_it_has_copies(end, copies)
         ENDS[end](world)
         run_until(world, lambda: has_left(world))
         assert [base.step for base in world.open_log().latest.bases] == [10]
+        assert not any(
+            Shards(world.run_dir, disk).find_reserves(world.open_log().checkpoint(), None) for disk in world.disks
+        )
 
 
 def replaying_a_nan(copies: int | None = None) -> Scripted:

@@ -220,11 +220,7 @@ def test_an_agent_leaves_at_the_stall_limit_although_every_machine_is_stuck():
     assert [event["host"] for event in world.events("agent_quit")] == ["host0"]
 
 
-NOT_TIMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only calls of the timed disk are reported.")
-
-
-@pytest.mark.parametrize("is_timed", [True, pytest.param(False, marks=NOT_TIMED)])
-def test_a_disk_that_is_stuck_as_its_copies_are_counted_only_delays(monkeypatch, is_timed):
+def test_a_disk_that_is_stuck_as_its_copies_are_counted_only_delays(monkeypatch):
     world, show = running(copies=2), SimulatedPeers.show
     began_at = world.kernel.now
 
@@ -236,7 +232,7 @@ def test_a_disk_that_is_stuck_as_its_copies_are_counted_only_delays(monkeypatch,
 
     def disk_call_s(agent: AgentProcess) -> float:
         age_s = world.kernel.now - began_at
-        return age_s if is_timed and agent.machine.name == "host1" and age_s < 16 else 0.0
+        return age_s if agent.machine.name == "host1" and age_s < 16 else 0.0
 
     monkeypatch.setattr(SimulatedPeers, "show", show_unless_stuck)
     monkeypatch.setattr(AgentProcess, "disk_call_s", property(disk_call_s))

@@ -21,8 +21,11 @@ from meshcut.weights import Patterns, Renamings
 if TYPE_CHECKING:
     from meshcut.checkpoint.formats.uploads import Upload
 
-TRIES = 3
-"""How often an export of the latest commit begins, if the run retires the one that it is reading."""
+TRIES, TRIES_AMONG_OLDER = 3, 100
+"""How often an export of the latest commit begins, if the run retires the one that it is reading.
+
+Where the run keeps older commits, about 50 tries reach one that lasts for a thousand more.
+"""
 
 
 def export(
@@ -59,12 +62,12 @@ def export(
         raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
     destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
 
-    def attempt() -> int:
+    def attempt(after: int | None) -> int:
         with contextlib.ExitStack() as stack:
             reach = access
             if hosted := None if access.get("servers") else HostedRun.find(run_dir):
                 reach = stack.enter_context(hosted.reached())
-            reader = stack.enter_context(checkpoint.read_saved(run_dir, step, **reach))
+            reader = stack.enter_context(checkpoint.read_saved(run_dir, step, after=after, **reach))
             for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
                 warnings.warn(doubt, stacklevel=2)
             if huggingface:
@@ -76,10 +79,14 @@ def export(
                 (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
         return reader.commit.step
 
-    for _ in range(TRIES - 1 if step is None else 0):
-        with contextlib.suppress(Retired):
-            return attempt()
-    return attempt()
+    after = None
+    for tries in range(1, TRIES_AMONG_OLDER if step is None else 0):
+        try:
+            return attempt(after)
+        except Retired as retired:
+            if (after := retired.outlived_step) is None and tries >= TRIES:
+                raise
+    return attempt(after)
 
 
 class _Files(NamedTuple):

@@ -24,6 +24,9 @@ class Unreadable(Unreachable):
 class Retired(Unreachable):
     """The run has gone on, and has deleted a commit that its reader could not pin."""
 
+    outlived_step: int | None = None
+    """That commit's step, if the run keeps some commits for their age. A later one will then last longer."""
+
 
 class SaveFailed(MeshcutError):
     """A shard could not be written or copied, so its step must not be committed. Earlier commits are unharmed."""

@@ -135,6 +135,16 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         box = boxes.overlap(placed, block)
         return None if box is None else Piece(leaf, rank, box)
 
+    def pieces_of(self, rank: int) -> list[Piece]:
+        """Returns all that the rank saves."""
+        return [piece for _, piece in self._places(rank) if piece]
+
+    def savers_of(self, pieces: Iterable[Piece]) -> set[int]:
+        """Returns the ranks that save any element of these pieces, which may be another schema's."""
+        types = self.types
+        known = (piece for piece in pieces if types.get(piece.leaf.name) == piece.leaf.type)
+        return {own.rank for piece in known for own in self.pieces_in(self.by_name[piece.leaf.name], piece.box)}
+
     def cut(self, rank: int, blocks: Sequence[np.ndarray]) -> Iterator[tuple[Piece, np.ndarray]]:
         """Yields each of the rank's pieces with its data, which is a view into the rank's padded block."""
         for leaf, block, (held, piece) in zip(self.leaves, blocks, self._places(rank), strict=True):

@@ -271,6 +271,11 @@ class LogReader:
         return replace(heads.retained(self._head), extent=self.extent, identity=self.identity)
 
     @property
+    def keeps_older(self) -> bool:
+        """Whether the run keeps some commits for their age (see retention.py)."""
+        return bool(self._head.older)
+
+    @property
     def bars(self) -> tuple[Bar, ...]:
         """The machines that are barred for computing wrongly."""
         return self._head.bars

@@ -32,6 +32,10 @@ class Shortfall(NamedTuple):
     """Whether every machine has answered. Otherwise the copies may yet be shown."""
 
 
+class Loss(Shortfall):
+    """A shortfall in which some shard has no copy left."""
+
+
 class Census:
     """Asks all machines for their copies, on connections that last from commit to commit.
 
@@ -119,4 +123,4 @@ def recount(placement: Placement, commit: Commit, answers: Iterable[Answer]) -> 
     machine = next((one for one in placement.ring(rank) if one.domain not in counted), placement.ring(rank)[0])
     is_there = isinstance(shown := heard[machine.name], Shown) and shown.checksums.get(rank) == shards[rank]
     what = "is in a directory that another machine shares with" if is_there else "has vanished from the disk of"
-    return Shortfall(rank, f"{shard} {what} {machine.name}", True)
+    return (Shortfall if all(lacking.values()) else Loss)(rank, f"{shard} {what} {machine.name}", True)

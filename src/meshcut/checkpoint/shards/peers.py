@@ -166,6 +166,13 @@ class Peers:
             relay = group[(rank + placement.position_of(rank)) % len(group)]
             yield RelayedCopy(next(self.copies(checkpoint, rank, save)), relay)
 
+    def show(self, machine: Machine, request: ShowCopies) -> dict[int, int]:
+        """Returns the `Shown.checksums` of a machine, or none if it does not tell."""
+        with contextlib.suppress(BadCopy, ChannelClosed), self.talk(machine) as channel:
+            channel.send(request)
+            return dict(expect(channel.receive(), Shown).checksums)
+        return {}
+
     def hold(self, machines: Sequence[Machine], saves: tuple[Save, ...] | None) -> None:
         """Takes or narrows a `SavePin` on each machine that answers. The pin lasts as long as the connection."""
 

@@ -23,9 +23,10 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
-from meshcut.checkpoint.records import Checkpoint, Reused, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Placement, Reused, Save, bases_of
 from meshcut.checkpoint.retries import with_retries
 from meshcut.checkpoint.schema import Piece, Schema
 from meshcut.checkpoint.shards import shard_file
@@ -77,17 +78,15 @@ class ShardWriter:
         may_be_base: Callable[[Save], bool],
         on_damage: Callable[[Save, str], None],
     ) -> None:
-        self.rank = rank
+        self.rank, self.schema = rank, schema
         self._shards = shards
-        self._schema = schema
         self._may_be_base = may_be_base
         self._report_damage = on_damage
         self.has_lost_base = False
         """Whether the latest `write` has found the only copy of a base damaged."""
-        self.saves_whole = False
-        """Whether the next save is to use no base. Another try at it may, since the storage may lack the room."""
-        self._is_whole = False
-        """Whether the latest try has left out nothing, although it could have."""
+        self._resumed, self._last_written = resumed, Written(shard_file.NO_FILE, ())
+        self._is_base_awaited = False
+        """Whether the last try was written without a base on the local disk, for the agent to fetch."""
         self._seed = secrets.randbits(64)
         self._last_save = resumed.commit.save if resumed else None
         self._needs_spare = False
@@ -105,34 +104,50 @@ class ShardWriter:
 
     def write(self, save: Save, blocks: Sequence[np.ndarray]) -> Written:
         """Durably saves those of the rank's pieces that no base holds, or raises SaveFailed."""
-        pieces, self.has_lost_base = list(self._schema.cut(self.rank, blocks)), False
+        self._last_written = self._write(save, blocks)
+        return self._last_written
+
+    def checkpoint_of(self, save: Save, digest: str, placement: Placement | None) -> Checkpoint:
+        """Returns the commit that was resumed, or else this rank's part of the last save, which is committed."""
+        if self._resumed and self._resumed.commit.save == save:
+            return self._resumed
+        ranks, (own, reused) = self.schema.mesh.size, self._last_written
+        commit = Commit.of(save, [own if rank == self.rank else shard_file.NO_FILE for rank in range(ranks)], digest)
+        run = self._shards.owner.run if self._shards.owner else ""
+        return Checkpoint(replace(commit, bases=bases_of(reused, ranks)), self.schema, placement, placement, run=run)
+
+    def is_untouched(self) -> bool:
+        """Returns whether the last save's files are known not to have changed since it wrote or read them."""
+        files = [(file, self._shards.local_copy(file.save, self.rank)) for file in (self._own, *self._bases) if file]
+        for _, copy in files:
+            copy.drop_cache()
+        return bool(files) and all(file.version and file.version == copy.version() for file, copy in files)
+
+    def _write(self, save: Save, blocks: Sequence[np.ndarray]) -> Written:
+        pieces, self.has_lost_base = list(self.schema.cut(self.rank, blocks)), False
         self._generation = save.generation
         if sum(array.nbytes for _, array in pieces) < MIN_BYTES:
-            return Written(self._shards.write(self._schema, save, self.rank, blocks), ())
+            return Written(self._shards.write(self.schema, save, self.rank, blocks), ())
         hashes = {piece.name: self._hash(piece, array) for piece, array in pieces}
         # Another try writes the same bytes if it can, since a copy or an upload of the first may yet land.
-        if save == self._last_save and self._shards.patiently(self._has_lost_a_base):
+        lacks_base = save == self._last_save and self._shards.patiently(self._has_lost_a_base)
+        if lacks_base and (self._shards.is_shared or self._is_base_awaited):
             self._bases, self._unchanged, self._needs_spare = [], set(), True
-        elif save == self._last_save:
-            self._needs_spare |= self._is_whole and bool(self._unchanged)
-            self._is_whole, self._own = False, None
-        else:
-            if self._is_whole and self._last_save and self._bases and self._may_be_base(self._last_save):
-                self._bases = []
+        elif save != self._last_save:
             files = self._candidates(pieces, hashes)  # It waits for other machines, which is no stall of this store.
             self._bases, self._unchanged = self._shards.patiently(lambda: self._choose_bases(files, pieces, hashes))
-            self._last_save, self._own, self._needs_spare = save, None, False
-            self._is_whole = self.saves_whole
-        bases, left_out = ([], set()) if self._is_whole else (self._bases, self._unchanged)
+            self._last_save, self._needs_spare = save, False
+        self._own = None
         if self._needs_spare:
-            self._shards.write_spare(self._schema, save, self.rank, blocks, left_out)
-        checksum = self._shards.write(self._schema, save, self.rank, blocks, left_out)
+            self._shards.write_spare(self.schema, save, self.rank, blocks, self._unchanged)
+        checksum = self._shards.write(self.schema, save, self.rank, blocks, self._unchanged)
+        self._is_base_awaited = lacks_base
         if checksum != shard_file.NO_FILE:
-            written = {name: value for name, value in hashes.items() if name not in left_out}
+            written = {name: value for name, value in hashes.items() if name not in self._unchanged}
             self._own = _File(
                 save, checksum, written, self._shards.patiently(self._shards.local_copy(save, self.rank).version)
             )
-        return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in bases))
+        return Written(checksum, tuple(Reused(base.save, self.rank, base.checksum) for base in self._bases))
 
     def _on_damage(self, save: Save, reason: str) -> None:
         with contextlib.suppress(OSError):
@@ -142,8 +157,8 @@ class ShardWriter:
         self._report_damage(save, reason)
 
     def _has_lost_a_base(self) -> bool:
-        """Returns whether the last try can never be committed. On local disks, the agent would fetch the base again."""
-        for base in self._bases if self._shards.is_shared else ():
+        """Returns whether a base of the last try is damaged here."""
+        for base in self._bases:
             copy = self._shards.local_copy(base.save, self.rank)
             try:
                 self._insisting(functools.partial(self._verify, base))

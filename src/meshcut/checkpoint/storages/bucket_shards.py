@@ -19,6 +19,7 @@ from meshcut.checkpoint.ownership import Ownership
 from meshcut.checkpoint.records import Save
 from meshcut.checkpoint.schema import Schema
 from meshcut.checkpoint.shards import shard_file
+from meshcut.checkpoint.shards.reserves import Label
 from meshcut.checkpoint.shards.shards import LocalCopy, Shards
 from meshcut.checkpoint.storages.leases import Leases
 from meshcut.checkpoint.storages.upload_progress import watch_uploads
@@ -55,6 +56,10 @@ class BucketShards(Shards):
         pieces, arrays = zip(*kept, strict=True)
         name = self._spare(save, rank).name
         self._upload(lambda: self._put_as(name, save, shard_file.encode(pieces, arrays)[1]), arrays)
+
+    def write_reserve(self, save: Save, label: Label, blocks: Sequence[np.ndarray]) -> None:
+        write = functools.partial(super().write_reserve, save, label, blocks)
+        self._upload(write, [array for _, array in label.schema.cut(label.rank, blocks)])
 
     def spare_copies(self, save: Save, rank: int) -> list[LocalCopy]:
         spare = self._spare(save, rank)

@@ -146,6 +146,9 @@ class Caller:
         if isinstance(request := self._requests.popleft(), Step):
             self._uncommitted.append(request)
             self.steps_done, self.held_bytes = order.step, self.held_bytes + request.size_bytes + STEP_OVERHEAD_BYTES
+        self.wishes = replace(
+            self.wishes, save=None
+        )  # It may have asked for one, which a later request must not share.
         self._calls_done = max(self._calls_done, order.call)
         return [Reply(order, results)]
 
@@ -160,19 +163,18 @@ class Caller:
                 return self._commit(standing) or None
             case Call(program=program) if program != self.wishes.program:
                 # New workers load the program. Without a commit they would have to repeat the steps, and they can.
-                if not self._uncommitted or self._commit(standing, will_restart=True) is not None:
+                if not self._uncommitted or self._commit(standing) is not None:
                     self.wishes = replace(self.wishes, program=program)
         return None
 
-    def _commit(self, standing: Standing, will_restart: bool = False) -> str | None:
+    def _commit(self, standing: Standing) -> str | None:
         """Asks for a commit of the latest step. Returns None while that is under way, and then its error or ""."""
         wishes, step = self.wishes, self.steps_done
-        if standing.committed == step:
+        if wishes.save != step:
+            self.wishes = replace(wishes, heard=step, save=step, saves_asked=wishes.saves_asked + 1)
+        elif standing.committed == step and standing.saves_confirmed == wishes.saves_asked:
             self.wishes = replace(wishes, save=None)
             return ""
-        if wishes.save != step:
-            asked = wishes.saves_asked + 1
-            self.wishes = replace(wishes, heard=step, save=step, saves_asked=asked, will_restart=will_restart)
         elif standing.failed_save and standing.failed_save[0] == wishes.saves_asked:
             self.wishes = replace(wishes, save=None)
             return f"Could not save step {step}: {standing.failed_save[1]}"

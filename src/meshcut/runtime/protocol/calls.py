@@ -70,8 +70,6 @@ class Wishes(Message, frozen=True):
     """A step to commit now."""
     saves_asked: int = 0
     last_step: int = NO_LAST_STEP
-    will_restart: bool = False
-    """Whether new workers are to go on from the commit of `save`."""
 
 
 class Standing(Message, frozen=True):
@@ -87,6 +85,8 @@ class Standing(Message, frozen=True):
     digest: str | None = None
     awaited_step: int | None = None
     """The step of the next commit, if one is due."""
+    saves_confirmed: int = 0
+    """The latest `Wishes.saves_asked` whose commit has been seen whole since it was asked for."""
     failed_save: tuple[int, str] | None = None
     """The `Wishes.saves_asked` of a commit that has been given up, and why."""
     is_storage_stuck: bool = False

@@ -21,7 +21,18 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint import Save
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
-from meshcut.runtime.protocol.messages import Abort, Cause, Failed, Fault, Join, Lease, Returned, StepDone, Timing
+from meshcut.runtime.protocol.messages import (
+    Abort,
+    Cause,
+    Confirm,
+    Failed,
+    Fault,
+    Join,
+    Lease,
+    Returned,
+    StepDone,
+    Timing,
+)
 from meshcut.runtime.protocol.repeats import Repeats
 
 LeaseEvent = Join | Lease | Abort | StepDone | Returned | Failed | AgentGone | Tick
@@ -38,6 +49,7 @@ class WorkerLease:
         self._rank = 0
         self._finished = self._returned = 0
         self._last_save: tuple[int, int, int] | None = None
+        self._last_confirmation = (0, 0)
 
     @property
     def repeats(self) -> Repeats:
@@ -76,9 +88,13 @@ class WorkerLease:
             return False
         return self._last_save != (lease.generation, step, lease.save_retries)
 
-    def saves_whole(self, step: int) -> bool:
-        """Returns whether this step's save is to use no base."""
-        return self.current is not None and step in self.current.whole
+    def begin_confirmation(self, now: float, generation: int, step: int) -> Confirm | None:
+        """Returns a request to confirm this step's commit, unless it has returned that one before."""
+        request = self.current.confirm if self.current and self.allows(now, generation, step) else None
+        if request is None or request.step != step or self._last_confirmation == (generation, request.serial):
+            return None
+        self._last_confirmation = generation, request.serial
+        return request
 
     def awaits_commit(self, save: Save) -> bool:
         """Returns whether a save of the current generation has been neither committed nor given up."""

@@ -14,7 +14,7 @@ from meshcut.checkpoint import (
     SaveFailed,
 )
 from meshcut.checkpoint.course import Course, Resize
-from meshcut.checkpoint.replication.recount import Answer, recount
+from meshcut.checkpoint.replication.recount import Answer, Loss, recount
 from meshcut.checkpoint.shards.peers import ShowCopies
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import (
@@ -137,7 +137,8 @@ def check_copies(
         if not is_running():
             return s.CopiesUnconfirmed(0, "the generation has failed")
         if shortfall and shortfall.is_certain:
-            return s.ShardMissing(shortfall.rank, shortfall.reason, log.is_in_doubt)
+            is_latest_lost = isinstance(shortfall, Loss) and part in request.bases
+            return s.ShardMissing(shortfall.rank, shortfall.reason, log.is_in_doubt, is_latest_lost)
         if shortfall:
             return s.CopiesUnconfirmed(shortfall.rank, shortfall.reason)
     return None

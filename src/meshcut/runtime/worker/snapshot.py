@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
 from meshcut.checkpoint.failures import DiskFull
 from meshcut.checkpoint.shards import digest, replicas
+from meshcut.checkpoint.shards.confirmation import Confirmation
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.rpc import Secret
 from meshcut.runtime.os import processes
@@ -137,6 +138,21 @@ class Snapshot:
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
         self._jobs.put(lambda: self._write(writer, save, report))
+
+    def confirm(self, confirmation: Confirmation, restarts: bool, on_done: Callable[[str], None]) -> None:
+        """Starts confirming a commit, whose state the blocks should hold. `on_done` gets the error, or ""."""
+        rank, save = confirmation.writer.rank, confirmation.checkpoint.commit.save
+
+        def run() -> None:
+            try:
+                error = confirmation.run(restarts, lambda: self.blocks if self.holds_intact(rank, save) else None)
+            except Exception as failure:  # As for a save, there must be an answer.
+                error = f"worker {rank}: {failure!r}"
+            self.in_use = False
+            on_done(error)
+
+        self.in_use = True
+        self._jobs.put(run)
 
     def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
         parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)

@@ -13,7 +13,6 @@ from meshcut.checkpoint.disk import Disk
 from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
 from meshcut.runtime.worker.agent_link import AgentLink
-from meshcut.runtime.worker.reserve import Reserve
 from meshcut.runtime.worker.snapshot import Snapshot
 
 
@@ -81,24 +80,8 @@ class StateLoader:
             return self._adopt(generation, rank, latest, self._shards)
         if not self._snapshot.holds_intact(rank, latest.commit.save):
             with self._reading(generation):
-                self._read(rank, latest)
+                self._snapshot.read(rank, latest, self._secret)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]
-
-    def _read(self, rank: int, latest: checkpoint.Checkpoint) -> None:
-        """Fills the snapshot from the commit, or else from the reserve that the rank's last worker has left."""
-        if not latest.commit.bases:
-            return self._snapshot.read(rank, latest, self._secret)
-        reserve = Reserve(self._shards, self._schema, latest.commit.save, rank)
-        try:
-            self._snapshot.read(rank, latest, self._secret)
-        except checkpoint.Damaged as damage:
-            if not reserve.read(self._snapshot.blocks):
-                raise
-            reason = " ".join(line.strip() for line in str(damage).splitlines()[:2])  # The advice that follows is moot.
-            self._agent_link.record("damaged", {"step": latest.commit.bases[-1].step, "reason": reason})
-        else:
-            if self._program.caller_port:
-                reserve.delete()
 
     def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""

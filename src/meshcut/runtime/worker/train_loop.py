@@ -18,6 +18,7 @@ from typing import Literal
 
 from meshcut import checkpoint
 from meshcut.backends.interface import Block, Device
+from meshcut.checkpoint.shards.confirmation import Confirmation
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.errors import MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
@@ -36,7 +37,6 @@ from meshcut.runtime.worker.nan_search import NanSearch
 from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
-from meshcut.runtime.worker.reserve import Reserve
 from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 from meshcut.runtime.worker.state_loader import StateLoader
@@ -44,7 +44,7 @@ from meshcut.runtime.worker.state_loader import StateLoader
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
 
-Turn = Literal["save", "step", "again", "reserve"] | m.Returned
+Turn = Literal["save", "step", "again"] | m.Confirm | m.Returned
 
 
 class Worker(Participant):
@@ -56,7 +56,6 @@ class Worker(Participant):
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._feed_file = os.open(setup.feed_path, os.O_RDONLY)
         self._first_nans: tuple[FirstNan, ...] = ()
-        self._reserved_in = 0
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -99,10 +98,9 @@ class Worker(Participant):
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
                     save = checkpoint.Save(generation, step)
-                    writer.saves_whole = self._agent_link.lease.saves_whole(step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
-            elif turn == "reserve":
-                self._write_reserve(generation, join, step)
+            elif isinstance(turn, m.Confirm):
+                self._confirm(generation, start, writer, turn)
             elif turn == "again":
                 self._repeater.run_third(step)
             elif isinstance(turn, m.Returned):
@@ -133,17 +131,23 @@ class Worker(Participant):
     def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
         """Has the snapshot hold the state, which is that of this step."""
         snapshot = self._snapshot
-        if not snapshot.holds(join.rank, _save_of(generation, join.start, step)):
+        if not snapshot.holds(join.rank, join.start.save_of(generation, step)):
             self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
             snapshot.keep(map(self._device.view, self._state))
 
-    def _write_reserve(self, generation: int, join: m.Join, step: int) -> None:
-        self._keep_state(generation, join, step)
-        reserve = Reserve(self._shards, self._schema, _save_of(generation, join.start, step), join.rank)
-        with self._agent_link.blocking_io():
-            reserve.write(self._snapshot.blocks)
-        self._reserved_in = generation
-        self._agent_link.tell(m.Reserved(generation))
+    def _confirm(self, generation: int, start: m.Start, writer: ShardWriter, request: m.Confirm) -> None:
+        def report_damage(save: checkpoint.Save, reason: str) -> None:
+            if self._agent_link.lease.holds(generation):  # Otherwise the run may have gone on, and retired the commit.
+                self._agent_link.record("damaged", {"step": save.step, "reason": reason})
+
+        def answer(error: str) -> None:
+            self._agent_link.tell(m.Confirmed(generation, request.serial, error))
+            self._agent_link.wake()
+
+        latest = writer.checkpoint_of(start.save_of(generation, request.step), request.digest, start.placement)
+        open_reader = partial(self._shards.reader, secret=self._setup.secret)
+        confirmation = Confirmation(self._shards, writer, latest, open_reader, report_damage)
+        self._snapshot.confirm(confirmation, request.restarts, answer)
 
     def _restore_kept_state(self) -> None:
         self._state = []  # It is freed first, so that the memory bound holds.
@@ -190,8 +194,8 @@ class Worker(Participant):
                 return "again" if self._repeater.owes_third_run(step, lease.repeats) else None
             if lease.owes_save(step):
                 return "save" if not self._snapshot.in_use and lease.begin_save(now, generation, step) else None
-            if lease.current and lease.current.wants_reserve and self._reserved_in < generation:
-                return "reserve"
+            if not self._snapshot.in_use and (request := lease.begin_confirmation(now, generation, step)):
+                return request
             if call := lease.due_call(now, generation):
                 return m.Returned(generation, call)
             return "step" if lease.allows(now, generation, step + 1) and not self._agent_link.has_backlog else None
@@ -288,12 +292,6 @@ class Worker(Participant):
         self._check_memory(saved.generation, saved.report.process_bytes)
         self._agent_link.tell(saved)
         self._agent_link.wake()
-
-
-def _save_of(generation: int, start: m.Start, step: int) -> checkpoint.Save:
-    """Returns the save that holds the state after a step, if any does."""
-    restored = start.checkpoint if step == start.step else None
-    return restored.commit.save if restored else checkpoint.Save(generation, step)
 
 
 def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:

@@ -24,7 +24,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
         save_retries=progress.grant.save_retries,
-        has_reserve=progress.reserves == len(progress.ranks),
+        confirmed=progress.confirmed,
         is_healed=progress.is_healed and not progress.is_refilling,
         healing_fault=progress.healing_fault,
         fault=progress.fault,

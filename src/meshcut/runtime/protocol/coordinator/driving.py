@@ -18,27 +18,40 @@ class Driving:
         self.wishes: Wishes | None = None
         self._commits, self._effects = commits, effects
         self._reported: Standing | None = None
-        self._saves_tried = 0
+        self._saves_tried = self._saves_confirmed = 0
+        self._doubted: tuple[int, int, str] | None = None
+        """The generation and the wishes that have last cast doubt on the commit."""
         self._failed_save: tuple[int, str] | None = None
 
-    def review(self, config: CoordinatorConfig, state: GenerationState | None, is_stopping: bool) -> Iterator[Decision]:
+    def review(
+        self, config: CoordinatorConfig, state: GenerationState | None, is_stopping: bool, lacks_machines: bool
+    ) -> Iterator[Decision]:
         """Acts on the wishes. `state` is the generation that is running, if one is."""
         if not (wishes := self.wishes):
             return
         if wishes.last_step < config.last_step:
             yield EndAfter(wishes.last_step)
+        restarts = wishes.program not in ("", config.program) and not is_stopping
+        if state and (restarts or wishes.save is not None):
+            self._doubt_once(state, wishes)
+        if wishes.save is not None and wishes.save == self._commits.step:
+            if state.confirming.allows(restarts=False) if state else lacks_machines:  # Nobody could mend it then.
+                self._saves_confirmed = wishes.saves_asked
+            elif state and state.confirming.has_given_up:
+                self._failed_save = wishes.saves_asked, state.confirming.error
         if not state:
             return
         window = state.window
         window.last_step = min(window.last_step, wishes.last_step)
         state.may_commit_until = window.run_until if is_stopping else wishes.heard
-        if wishes.program not in ("", config.program) and not is_stopping:
-            needs_reserve = self._commits.has_bases and not config.copies and window.run_until == self._commits.step
-            if not (needs_reserve and state.without_reserve):
+        state.ends.program_until = window.run_until if restarts else state.ends.program_until
+        if restarts:
+            if self._commits.is_latest_lost:  # The new workers would have nothing to replay the caller's steps from.
+                if window.run_until not in window.saves:
+                    window.save_soon()
+                    yield Tell.WORKING
+            elif state.confirming.allows(restarts):
                 yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
-            elif not window.wants_reserve:
-                window.wants_reserve = True
-                yield Tell.WORKING
             return
         if state.healing_fault and wishes.save == self._commits.step and not self._commits.is_reported:
             yield Abort(state.healing_fault)  # The caller waits for these copies, and no save will try them again.
@@ -48,12 +61,15 @@ class Driving:
         if wishes.save == window.run_until != self._commits.step and wishes.save not in window.saves:
             if window.abandoned != wishes.save or window.may_try_again or self._saves_tried < wishes.saves_asked:
                 self._saves_tried = wishes.saves_asked
-                if wishes.will_restart and not config.copies:
-                    window.whole.add(window.run_until)
                 window.save_soon()
                 yield Tell.WORKING
             else:
                 self._failed_save = wishes.saves_asked, state.save_error
+
+    def _doubt_once(self, state: GenerationState, wishes: Wishes) -> None:
+        if (asked := (state.generation, wishes.saves_asked, wishes.program)) != self._doubted:
+            self._doubted = asked
+            state.confirming.doubt(awaits_restore=wishes.save is not None or self._commits.has_bases)
 
     def report(self, config: CoordinatorConfig, state: GenerationState | None, is_storage_stuck: bool) -> None:
         """Tells the caller where the run stands, if that has changed."""
@@ -68,6 +84,7 @@ class Driving:
             committed=log.step if self._commits.is_reported else None,
             digest=log.digest,
             awaited_step=next(iter(state.window.saves), None) if state else None,
+            saves_confirmed=self._saves_confirmed,
             failed_save=self._failed_save,
             is_storage_stuck=is_storage_stuck,
         )

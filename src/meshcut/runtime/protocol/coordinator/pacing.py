@@ -133,9 +133,6 @@ class StepWindow:
         """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
         self.has_skipped_save = False
         """Whether a save that was due has been left out, so that the steps need not wait for healing."""
-        self.whole: set[int] = set()
-        """The steps whose saves are to use no base, because the workers restart after them."""
-        self.wants_reserve = False
         self.repeating = Repeating()
         self._is_closed = False
         self._healing_since: float | None = None
@@ -161,8 +158,6 @@ class StepWindow:
             self.settled,
             self._granted_retries,
             repeats=self.repeating.repeats,
-            whole=tuple(step for step in self.saves if step in self.whole),
-            wants_reserve=self.wants_reserve,
         )
 
     @property

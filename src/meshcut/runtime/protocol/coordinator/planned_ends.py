@@ -3,19 +3,17 @@
 A drain, a leader's hand-over, a move and a larger mesh all wait for the same two things:
 
 - The commit has every step that has been reported. During the silent replay of bad_steps.py, those lie ahead.
-- It is whole, and so shares no file with earlier commits. Otherwise a base that was lost before the new workers had
-  read it would take all commits at once.
+- It has been seen whole since they asked, and has reserves if it uses a base (see confirming.py). Otherwise a base that
+  was lost before the new workers had read it would take all commits at once.
 
-A whole save can be far slower, and a machine that is being drained may have little time. So the ordinary save comes
-first, and if that uses a base, one more step is run and saved whole:
-
-    step 27   an agent is told to stop; the commit of this step uses the base of step 10
-    step 28   is saved whole; once that is committed, the agent may leave
+Reserves can take far longer than the commit, and a machine that is being drained may have little time. So the commit
+comes first.
 """
 
 import enum
 
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
+from meshcut.runtime.protocol.coordinator.confirming import Confirming
 from meshcut.runtime.protocol.coordinator.pacing import StepWindow
 
 
@@ -30,11 +28,12 @@ class Party(enum.Enum):
 class PlannedEnds:
     """The step that each party waits for who wants one generation to end. `reported` was reached before it began."""
 
-    def __init__(self, window: StepWindow, reported: int = 0) -> None:
-        self._window, self._reported = window, reported
+    def __init__(self, window: StepWindow, confirming: Confirming, reported: int = 0) -> None:
+        self.program_until: int | None = None
+        """The step after which the workers are to load another program."""
+        self._window, self._confirming, self._reported = window, confirming, reported
         self._steps: dict[Party | str, int] = {}
         self._is_stopping = False
-        self._last_with_bases: int | None = None
         self._lacks_batch_since: float | None = None
 
     def __contains__(self, party: Party | str) -> bool:
@@ -43,11 +42,12 @@ class PlannedEnds:
     def ask(self, party: Party | str) -> None:
         """Asks for the commit after which a party may end the generation."""
         self._steps[party] = max(self._window.save_soon(), self._reported)
-        self._insist_on_whole()
+        self._confirming.doubt()
 
     def stop(self) -> None:
         """Ends the whole run as soon as no reported step is lost by that. No new workers follow, so bases will do."""
         self._is_stopping, self._window.last_step = True, max(self._window.save_soon(), self._reported)
+        self._confirming.doubt()
 
     def withdraw(self, party: Party | str) -> int | None:
         """Lets training go on, and returns the step that the party was waiting for."""
@@ -58,8 +58,14 @@ class PlannedEnds:
         return self._steps[party]
 
     def is_settled(self, party: Party | str) -> bool:
-        """Returns whether the party's save has been committed or given up."""
-        return party in self and self._window.settled >= self._steps[party]
+        """Returns whether the party's save has been committed and confirmed, or either has been given up."""
+        is_saved = party in self and self._window.settled >= self._steps[party]
+        return is_saved and (self._confirming.allows(self.restarts) or self._confirming.has_given_up)
+
+    @property
+    def restarts(self) -> bool:
+        """Whether new workers are to go on from the last granted step."""
+        return not self._is_stopping and (self.is_reached or self.program_until == self._window.run_until)
 
     @property
     def is_reached(self) -> bool:
@@ -83,19 +89,6 @@ class PlannedEnds:
     @property
     def _leavers_steps(self) -> list[int]:
         return [step for party, step in self._steps.items() if party not in (Party.MOVE, Party.GROWTH)]
-
-    def note_bases(self, step: int) -> None:
-        """Takes a step whose commit is about to be written, and uses a base."""
-        self._last_with_bases = step
-        self._insist_on_whole()
-
-    def _insist_on_whole(self) -> None:
-        """Has those who wait for a commit with bases wait for the next step's. One that had no room is let pass."""
-        window, step = self._window, self._last_with_bases
-        if step in self._steps.values() and step not in window.whole and window.may_go_on:
-            window.whole.add(later := window.run_until + 1)
-            window.save_at(later)
-            self._steps = {party: later if each == step else each for party, each in self._steps.items()}
 
     def give_up_if_stuck(self, now: float, config: CoordinatorConfig, batches_until: int) -> bool:
         """Settles for the steps so far if a later one is awaited whose batch does not come. Returns whether it did."""

@@ -16,7 +16,9 @@ class Resignation:
     def __init__(self, lead: Leadership, membership: Membership, stalls: StorageStalls) -> None:
         self._lead, self._membership, self._stalls = lead, membership, stalls
         self._since, self._generation = lead.now, None
-        if (state := lead.running) and (state.ends.has_uncommitted_steps or lead.commits.has_bases):
+        if (state := lead.running) and (
+            state.ends.has_uncommitted_steps or lead.commits.has_bases or state.window.run_until == lead.commits.step
+        ):
             self._generation = state
             state.ends.ask(Party.LEADER)
 

@@ -39,6 +39,8 @@ class StorageStalls:
         if (log_s := self._log_queue.stuck_s(lead.now)) >= lead.config.timing.slow_s:
             waits.append(Slowdown("the coordinator has waited for the commit log", log_s, is_stuck=True))
         self.worst = max(waits, key=lambda wait: wait.lasted_s, default=None)
-        is_waiting = lead.is_stopping and not (lead.has_last_commit and self._log_queue.idle)
+        is_confirmed = lead.running is not None and lead.running.confirming.allows(restarts=False)
+        is_waiting = lead.is_stopping and not (lead.has_last_commit and is_confirmed and self._log_queue.idle)
         if is_waiting and self.has_lasted(LIMITS_OF_A_STOP * lead.config.stall_limit_s, lead.stopped_at):
-            yield End(f"Could not commit before stopping: {self.worst}. Run the same command again to resume.")
+            what = "check the last commit" if lead.has_last_commit and not is_confirmed else "commit"
+            yield End(f"Could not {what} before stopping: {self.worst}. Run the same command again to resume.")

@@ -71,8 +71,6 @@ class Training:
             window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
-        if last_step < config.last_step and not config.copies:
-            window.whole.add(last_step)
         for step in self.doubts.steps:
             window.save_at(step - 1)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
@@ -84,7 +82,10 @@ class Training:
             commits.batches.begin_at(checkpoint.commit.data)
         start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
-        state.ends = PlannedEnds(window, min(self.doubts.last_reported(config), last_step))
+        state.ends = PlannedEnds(window, state.confirming, min(self.doubts.last_reported(config), last_step))
+        state.ends.program_until = last_step if last_step < config.last_step else None
+        if commits.log and not commits.is_going_back:
+            state.confirming.committed(commits.log, bool(config.copies))
         state.pair_machines([member.ranks for member in working])
         self._slow_machines.begin_generation()
         self.corruption.begin(config, state, frozenset(self.doubts.steps))
@@ -95,6 +96,10 @@ class Training:
     ) -> Iterator[Decision]:
         """Records the steps that a working machine's status completes."""
         state.hear(now, member.status)
+        if state.confirming.is_answered:
+            if error := state.confirming.judge(now):
+                self._record("save_failed", step=self._commits.step, reason=error)
+            yield Tell.WORKING
         yield from self.corruption.judge_checks(config, state)
         for done in state.take_finished(now):
             self._membership.stepped_in = state.generation
@@ -155,6 +160,9 @@ class Training:
             commits.healed()
         if commits.is_going_back and self._log_queue.idle and _has_restored(config, state, is_healed):
             self._log_queue.ask(s.RollBack())
+        yield from self._confirm(now, state, is_stopping)
+        if window.settled >= window.last_step and not state.confirming.allows(state.ends.restarts):
+            return
         if window.settled == config.plan_until and window.settled < config.last_step and not is_stopping:
             yield Abort(Fault(Cause.MOVE, "the next step has another plan"))
             return
@@ -198,6 +206,14 @@ class Training:
             stuck.is_set_aside = True
             yield Abort(Fault(Cause.STRAGGLER, reason, min(stuck.ranks)))
 
+    def _confirm(self, now: float, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
+        """Has the workers confirm the latest commit if that is due. They keep trying, unless the run is to stop."""
+        confirming, step = state.confirming, state.window.run_until
+        if is_stopping and confirming.has_given_up:
+            yield End(f"Could not save step {step} before stopping: {confirming.error}")
+        elif confirming.ask(now, state.ends.restarts):
+            yield Tell.WORKING
+
     def _compare_batches(self, state: GenerationState) -> Iterator[Decision]:
         """If a batch is disputed, this saves the step before, and then ends the generation."""
         members, window = self._membership.members, state.window
@@ -238,7 +254,8 @@ class Training:
         if state.ends.is_settled(Party.MOVE):
             members, state.to_move, step = state.to_move, [], state.ends.withdraw(Party.MOVE)
             # If the save has failed or the spare has gone, training goes on where it is.
-            if committed == step and self._slow_machines.carry_out(now, members, committed):
+            is_saved = committed == step and not state.confirming.has_given_up
+            if is_saved and self._slow_machines.carry_out(now, members, committed):
                 yield Abort(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
 
     def _grow(self, state: GenerationState) -> Iterator[Decision]:
@@ -250,7 +267,9 @@ class Training:
         elif Party.GROWTH not in state.ends:
             state.ends.ask(Party.GROWTH)
             yield Tell.WORKING
-        elif committed >= state.ends.step_of(Party.GROWTH):
+        elif state.confirming.has_given_up:
+            state.ends.withdraw(Party.GROWTH)
+        elif committed >= state.ends.step_of(Party.GROWTH) and state.ends.is_settled(Party.GROWTH):
             yield Abort(Fault(Cause.MOVE, "the run goes on with a larger mesh"))
 
     def _settle_save(
@@ -272,8 +291,6 @@ class Training:
             return
         if not report.error:
             self.interval.cost_s = report.cost_s
-            if report.reused and not config.copies:
-                state.ends.note_bases(report.step)
             self._commits.write(state, report, len(config.rank_order))
             return
         self._record("save_failed", step=report.step, reason=report.error)
@@ -284,7 +301,7 @@ class Training:
         state.settle(now, report.step, is_committed=False)
         is_awaited = is_stopping or state.ends.is_left_after(report.step)
         may_move = config.copies and not is_awaited
-        if (is_awaited or report.step in state.window.whole) and state.window.may_try_again:
+        if is_awaited and state.window.may_try_again:
             state.window.save_soon()
         elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):
             yield self._hand_over(member, f"every save has failed, last with: {report.error}")

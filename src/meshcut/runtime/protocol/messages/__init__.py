@@ -15,6 +15,7 @@ from meshcut.runtime.protocol.messages.between_machines import (
     Status,
 )
 from meshcut.runtime.protocol.messages.common import (
+    Confirm,
     Endpoint,
     Message,
     NanChanges,
@@ -30,6 +31,7 @@ from meshcut.runtime.protocol.messages.within_machine import (
     Abort,
     BatchesReady,
     CannotLoad,
+    Confirmed,
     Failed,
     FromChild,
     HasState,
@@ -43,7 +45,6 @@ from meshcut.runtime.protocol.messages.within_machine import (
     NeedsRestart,
     OverBound,
     Ready,
-    Reserved,
     Returned,
     Saved,
     SetBatchReady,

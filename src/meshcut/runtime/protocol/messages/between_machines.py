@@ -9,7 +9,15 @@ from meshcut.checkpoint.records import Bar
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
-from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
+from meshcut.runtime.protocol.messages.common import (
+    Confirm,
+    Endpoint,
+    Message,
+    NanChanges,
+    SaveReport,
+    Start,
+    StepMetrics,
+)
 from meshcut.runtime.protocol.messages.delays import Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Fault
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S
@@ -106,8 +114,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     saves: tuple[SaveReport, ...] = ()
     save_retries: int = 0
     """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
-    has_reserve: bool = False
-    """Whether all its workers have answered `Grant.wants_reserve`."""
+    confirmed: tuple[int, str] | None = None
+    """Once all its workers have answered `Grant.confirm`, its serial and their first error, if any."""
     is_healed: bool = False
     """Whether the machine has verified or restored its copies of the kept commits on its local disk."""
     healing_fault: Fault | None = None
@@ -149,10 +157,7 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     """The latest call that every machine has the arguments of."""
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
-    whole: tuple[int, ...] = ()
-    """Those of the `saves` that are to use no base."""
-    wants_reserve: bool = False
-    """Whether the workers are to leave their state, which is committed, for those that replace them."""
+    confirm: Confirm | None = None
 
 
 class Heirs(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Identity, Placement
+from meshcut.checkpoint import Checkpoint, Identity, Placement, Save
 from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.records import Reused
 from meshcut.checkpoint.shards import digest
@@ -95,6 +95,16 @@ def merge_reports(reports: list[SaveReport]) -> SaveReport:
     )
 
 
+class Confirm(msgspec.Struct, frozen=True):
+    """Asks the workers to see to it that the latest commit, whose state they hold, can be read."""
+
+    serial: int
+    step: int
+    digest: str
+    restarts: bool
+    """Whether others will go on from it, so that it should not rest on a base alone."""
+
+
 class Start(msgspec.Struct, frozen=True):
     """What workers need to begin a generation: the commit to restore, and each other's addresses."""
 
@@ -109,3 +119,7 @@ class Start(msgspec.Struct, frozen=True):
     """The log as of this generation's beginning. Workers save only in the directory that has it."""
     disabled_features: tuple[str, ...] = ()
     """The `Record.disabled_features` with which its batches are made."""
+
+    def save_of(self, generation: int, step: int) -> Save:
+        """Returns the save that holds the state after a step of the generation that begins so, if any does."""
+        return self.checkpoint.commit.save if self.checkpoint and step == self.step else Save(generation, step)

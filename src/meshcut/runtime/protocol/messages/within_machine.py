@@ -4,7 +4,15 @@ from meshcut.checkpoint import Save
 from meshcut.job.hashes import Totals
 from meshcut.rpc.links import Traffic
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
-from meshcut.runtime.protocol.messages.common import Endpoint, Message, NanChanges, SaveReport, Start, StepMetrics
+from meshcut.runtime.protocol.messages.common import (
+    Confirm,
+    Endpoint,
+    Message,
+    NanChanges,
+    SaveReport,
+    Start,
+    StepMetrics,
+)
 from meshcut.runtime.protocol.messages.faults import Cause, Fault
 from meshcut.runtime.protocol.repeats import Checked, ExtraRunDone, Repeats
 from meshcut.runtime.protocol.set_batches import SetGrant
@@ -35,9 +43,7 @@ class Lease(Message, frozen=True):
     """A call that is to be made once, before any further step."""
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
-    whole: tuple[int, ...] = ()
-    """The `Grant.whole`."""
-    wants_reserve: bool = False
+    confirm: Confirm | None = None
 
 
 class Join(Message, frozen=True):
@@ -161,10 +167,12 @@ class Saved(Message, frozen=True):
     report: SaveReport
 
 
-class Reserved(Message, frozen=True):
-    """Reports that the worker has tried to write its reserve (see worker/reserve.py)."""
+class Confirmed(Message, frozen=True):
+    """Answers a `Confirm`. Unless `error` is set, the worker's part of the commit can be read."""
 
     generation: int
+    serial: int
+    error: str
 
 
 class Failed(Message, frozen=True):
@@ -231,7 +239,7 @@ FromChild = (
     | ExtraRunDone
     | Returned
     | Saved
-    | Reserved
+    | Confirmed
     | Failed
     | OverBound
     | BatchesReady

@@ -1,0 +1,64 @@
+"""A worker's part in confirming the latest commit: it checks the files that hold its pieces, and may add a reserve.
+
+Every worker that has a part of a lost file finds the loss by itself, even if it restored the commit on another mesh.
+Together their reserves then have all that the file had.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshcut.checkpoint.failures import Damaged, SaveFailed, Unreachable
+from meshcut.checkpoint.records import Checkpoint, Save
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.checkpoint.shards.reserves import Label
+from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.checkpoint.shards.shards import Shards
+
+
+@dataclass(frozen=True)
+class Confirmation:
+    """One look at the commit that a writer's rank has last saved or restored."""
+
+    shards: Shards
+    writer: ShardWriter
+    checkpoint: Checkpoint
+    open_reader: Callable[[Checkpoint], AbstractContextManager[Reader]]
+    on_damage: Callable[[Save, str], None]
+
+    def run(self, restarts: bool, intact_blocks: Callable[[], Sequence[np.ndarray] | None]) -> str:
+        """Returns "" once the rank's pieces can all be read, and otherwise why they cannot.
+
+        If the worker `restarts`, it can no longer write a lost base again. So it also leaves a reserve where the
+        storage has room for one.
+        """
+        savers = self.checkpoint.schema.savers_of(self.writer.schema.pieces_of(self.writer.rank))
+        has_base = any(savers & base.shards.keys() for base in self.checkpoint.commit.bases)
+        if not self._find_fault(savers) and not (restarts and has_base):
+            return ""
+        try:
+            if (blocks := intact_blocks()) is None:
+                raise SaveFailed(f"Worker {self.writer.rank} no longer has that state.")
+            label = Label(self.checkpoint.commit.digest, self.writer.schema, self.writer.rank)
+            self.shards.write_reserve(self.checkpoint.commit.save, label, blocks)
+        except SaveFailed as failure:
+            if fault := self._find_fault(savers):  # The write may have taken long, and its files may be back or gone.
+                return f"{fault}. {failure}"
+        return ""
+
+    def _find_fault(self, savers: set[int]) -> str:
+        def verify() -> None:
+            if not self.writer.is_untouched():
+                with self.open_reader(self.checkpoint) as reader:
+                    reader.verify(savers)
+
+        try:
+            self.shards.patiently(verify)
+        except (Damaged, Unreachable) as error:
+            fault = " ".join(line.strip() for line in str(error).splitlines()[:2])  # The advice that follows is moot.
+            if isinstance(error, Damaged):
+                self.on_damage(self.checkpoint.commit.save, fault)
+            return fault
+        return ""

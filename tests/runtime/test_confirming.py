@@ -1,0 +1,125 @@
+"""A commit whose files are lost while the workers still hold its state is made whole again, with no further step."""
+
+import contextlib
+import shutil
+
+import jax.numpy as jnp
+import numpy as np
+import pytest
+import safetensors.numpy
+from jax.sharding import PartitionSpec as P
+
+import meshcut
+from meshcut import checkpoint
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import flip_byte
+from tests.checkpoint.test_losses import JOB, PURGE, count_in
+from tests.runtime.commands import eventually, train
+from tests.support.needs import needs_etcd
+
+pytestmark = pytest.mark.processes
+
+
+def job_on(workers):
+    def init(key):
+        return {"w": 0, "frozen": jnp.arange(100_000)}
+
+    return meshcut.Job({"x": workers}, init, np.int32, lambda s, x: (s | {"w": s["w"] + 1}, {}), {"frozen": P("x")})
+
+
+def lose(run_dir, step):
+    shards = checkpoint.storage_of(run_dir).shards()
+    shards.discard(next(save for save in shards.saves() if save.step == step))
+
+
+def assert_exports(step, run_dir, out):
+    assert meshcut.export(run_dir, out) == step
+    state = safetensors.numpy.load_file(out)
+    assert state["w"] == step and np.array_equal(state["frozen"], np.arange(100_000))
+
+
+def commit_two_steps(run):
+    for _ in range(2):
+        run.step()
+        run.commit()
+
+
+@pytest.mark.parametrize(
+    "place",
+    ["directory", pytest.param("bucket", marks=pytest.mark.needs("minio")), pytest.param("disk", marks=needs_etcd)],
+)
+def test_a_commit_that_returns_can_be_exported_and_resumed(tmp_path, request, place):
+    run_dir, options = request.getfixturevalue("bucket") if place == "bucket" else tmp_path / "run", {}
+    with contextlib.ExitStack() as stack:
+        if place == "disk":
+            endpoints = stack.enter_context(TrialCluster(tmp_path, size=1)).members.endpoints
+            etcd = checkpoint.Etcd.of(list(endpoints), "run", secret := tmp_path / "secret")
+            options = {"cluster": meshcut.Cluster(etcd=etcd, copies=1, secret_file=secret)}
+        with meshcut.open(job_on(2), run_dir=run_dir, **options) as run:
+            commit_two_steps(run)
+            lose(run_dir, 1)
+            assert run.commit() == 2
+            assert_exports(2, run_dir, tmp_path / "out")
+            lose(run_dir, 2)
+        assert_exports(2, run_dir, tmp_path / "out")
+        with meshcut.open(job_on(3), run_dir=run_dir, allow_changes=frozenset({"mesh"}), **options) as run:
+            assert run.call(lambda state: state["frozen"][-1]) == 99_999
+            lose(run_dir, 2)
+            run.commit()
+            assert_exports(2, run_dir, tmp_path / "out")
+            run.step()
+        assert_exports(3, run_dir, tmp_path / "out")
+
+
+def test_a_restart_needs_no_room_for_reserves(bucket, proxy):
+    proxy.fault = lambda method, path: "read only" if method in ("PUT", "POST") and "/reserve-" in path else None
+    with meshcut.open(job_on(1), run_dir=bucket) as run:
+        commit_two_steps(run)
+        assert run.call(lambda state: state["w"]) == 2 and "/reserve-" in str(proxy.requests)
+
+
+def test_a_commit_that_cannot_be_mended_raises_and_keeps_the_state(tmp_path):
+    with meshcut.open(job_on(1), run_dir=(run_dir := tmp_path / "run")) as run:
+        commit_two_steps(run)
+        flip_byte(next(run_dir.glob("shards/step-000000001*/*")), -1)
+        shutil.rmtree(folder := next(run_dir.glob("shards/step-000000002*")))
+        folder.symlink_to("nowhere")
+        with pytest.raises(meshcut.MeshcutError, match="Could not save step 2"):
+            run.commit()
+        folder.unlink()
+    assert_exports(2, run_dir, tmp_path / "out")
+
+
+WAITING_BATCH = """
+import os, time
+
+def batch(n):
+    while n == 30 and os.path.exists("wait"):
+        time.sleep(0.05)
+    return np.float32(1)
+"""
+
+
+def test_a_base_that_is_lost_while_the_last_commit_waits_for_the_audit_is_written_again(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (job := tmp_path / "job.py").write_text(JOB.replace("lambda n: np.float32(1)", "batch") + WAITING_BATCH)
+    with train(tmp_path / "run", job=job, mesh="data=1", steps=60) as run:
+        run.result()
+    (tmp_path / "wait").touch()
+    with train(run.run_dir, job=job, mesh="data=1", steps=62) as run:
+        eventually(lambda: run.events("commit")[-1]["step"] == 62)
+        lose(run.run_dir, checkpoint.open_log(run.run_dir).latest.bases[0].step)
+        (tmp_path / "wait").unlink()
+        assert run.result()["committed_step"] == count_in(run.run_dir) == 62 and run.events("damaged")
+
+
+@needs_etcd
+def test_a_base_that_loses_every_copy_during_the_last_save_costs_only_that_save(tmp_path):
+    (job := tmp_path / "job.py").write_text(JOB)
+    (tmp_path / "sitecustomize.py").write_text(PURGE.format(step=6))
+    options = {"job": job, "mesh": "data=1", "steps": 6, "prefix": ("env", f"PYTHONPATH={tmp_path}")}
+    with TrialCluster(tmp_path, size=1) as cluster:
+        flags = *cluster.settings(0).flags.split(), "--copies=1", "--secret-file", tmp_path / "secret"
+        with train(tmp_path / "run", *flags, "--commit-every=2", **options) as run:
+            assert run.result()["committed_step"] == 6 and run.events("save_failed") and not run.events("failure")
+        assert count_in(run.run_dir) == 6
