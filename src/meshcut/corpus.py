@@ -49,6 +49,8 @@ class Source(Placed):
 
     _working_state: tuple[str, ...] = ("_hand_over",)
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
+    is_for_evaluation = False
+    """Whether a PyTorch job evaluates on it. A resume may change such a source."""
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):

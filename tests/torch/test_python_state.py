@@ -18,6 +18,7 @@ import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
 from meshcut.corpus import recording_sources  # noqa: E402
 from meshcut.data import Examples  # noqa: E402
+from meshcut.job.hashes import CORPUS, add, find_change, totals_of  # noqa: E402
 from meshcut.job.hashing import identify  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402, F401
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
@@ -205,14 +206,14 @@ def test_an_evaluations_dataset_is_among_the_corpora_by_which_stored_runs_know_t
     assert len(sources) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stored runs hold one hash for all their corpora.")
 def test_a_resume_may_add_an_evaluation_of_a_dataset():
-    def identity(**evaluations):
-        with recording_sources() as sources:
-            job = built(evaluations=evaluations)
-        return identify(job, sources)
-
-    assert identity() == identity(valid=Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(0)), 4))
+    with recording_sources() as sources:
+        valid = Evaluation(lambda *_: {}, torch.utils.data.TensorDataset(batch(1)), 4)
+        job = built(batch=batch(0), batch_size=8, evaluations={"valid": valid})
+    now = totals_of(identify(job, sources))
+    assert not find_change(totals_of(identify(built(batch=batch(0), batch_size=8), [])), now, 1)
+    assert not find_change({CORPUS: add(each.hash_corpus() for each in sources)}, now, 1)  # As older commits have it.
+    assert find_change({CORPUS: 1}, now, 1)
 
 
 @pytest.mark.parametrize("kind", [dict, dataclasses.make_dataclass("Example", ["ids", "attention"])])

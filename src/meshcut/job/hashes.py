@@ -21,6 +21,8 @@ IDENTITY: tuple[Kind, ...] = ("corpus", "first_batch", "first_row")
 Subject = tuple[Kind, str]
 """A kind, and the name of a leaf."""
 CORPUS: Subject = ("corpus", "")
+ALL_CORPORA: Subject = ("corpus", "with evaluations")
+"""It adds the sources that a PyTorch job evaluates on. Commits of earlier releases have this as their `CORPUS`."""
 OTHER_LEAVES = "*"
 """The name under which the last leaves of a batch share one hash, if it has many."""
 Parts = dict[tuple[Subject, int], int]
@@ -141,6 +143,8 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def find_change(before: Totals, now: Totals, step: int) -> str | None:
     """Describes the first subject that both have and that differs, or returns None."""
+    if CORPUS in before and before[CORPUS] == now.get(ALL_CORPORA):
+        now = now | {CORPUS: before[CORPUS]}
     changed = (subject for subject, value in now.items() if before.get(subject, value) != value)
     return next((f"{describe(subject, step)} has other values than it had before" for subject in changed), None)
 
@@ -149,6 +153,8 @@ def describe(subject: Subject, step: int) -> str:
     """Names a subject of a step's data for the user."""
     if subject == CORPUS:
         return "the corpus"
+    if subject == ALL_CORPORA:
+        return "the data of an evaluation"
     kind, name = subject
     call = {"batch": f"batch({step - 1})", "eval_batch": f"eval_batch({step})"}.get(kind, "batch(0)")
     return f"one of the last leaves of {call}" if name == OTHER_LEAVES else f'the leaf "{name}" of {call}'

@@ -21,6 +21,7 @@ from meshcut.job import named_leaves
 from meshcut.job.audit import describe_change
 from meshcut.job.data_sample import DataSample, sample_of
 from meshcut.job.hashes import (
+    ALL_CORPORA,
     CORPUS,
     OTHER_LEAVES,
     DataRecord,
@@ -102,7 +103,11 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
     with recording_sources() as used:
         first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
-        corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else corpora_of(job, [*sources, *used])
+        made = list(sources)
+        trained_on = [*(each for each in made if not each.is_for_evaluation), *used]
+        corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else corpora_of(job, trained_on)
+        if evaluated_on := [each for each in made if each.is_for_evaluation]:
+            first[ALL_CORPORA, 0] = add(corpora | corpora_of(job, evaluated_on))
     return ({(CORPUS, 0): add(corpora)} if corpora else {}) | first
 
 

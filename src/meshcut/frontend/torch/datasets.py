@@ -57,7 +57,8 @@ def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
     if given.batch_size and not callable(data):
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
     if isinstance(given.data, Source):
-        given.data.note_call()  # A run's hash of its corpora has these sources too.
+        given.data.is_for_evaluation = True
+        given.data.note_call()
     if isinstance(given.data, _Batches):
         return lambda: given.batches._replace(batch=given.data.of_first_pass)
     return lambda: given.batches
