@@ -260,3 +260,23 @@ def test_a_shift_that_is_added_to_a_stage_that_has_begun_is_not_taken_for_an_und
         return Schedule({0: corpus(0, 2), 4: lambda n: source(n + shift)})
 
     assert fork(batch(0), 10, batch(20), 1) == [1052, 1053]
+
+
+@both
+@pytest.mark.parametrize(("first", "wanted"), [(0, [20, 21]), (1000, [1000, 1001])])
+def test_a_source_that_is_called_inside_lazy_rows_is_placed(change, first, wanted):
+    def lazily(source):
+        return lambda n: Rows((source.batch_size,), "int32", lambda row: source(n)[row])
+
+    assert change(lazily(corpus(0, 4)), 5, lazily(corpus(first, 2)), 1) == wanted
+
+
+@both
+@pytest.mark.parametrize(("first", "wanted"), [(0, [20, 21, 2, 3]), (1000, [1000, 1001, 1002, 1003])])
+def test_a_source_is_placed_when_a_fixed_call_is_added(change, first, wanted):
+    source = corpus(first, 2)
+    assert change(corpus(0, 4), 5, lambda n: np.concatenate([source(n), source(1)]), 1) == wanted
+
+
+def test_a_corpus_that_becomes_rare_goes_on_although_its_first_call_is_far_off():
+    assert fork(corpus(1000, 2), 5, with_rare(corpus(0, 2), corpus(1000, 2), 100), 95)[-2:] == [1010, 1011]

@@ -146,11 +146,12 @@ class Epochs:
         found = (self._probe(number).get(name) for number in range(first, first + self._longest_gap))
         return next(filter(None, found), None)
 
-    def _make(self, number: int) -> None:
+    def _make(self, number: int) -> object:
         try:
-            self._batch(number)
+            return self._batch(number)
         except OSError:
             self._unreadable.add(number)
+            raise
 
     def _probe(self, number: int) -> Probed:
         if number not in self._probed:

@@ -4,22 +4,17 @@ A source is moved only if its calls are seen to count up from 0, and if no store
 number. Any other keeps the calls that the job makes, and if that would repeat or skip examples, the job is refused.
 """
 
-import gc
-from collections.abc import Callable, Collection, Iterable, Iterator
-from types import FrameType, FunctionType, ModuleType
-from typing import Any
+from collections.abc import Callable, Collection, Iterable
 
 import jax
 import numpy as np
 
-from meshcut.objects import closure_of, names_in
+from meshcut.holdings import held_by
 from meshcut.other_rows import Experiments
-from meshcut.own_code import is_users_module
 from meshcut.places import HandOver
 from meshcut.turns import FIRST_BATCHES, MOST_PROBED, Calls, Name, Placed, probe
 
 Batch = Callable[[int], object]
-_MOST_SEARCHED = 20_000
 
 
 def with_own_positions(
@@ -62,7 +57,7 @@ def is_tied(batch: Batch, source: Placed, near: int, is_new: bool) -> bool:
 
     def holds_a_table() -> bool:
         """Such rows may not be seen to run out, since JAX takes the last for any index beyond it."""
-        held = (each for each in _held_by(batch) if each is not getattr(source, "_dataset", None))
+        held = (each for each in held_by(batch, Placed) if each is not getattr(source, "_dataset", None))
         tables = (x for x in held if type(x) in (list, tuple) or (isinstance(x, np.ndarray | jax.Array) and x.ndim))
         return any(0 < len(each) == source.order.length for each in tables)
 
@@ -71,24 +66,4 @@ def is_tied(batch: Batch, source: Placed, near: int, is_new: bool) -> bool:
 
 def sources_in(batch: Batch) -> list[Placed]:
     """Returns the sources that a function can be seen to refer to, however rarely it calls them."""
-    return [each for each in _held_by(batch) if issubclass(type(each), Placed)]
-
-
-def _held_by(batch: Batch) -> Iterator[Any]:
-    """Yields what a function refers to, without looking into sources."""
-    seen, waiting = set[int](), list[Any]([batch])
-    for value in waiting:
-        if id(value) in seen or len(seen) > _MOST_SEARCHED or isinstance(value, type | ModuleType | FrameType):
-            continue
-        seen.add(id(value))
-        yield value
-        if issubclass(type(value), Placed):
-            continue
-        if type(value) is FunctionType:
-            names = names_in(value.__code__)
-            used = [*closure_of(value).values(), *map(value.__globals__.get, names)]
-            modules = [vars(each) for each in used if type(each) is ModuleType and is_users_module(each)]
-            waiting += [*used, *(each.get(name) for each in modules for name in names)]
-            waiting += [*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
-        elif not (type(value) in (list, tuple, dict, set) and len(value) > _MOST_SEARCHED // 4):
-            waiting += gc.get_referents(value)
+    return [each for each in held_by(batch, Placed) if issubclass(type(each), Placed)]

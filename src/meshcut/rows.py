@@ -1,12 +1,17 @@
 """Defines `Rows`, which users import from meshcut.data."""
 
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from contextvars import ContextVar
 from typing import Any
 
 import jax
 import numpy as np
 
 from meshcut.errors import BadInput
+
+surroundings: ContextVar[Callable[[], AbstractContextManager[object]]] = ContextVar("surroundings", default=nullcontext)
+"""Opens the block in which a leaf that is made now will load its rows. They may call the sources of its stage."""
 
 
 class Rows:
@@ -31,13 +36,14 @@ class Rows:
         self.shape = tuple(shape)
         self.dtype = np.dtype(jax.dtypes.canonicalize_dtype(dtype))
         self.ndim = len(self.shape)
-        self._row = row
+        self._row, self._surroundings = row, surroundings.get()
 
     def __getitem__(self, index: Any) -> np.ndarray:
         first, *rest = index if isinstance(index, tuple) and index else (index,)
         if not isinstance(first, slice):
             return np.asarray(self)[index]  # type: ignore[no-any-return]
-        return self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)]
+        with self._surroundings():
+            return self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)]
 
     def _load(self, numbers: range) -> np.ndarray:
         rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)

@@ -2,24 +2,28 @@
 
 import abc
 import contextlib
+import dataclasses
 import functools
 import mmap
 import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import jax
 from msgspec.structs import replace
 
-from meshcut import places
+from meshcut import places, rows
 from meshcut.errors import BadInput
+from meshcut.holdings import held_by
 from meshcut.places import HandOver, Key, Offset, Order, Place, Placing
 
 LEAST_PROBED, MOST_PROBED = 64, 1024
 """So many batches are made to learn how a job numbers its calls. A rarer source is taken to go on counting."""
 FIRST_BATCHES = range(8)
+_APART = (*range(-8, -16, -1), *range(8, 16), *(sign * each for each in range(7, 0, -1) for sign in (-1, 1)))
+"""A call is fixed if another batch makes it too, beside calls that differ. A near one may only overlap, so is last."""
 _FURTHEST = 2**63 - 1
 """A job may call a source with a random number of any size, and a commit must be able to hold its place."""
 
@@ -123,7 +127,7 @@ class Placed(abc.ABC):
         if isinstance(own_stage, Stage):
             own_stage.called.add(self.order)
             turn = own_stage.shifted.get(self.own_name, turn).under(hand_over_in_force()) if own_stage.shifted else turn
-        is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0
+        is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0 and call not in turn.fixed
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
             hand_over = HandOver() if shared is None else self._hand_over
@@ -152,7 +156,7 @@ class Placed(abc.ABC):
         return offset.examples(call if blocks[0].only_call is None else blocks[0].only_call)
 
 
-@dataclass(frozen=True, eq=False)
+@dataclasses.dataclass(frozen=True, eq=False)
 class Turn:
     """A source in one stage of a schedule. Without a schedule, it has one turn for the whole run."""
 
@@ -170,6 +174,8 @@ class Turn:
     """Returns whether moving it may part it from other rows of its batches."""
     is_shifted: bool = False
     """Whether its stage shifts its calls, so that it counts only for a run that has already moved it."""
+    fixed: frozenset[int] = frozenset()
+    """Calls that every batch makes beside those that count up, as for a statistic of `source(0)`."""
 
     @property
     def key(self) -> Key:
@@ -291,11 +297,13 @@ class Stage(dict[Name, Turn]):
 def stage(turns: dict[Name, Turn]) -> Iterator[None]:
     """Runs a block in which sources have these turns, by their own names, on this thread and on the job's."""
     token, _open_stages[block := object()] = _stage.set(turns), turns
+    for_rows = rows.surroundings.set(lambda: stage(turns))
     try:
         yield
     finally:
         del _open_stages[block]
         _stage.reset(token)
+        rows.surroundings.reset(for_rows)
 
 
 class Calls(NamedTuple):
@@ -330,15 +338,37 @@ def probe(
 
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
-    found, calls = list[Calls](), list[tuple[Turn, int]]()
+    found, calls, fixed = list[Calls](), list[tuple[Turn, int]](), dict[Name, set[int]]()
     block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
     block.samples = {} if samples is None else samples
+
+    def calls_of(number: int) -> dict[Name, tuple[Turn, set[int]]]:
+        calls.clear()
+        with contextlib.suppress(Exception):
+            _load_calling_rows(batch(number))
+        by_source: dict[Name, tuple[Turn, set[int]]] = {}
+        for turn, call in calls:
+            by_source.setdefault((turn.key, turn.source.order.hash), (turn, set()))[1].add(call)
+        return by_source
+
     with places.placing(block), stage({}):
         for number in numbers:
-            with contextlib.suppress(Exception):
-                batch(number)
-            found += [Calls(turn, call, call + 1, number) for turn, call in calls[len(found) :]]
+            for name, (turn, made) in calls_of(number).items():
+                if len(made) > 1 and name not in fixed and only_call is None and not turn.begins:
+                    others = (calls_of(number + each).get(name) for each in _APART if number + each >= 0)
+                    fixed[name] = next((made & each[1] for each in others if each and made != each[1]), set())
+                if (rising := made - fixed.get(name, turn.fixed)) and rising != made:
+                    turn, made = dataclasses.replace(turn, fixed=frozenset(made - rising)), rising
+                found.append(Calls(turn, min(made), max(made) + 1, number))
     return _merged(found)
+
+
+def _load_calling_rows(batch: object) -> None:
+    """Loads the first row of each lazy leaf of the job's own that refers to a source, since it may call that."""
+    for leaf in jax.tree.leaves(batch):
+        is_jobs = isinstance(leaf, rows.Rows) and not str(getattr(leaf._row, "__module__", "")).startswith("meshcut.")
+        if is_jobs and any(issubclass(type(each), Placed) for each in held_by(leaf._row, Placed, rows.Rows)):
+            _ = leaf[:1]
 
 
 def find_kept_streams(

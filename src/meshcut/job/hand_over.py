@@ -106,6 +106,7 @@ class _Survey:
             for leaf in jax.tree.leaves(job.batch(number)):
                 _ = leaf[:1] if isinstance(leaf, Rows) else None
 
+        held = moves.sources_in(self._function_of(step))
         turns.find_kept_streams(job.batch, [step], old)
         self._past = turns.survey(
             job.batch, range(step)[::-1], old, [each.order.hash for each in commit.record.reached]
@@ -117,43 +118,36 @@ class _Survey:
         self._coming = dict(self._next)
         """The first calls of the next batches, but for those that are to follow another turn of the same order."""
         is_mixture = len(self._past | self._next) > len(self._next)
-        ahead = range(step + 1, step + 1 + (turns.MOST_PROBED if is_mixture else len(turns.FIRST_BATCHES)))
-        for name, calls in turns.survey(job.batch, ahead, old).items():
+        known = {each.order.hash for each in (*commit.record.reached, *old.left)}
+        rare = (known - in_use) & {each.order.hash for each in held} if known - in_use else set()
+        ahead = range(step + 1, step + 1 + (turns.MOST_PROBED if is_mixture or rare else len(turns.FIRST_BATCHES)))
+        for name, calls in turns.survey(job.batch, ahead, old, rare=rare).items():
             if name[1] not in in_use and calls.turn.begins <= step:
                 self._coming[name] = calls
                 in_use.add(name[1])
         self._all = probe(with_a_row, [step, *later], old) | self._past | self._coming
-        known = {each.order.hash for each in (*commit.record.reached, *old.left)}
         later_calls = [each for each in (self._past | self._coming).values() if each.first]
         self._own_positions = moves.with_own_positions(job.batch, later_calls, old, known | set(self._in_format_2()))
         self._next_call = {name: calls.stop for name, calls in self._past.items()}
         for name, calls in self._coming.items():
             self._next_call[name] = min(calls.first, self._next_call.get(name, calls.first))
-        stops = {(each.order.hash, each.calls) for each in commit.record.reached}
-        self._rereading = {
-            name: past.stop
-            for name, past in self._past.items()
-            if (name[1], past.stop) in stops and (now := self._next.get(name)) and past.first == now.first
-            if now.stop > past.stop
-        }
-        """The next call of each source that counts up beside one fixed call, as for a statistic of `source(0)`."""
-        self._next_call |= self._rereading
-        self._going_back -= self._rereading.keys()
         self._latest_stage = max((self._all[name].turn.begins for name in self._next_call), default=0)
         self._examined: set[tuple[int, int, bool]] = set()
+
+    def _function_of(self, number: int) -> moves.Batch:
+        return batch.function_of(number) if isinstance(batch := self._job.batch, Schedule) else batch
 
     def _is_in_use(self, name: Name) -> bool:
         return name in self._next or self._all[name].turn.begins == self._latest_stage
 
     def _require_no_other_rows(self, name: Name, offset: Offset, is_new: bool) -> None:
         """Asks `moves.is_tied`, but only once for the sources that one batch calls with one size."""
-        calls, batch = self._next.get(name, self._all[name]), self._job.batch
+        calls = self._next.get(name, self._all[name])
         kind = calls.batch, offset.batch_size, is_new
         is_due = kind not in self._examined and len(self._examined) < MOST_EXAMINED
         if offset.offset and is_due and self._is_in_use(name):
             self._examined.add(kind)
-            function = batch.function_of(calls.batch) if isinstance(batch, Schedule) else batch
-            if moves.is_tied(function, calls.turn.source, calls.batch, is_new):
+            if moves.is_tied(self._function_of(calls.batch), calls.turn.source, calls.batch, is_new):
                 raise turns.parting(calls.turn.source, offset)
 
     def _stays_in_doubt(self, source: Placed, call: int, base: HandOver) -> bool:
@@ -274,7 +268,7 @@ class _Survey:
     def _starts(self, hand_over: HandOver) -> dict[Name, int]:
         """Returns the example at which each turn's next call begins."""
         numbers = {name: calls.first for name, calls in self._all.items()}
-        numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next} | self._rereading
+        numbers |= {name: calls.stop for name, calls in self._past.items() if name not in self._next}
         offsets = {name: calls.turn.under(hand_over).offset(hand_over) for name, calls in self._all.items()}
         return {name: offset.position(numbers[name]) for name, offset in offsets.items()}
 
