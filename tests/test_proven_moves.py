@@ -280,3 +280,13 @@ def test_a_source_is_placed_when_a_fixed_call_is_added(change, first, wanted):
 
 def test_a_corpus_that_becomes_rare_goes_on_although_its_first_call_is_far_off():
     assert fork(corpus(1000, 2), 5, with_rare(corpus(0, 2), corpus(1000, 2), 100), 95)[-2:] == [1010, 1011]
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_a_stage_whose_source_an_older_build_overlooked_stays_where_it_was(is_lazy):
+    def stage(n):
+        return Rows((2,), "int32", lambda row: source(n)[row]) if is_lazy else source(n)[:] + 0 * source(0)[:]
+
+    first, source = corpus(0, 2), corpus(1000, 2)
+    (run := PaperRun()).train(lambda n: first(n) if n < 5 else stage(n), 8)
+    assert run.train(Schedule({0: first, 5: stage}), 1, may_change=False)[0].tolist() == [1016, 1017]

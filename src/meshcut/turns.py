@@ -126,7 +126,9 @@ class Placed(abc.ABC):
         turn = next((each[self.own_name] for each in stages if each and self.own_name in each), Turn(self))
         if isinstance(own_stage, Stage):
             own_stage.called.add(self.order)
-            turn = own_stage.shifted.get(self.own_name, turn).under(hand_over_in_force()) if own_stage.shifted else turn
+            turn = own_stage.shifted.get(self.own_name, turn)
+        if turn.is_shifted or turn.fixed or turn.is_lazy:
+            turn = turn.under(hand_over_in_force())
         is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0 and call not in turn.fixed
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
@@ -176,6 +178,8 @@ class Turn:
     """Whether its stage shifts its calls, so that it counts only for a run that has already moved it."""
     fixed: frozenset[int] = frozenset()
     """Calls that every batch makes beside those that count up, as for a statistic of `source(0)`."""
+    is_lazy: bool = False
+    """Whether it is first called while lazy rows are loaded."""
 
     @property
     def key(self) -> Key:
@@ -183,10 +187,24 @@ class Turn:
 
     def under(self, hand_over: HandOver) -> "Turn":
         """Returns the turn that a run uses. A shift stays undone only if the recorded place shows exactly that."""
+        if (self.fixed or self.is_lazy) and self._was_overlooked(hand_over):
+            return Turn(self.source)
         with contextlib.suppress(BadInput):
             if not self.is_shifted or ((found := self._recorded(hand_over)) and found == self._new_offset(hand_over)):
                 return self
         return Turn(self.source)
+
+    def _was_overlooked(self, hand_over: HandOver) -> bool:
+        """Returns whether the run has this stage's calls outside any stage, as an older build recorded them."""
+        name = self.source.own_name
+        if self.key in hand_over.by_key or (self.key, name[1]) in hand_over.reached_by_name:
+            return False
+        explained, earlier = self.first_call, self.earlier
+        while earlier:
+            explained = max(explained, earlier[0].stop if earlier[0].turn.key == name[0] else 0)
+            earlier = earlier[0].turn.earlier
+        place, offset = hand_over.reached_by_name.get(name), hand_over.by_key.get(name[0])
+        return (place.calls if place else offset.offset_from if offset else 0) > explained
 
     def offset(self, hand_over: HandOver) -> Offset:
         """Returns where its calls begin."""
@@ -213,7 +231,7 @@ class Turn:
             level = self.beside.offset(hand_over).position(self.first_call) * self.source.batch_size
             return Offset.of(self.key, self.first_call, level // self.beside.source.batch_size)
         if self.earlier and (self.earlier[1] > hand_over.step or self.earlier[0].turn.key in hand_over.by_key):
-            earlier, stop = self.earlier[0].turn, self.earlier[0].stop
+            earlier, stop = self.earlier[0].turn.under(hand_over), self.earlier[0].stop
             place: Place | None = earlier.place(earlier.offset(hand_over), stop)
         else:
             place = left_for(self.source, hand_over)
@@ -345,7 +363,10 @@ def probe(
     def calls_of(number: int) -> dict[Name, tuple[Turn, set[int]]]:
         calls.clear()
         with contextlib.suppress(Exception):
-            _load_calling_rows(batch(number))
+            made = batch(number)
+            eager = len(calls)
+            _load_calling_rows(made)
+            calls[eager:] = [(dataclasses.replace(turn, is_lazy=True), call) for turn, call in calls[eager:]]
         by_source: dict[Name, tuple[Turn, set[int]]] = {}
         for turn, call in calls:
             by_source.setdefault((turn.key, turn.source.order.hash), (turn, set()))[1].add(call)
