@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import sqlite3
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from meshcut.errors import BadInput
+from meshcut.job import JobSpec, load_job
 from meshcut.job.user_code import user_code
 from meshcut.permissions import TRUSTED_VARIABLE
 from tests.checkpoint.support import meshcut
@@ -100,7 +103,7 @@ import jax.numpy as jnp, numpy as np, meshcut
 
 def build(mesh, path):
     def batch(step):
-        return np.float32(np.loadtxt(path) if step == 3 else 1)
+        return np.float32(np.loadtxt(f"{path}/scale.txt") if step == 3 else 1)
 
     return meshcut.Job(mesh, lambda key: jnp.zeros(()), batch, lambda total, x: (total + x, {"total": total + x}))
 """
@@ -110,7 +113,7 @@ def build(mesh, path):
 def test_no_step_is_trained_on_a_strangers_file_that_a_later_batch_reads(top, tmp_path, monkeypatch):
     (tmp_path / "job.py").write_text(READING_JOB)
     train = "train", tmp_path / "job.py", "--mesh", "data=1", "--steps", 5, "--run-dir", tmp_path / "run"
-    train += "--set", f"path={theirs(top / 'public' / 'scale.txt')}"
+    train += "--set", f"path={theirs(top / 'public' / 'scale.txt').parent}"
 
     def totals():
         events = map(json.loads, (tmp_path / "run" / "events.jsonl").read_text().splitlines())
@@ -121,6 +124,15 @@ def test_no_step_is_trained_on_a_strangers_file_that_a_later_batch_reads(top, tm
     monkeypatch.setenv(TRUSTED_VARIABLE, str(OTHER))
     meshcut(*train)
     assert totals() == {1, 2, 3, 669, 670}
+
+
+def test_a_strangers_file_is_refused_to_a_setting_a_program_and_sqlite(top):
+    planted = theirs(top / "public" / "scale.h5")
+    with pytest.raises(BadInput, match=TRUSTED_VARIABLE):
+        load_job(JobSpec(str(JOB), {"hurry": str(planted)}), {"data": 1, "model": 1})
+    for read in (sqlite3.connect, lambda path: subprocess.check_output(["cat", path])):
+        with pytest.raises(BadInput, match=TRUSTED_VARIABLE), user_code("reading"):
+            read(planted)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Compiled code raises no audit event.")

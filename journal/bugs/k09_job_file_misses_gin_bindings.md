@@ -8,7 +8,7 @@
 
 **Fix.** The job's process reports its bindings, and one of the caller's that it lacks is refused. That ended only Gin's case. Other libraries' globals differ between any two processes, so their effect is compared: a fork of the caller and a fresh process each trace the job (api/library_settings.py). A difference counts if three fresh processes agree, or if the caller holds a global that differs at every import.
 
-A fork cannot compile once JAX has started, so the job is then built inside the trace. A build that needs a JAX array's value fails there, and nothing is known. Building in the caller itself was rejected, since that is what the fresh process is there to avoid.
+A fork cannot compile once JAX has started, so the job is then built inside the trace. If the build reads an array's value, the fresh process computes it, and the fork is given it for the same operations. If the fork asks for another array, the two jobs differ. A new CPU client in the fork was tried first, and aborted on a mutex that it had inherited. Building in the caller itself was rejected, since that is what the fresh process is there to avoid.
 
 **Test.** `test_a_binding_is_refused_unless_the_job_makes_it_too`, and tests/api/test_library_settings.py.
 

@@ -6,10 +6,12 @@
 
 **Cause.** The graph of `init` has only NumPy's results, as unrelated constants.
 
-**Fix.** If a loaded leaf is such a constant, every other leaf that is made from a constant is refused, unless that is a filling of one round number. Looking for particular relations, such as a transpose, would have ended only that case. A statistic that happens to be round, or is an integer, still passes.
+**Fix.** If a loaded leaf is such a constant, every other leaf that is made from a constant is refused, unless that is a filling of one round number. Looking for particular relations, such as a transpose, would have ended only that case.
 
-No exact rule exists for that. A job with `count = (w > 0).sum()` and one with `count = 12` can be the same object, byte for byte, and only one may be refused. Refusing both would refuse every step count and learning rate beside such weights. Watching NumPy's reductions would refuse `w /= w.std()`, and drawing `w` again cannot reach what was computed before the job was made. A test that is expected to fail shows the case.
+A round number or an integer is refused too if NumPy is seen to return it, for an array of a loaded leaf's size, while `init` is traced once more (`frontend/derivation/statistics.py`). Matching the value is what lets `w /= w.std()` pass.
 
-**Test.** `test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused`.
+**Still open.** One that was computed before `init`, or that Python has rounded or added to. No exact rule exists for that: a job with `count = (w > 0).sum()` and one with `count = 12` can be the same object, byte for byte. Refusing both would refuse every seed and learning rate beside such weights.
+
+**Test.** `test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused`, and the two after it. The last is expected to fail.
 
 **Cost.** A job that draws its loaded weights with NumPy, and has an unrelated table too, must draw them with JAX.

@@ -6,7 +6,7 @@
 
 **Cause.** Every failure to reach the list of allocations counted as an outage.
 
-**Fix.** With no room for its record, an allocation goes on without one, since no commit depends on that list. A store that refuses the keys for 60 s fails the job.
+**Fix.** With no room for its record, an allocation goes on without one, since no commit depends on that list. So does a Job's first pod, without the hash of its image. A store that refuses the keys for 60 s fails the job.
 
 **Test.** `test_an_allocation_begins_on_a_full_disk`, and the one after it, in `tests/runtime/test_slurm_faults.py`.
 

@@ -38,10 +38,18 @@ def test_a_setting_that_changes_the_job_is_refused(tmp_path, line):
         assert plan(tmp_path, "").plan_hash
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A fork cannot compute a JAX array.")
-def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(tmp_path):
-    with np.printoptions(precision=3), pytest.raises(meshcut.BadInput):
-        plan(tmp_path, "RATE = np.get_printoptions()['precision'] * float(TABLE[1])")
+@pytest.mark.parametrize("rate", ["{} * float(TABLE[1])", "np.asarray(jax.random.normal(jax.random.key({}))).item()"])
+def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(tmp_path, rate):
+    with np.printoptions(precision=3):
+        with pytest.raises(meshcut.BadInput, match="has told a library"):
+            plan(tmp_path, "RATE = " + rate.format("np.get_printoptions()['precision']"))
+        assert plan(tmp_path, "RATE = " + rate.format(8)).plan_hash
+
+
+def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path):
+    (tmp_path / "job.py").write_text(JOB.format("END = decimal.getcontext().prec").replace("(ROW)", "(n > END)"))
+    with decimal.localcontext(prec=50), pytest.raises(meshcut.BadInput, match="has told a library"):
+        meshcut.plan(tmp_path / "job.py", {"x": 1})
 
 
 def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):

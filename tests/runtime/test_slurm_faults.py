@@ -20,6 +20,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from meshcut.deploy.kubernetes.image import check_image
 from meshcut.deploy.slurm import allocation
 from meshcut.deploy.slurm import job as batch_job
 from meshcut.deploy.slurm import watcher as slurm_watcher
@@ -647,6 +648,7 @@ def test_an_allocation_begins_on_a_full_disk(tmp_path, monkeypatch):
     begun = allocation.Allocation(allocation.SubmittedRun(str(tmp_path), 1, None, None), "1", 0, ("a",), False)
     begun.begin()
     assert begun.record_at is None
+    check_image(str(tmp_path), "a pod")
 
 
 def test_a_job_does_not_wait_for_ever_for_a_store_that_refuses_its_keys(tmp_path, monkeypatch):

@@ -149,10 +149,18 @@ def test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused(derive)
     assert_same(first_state(holding(lambda key: state), file), state | {"w": A})
 
 
+@pytest.mark.parametrize("count", [lambda w: (w > 0).sum(), lambda w: np.count_nonzero(w < 0), np.linalg.matrix_rank])
+def test_a_round_number_that_numpy_has_derived_from_a_loaded_leaf_is_refused(count):
+    with pytest.raises(BadInput, match="whether count follows"):
+        start_of(holding(lambda key: {"w": B, "count": np.int32(count(B))}), saved("w.safetensors", {"w": A}))
+    assert start_of(holding(lambda key: {"w": B / B.std(), "seed": np.int32(7)}), "w.safetensors")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A count looks like a number that was typed.")
-def test_a_round_number_that_numpy_has_derived_from_a_loaded_leaf_is_refused():
+def test_a_round_number_that_was_derived_before_init_is_refused():
+    count = np.int32((B > 0).sum())
     with pytest.raises(BadInput):
-        start_of(holding(lambda key: {"w": B, "count": np.int32((B > 0).sum())}), saved("w.safetensors", {"w": A}))
+        start_of(holding(lambda key: {"w": B, "count": count}), saved("w.safetensors", {"w": A}))
 
 
 def test_an_array_of_another_shape_can_be_left_out():

@@ -5,6 +5,7 @@ import hashlib
 import pickle
 import random
 import sys
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -12,14 +13,17 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
+from meshcut.api.outlines import Outline
 from meshcut.data import Rows
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
 from meshcut.frontend.jax.placement import ConstraintPolicy
 from meshcut.ir.keys import to_stored
 from meshcut.ir.printer import describe_params
+from meshcut.jax_compat import answer_reads, evaluate_now
 from meshcut.job import Job, load
 from meshcut.job.data_sample import sample_of
+from meshcut.job.held_values import own_numbers
 from meshcut.job.jax_settings import JaxSettings, set_jax_settings
 from meshcut.own_code import is_users_code, loaded_namespaces
 from meshcut.rules import decomposition_for
@@ -29,8 +33,42 @@ _BATCHES = 3
 """A warm-up or a decay, which a PyTorch job's batches carry, does not show in the first."""
 
 
-def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tuple[str, list[bytes]]:
-    """Returns a hash of the operations in the job's functions, and samples of their constants and first batches."""
+MOST_READS, MOST_READ_BYTES = 256, 256 << 20
+"""Nothing is known of a job that reads more of its JAX arrays than this."""
+
+
+class _Departure(BaseException):
+    """The job reads an array whose value cannot be had. Its own handlers must not catch this."""
+
+
+def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool, guide: Outline | None) -> Outline | None:
+    """Returns the outline of the job's functions, its first batches, and the numbers that it keeps for later ones.
+
+    A fork cannot compute a JAX array. If the job reads one, the value comes from `guide`, a fresh process's outline.
+    """
+    answers = list(guide.answers if guide else ())
+
+    def value_of(jaxpr: Any) -> np.ndarray:
+        asked = _outline(jaxpr, [])
+        if guide:  # An outline is only a sample, so those that look alike are taken in their order.
+            for number in (number for number, (each, _) in enumerate(answers) if asked.is_like(each)):
+                return answers.pop(number)[1]
+            raise _Departure
+        answers.append((asked, evaluate_now(jaxpr)))
+        if len(answers) > MOST_READS or sum(value.nbytes for _, value in answers) > MOST_READ_BYTES:
+            raise _Departure
+        return answers[-1][1]
+
+    try:
+        return _outline(*_trace(build, settings, builds_in_trace, value_of))._replace(answers=tuple(answers))
+    except _Departure:
+        return Outline("", []) if guide else None
+
+
+def _trace(
+    build: bytes, settings: JaxSettings, builds_in_trace: bool, value_of: Callable[[Any], np.ndarray]
+) -> tuple[Any, list[Any]]:
+    """Returns one jaxpr of all the job's functions, and its other arrays."""
     _start_afresh(settings)
     spec, mesh = pickle.loads(build)
     built = None if builds_in_trace else load.load_job(spec, mesh)
@@ -42,16 +80,21 @@ def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tu
         return jax.tree.map(lambda x: x if isinstance(x, jax.Array) else jnp.zeros_like(shape_of(x)), batch)
 
     def everything() -> list[Any]:
+        answer_reads(value_of)
         job: Job = built or load.load_job(spec, mesh)
         state = jax.jit(job.init)(jax.random.key(0))
         with contextlib.suppress(Exception):  # The data may end there.
             for number in range(1, _BATCHES):
                 batch_like(job.batch(number))
+        arrays.extend(np.float64(each) for each in own_numbers(job))
         calls = [(job.step, job.batch), *((each.evaluate, each.batches[0]) for each in job.evaluations.values())]
         calls += [(job.evaluate, job.eval_batch)] if job.evaluate and job.eval_batch else []
         return jax.tree.leaves([state, *(jax.jit(function)(state, batch_like(make(0))) for function, make in calls)])
 
-    jaxpr = make_jaxpr(everything, [], mesh, "the job").jaxpr
+    return make_jaxpr(everything, [], mesh, "the job").jaxpr, arrays
+
+
+def _outline(jaxpr: Any, arrays: list[Any]) -> Outline:
     graph = import_jaxpr(jaxpr, decomposition_for, "cpu", constraints=ConstraintPolicy(ignore_all=True))
     operations = [(op.name, describe_params(op), [str(each.type) for each in op.results]) for op in graph.walk()]
     used = [*(operand for op in graph.walk() for operand in op.operands), *graph.results]
@@ -60,7 +103,7 @@ def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool) -> tu
     hosted = (np.asarray(to_stored(each)) for each in arrays)
     samples = sorted((str(each.dtype), each.shape, sorted(np.frombuffer(sample_of(each)))) for each in hosted)
     text = repr([sorted(operations), [each[:2] for each in samples]])
-    return hashlib.sha256(text.encode()).hexdigest(), [np.array(each[2]).tobytes() for each in samples]
+    return Outline(hashlib.sha256(text.encode()).hexdigest(), [np.array(each[2]).tobytes() for each in samples])
 
 
 def _start_afresh(settings: JaxSettings) -> None:

@@ -18,10 +18,8 @@ import warnings
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
-from typing import NamedTuple
 
-import numpy as np
-
+from meshcut.api.outlines import Outline
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.child import Child, Surroundings
 from meshcut.runtime.os import orphans
@@ -31,20 +29,8 @@ IDLE_LIMIT_S = 10
 _POLL_S, _LEAST_WORK_S = 0.5, 0.005
 CONFIRMATIONS = 2
 """So many more fresh processes must agree with the first, since a job may be random in any process."""
-TOLERANCE = 1e-5
-"""The two may round differently, since their libraries have other numbers of threads."""
 _inherited: list[object] = []
 """Keeps all of the caller's objects alive in its fork, since freeing one could delete or flush the caller's files."""
-
-
-class Outline(NamedTuple):
-    """What a job computes: a hash of its operations, and samples of its constants and its first batch."""
-
-    operations: str
-    samples: list[bytes]
-
-    def is_like(self, other: "Outline | None") -> bool:
-        return other is not None and self.operations == other.operations and all(map(_close, self[1], other[1]))
 
 
 def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: Sequence[str]) -> None:
@@ -56,9 +42,9 @@ def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: S
     bridge = sys.modules.get("jax._src.xla_bridge")
     outline = partial(_outline_here, build, surroundings, bool(bridge and bridge.backends_are_initialized()))
 
-    def ask(child: Child) -> Outline | None:
+    def ask(child: Child, guide: Outline | None = None) -> Outline | None:
         with contextlib.closing(child), contextlib.suppress(MeshcutError):
-            return child.call(outline)
+            return child.call(partial(outline, guide))
         return None
 
     with contextlib.ExitStack() as stack:
@@ -67,7 +53,7 @@ def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: S
         except (OSError, AssertionError):  # There is no memory for it, or this is a daemon of `multiprocessing`.
             return
         starting = stack.enter_context(contextlib.closing(Child(surroundings)))
-        if not (own := ask(fork)) or not (fresh := ask(starting)) or own.is_like(fresh):
+        if not (fresh := ask(starting)) or not (own := ask(fork, fresh)) or own.is_like(fresh):
             return
     if all(fresh.is_like(ask(Child(surroundings))) for _ in range(CONFIRMATIONS)):
         raise BadInput(
@@ -82,19 +68,15 @@ def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: S
         )
 
 
-def _close(one: bytes, other: bytes) -> bool:
-    first, second = np.frombuffer(one), np.frombuffer(other)
-    margin = TOLERANCE * np.abs(first[np.isfinite(first)]).max(initial=0.0) * bool((first != np.round(first)).any())
-    return first.shape == second.shape and np.allclose(first, second, rtol=0, atol=margin, equal_nan=True)
-
-
-def _outline_here(build: bytes, surroundings: Surroundings, builds_in_trace: bool) -> Outline | None:
+def _outline_here(
+    build: bytes, surroundings: Surroundings, builds_in_trace: bool, guide: Outline | None
+) -> Outline | None:
     """Runs in the child. A thread of its own leaves out the blocks that the caller is in, such as `torch.no_grad`."""
 
-    def outline() -> Outline:
+    def outline() -> Outline | None:
         from meshcut.api.job_outline import outline_of
 
-        return Outline(*outline_of(build, surroundings.jax_settings, builds_in_trace))
+        return outline_of(build, surroundings.jax_settings, builds_in_trace, guide)
 
     gc.unfreeze()
     _inherited.extend(gc.get_objects())

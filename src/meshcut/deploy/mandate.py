@@ -6,6 +6,7 @@ the run's log itself, which gives the run its id. Each coordinator is told that 
 
 import contextlib
 import dataclasses
+import errno
 import itertools
 import os
 import secrets
@@ -230,6 +231,11 @@ def side_log(run_dir: str, name: str) -> EntryStore:
 
         return BucketLog(Bucket(url) / name)
     return FileLog(Path(run_dir, name), checkpoint.Disk())
+
+
+def is_for_lack_of_room(error: checkpoint.LogUnavailable) -> bool:
+    """Returns whether such a list's disk is full. Only the run can make room, so a launcher must not wait for that."""
+    return getattr(error.__context__, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
 
 
 def refuse_another_run(storage: checkpoint.Storage, run_id: str) -> None:

@@ -97,6 +97,7 @@ try:
         trace_settings,
         traced_setting_names,
     )
+    from meshcut.jax_compat.tracers import answer_reads, evaluate_now
 except ImportError as error:
     raise MeshcutError(
         f"Meshcut does not work with JAX {jax.__version__}: {error}.\n"

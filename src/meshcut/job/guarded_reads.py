@@ -2,7 +2,7 @@
 
 Python's audit events show each file that is opened through Python. One is refused if it is another user's, or is
 reached through their link, and permissions.py finds that anyone could have put it there. What compiled code opens by
-itself is not seen.
+itself is not seen, so the files that a setting names, or that another program is given, are checked beforehand.
 """
 
 import contextlib
@@ -72,11 +72,20 @@ def _owners_of_links(path: str) -> Iterator[int]:
 
 
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if event != "open" or not _refusals or isinstance(arguments[0], int):
+    if not _refusals:
         return
-    name, _, flags = arguments
-    if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL):
-        return
+    if event == "open":
+        if not isinstance(arguments[0], int) and not arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL):
+            check_read(arguments[0])
+    elif event == "sqlite3.connect":
+        check_read(arguments[0])
+    elif event == "subprocess.Popen":
+        for word in arguments[1][1:]:
+            check_read(word)
+
+
+def check_read(name: Any) -> None:
+    """Raises BadInput if this is the path of a stranger's file."""
     try:
         found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)

@@ -12,8 +12,9 @@ import os
 import sys
 import tempfile
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import PurePath
-from types import FunctionType, ModuleType
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,7 @@ MOST_PARTS = 500_000
 """The walk ends after so many, and takes the nearest first."""
 MOST_ITEMS = 2000
 """Of a larger collection, only so many items and its length count."""
+_PLAIN_HOLDERS = (dict, list, tuple, partial, ModuleType, SimpleNamespace)
 _OPAQUE = (sys.stdlib_module_names - {"types", "argparse", "collections"}) | {"jax", "jaxlib"}
 """The objects of these packages hold the state of a process, such as locks and loggers, and no settings."""
 
@@ -42,6 +44,33 @@ def hash_held_values(root: object, documents: Sequence[object], homes: Sequence[
     hasher.rest.update(ascii(sorted(hasher.words & {key for key, _ in hasher.entries})).encode())
     entries = (hashlib.sha256(ascii(each).encode()).hexdigest()[:8] for each in hasher.entries)
     return [hasher.rest.hexdigest()[:16], *sorted(entries)]
+
+
+def own_numbers(root: object) -> set[float]:
+    """Returns the numbers that the user's own functions and objects hold, or have given to a scheduler.
+
+    A library's other objects count calls and instances, and so differ between a fresh process and one that is in use.
+    """
+    numbers, room = set[float](), MOST_PARTS
+
+    def look_into(walk: Walk, visit: Visit) -> None:
+        nonlocal room
+        thing, (is_own, names) = visit.thing, visit.context
+        if (kind := type(thing)) is FunctionType:
+            names = names_in(thing.__code__) if (is_own := is_users_function(thing)) else ()
+        elif kind not in _PLAIN_HOLDERS:
+            is_own = is_users_class(kind) or any(each.__name__ == "LRScheduler" for each in kind.__mro__)
+        with contextlib.suppress(Exception):
+            for name, part in _parts_of(thing, names) if room > 0 else ():
+                room, counts = room - 1, is_own and not (type(name) is str and name.startswith("_"))
+                if type(part) is int or type(part) is float:
+                    numbers.update([float(part)] * counts)
+                else:
+                    walk.reach(part, (counts, names if type(part) is ModuleType else ()))
+
+    (walk := Walk(look_into, nearest_first=True)).reach(root, (False, ()))
+    walk.finish()
+    return numbers
 
 
 class _Hasher:

@@ -14,6 +14,7 @@ from meshcut.garbage import count_all_as_old, without_garbage_collection
 from meshcut.job.autocasts import note_autocasts
 from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
+from meshcut.job.guarded_reads import check_read
 from meshcut.job.submitted import read_source
 from meshcut.job.target_devices import as_target
 from meshcut.job.user_code import user_code
@@ -43,6 +44,8 @@ def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     path = Path(spec.path).resolve()
     source = read_job_file(spec.path) if spec.source is None else spec.source
     guard_imports(spec.path)
+    for value in spec.settings.values():
+        check_read(str(value))
     note_autocasts()
     with as_target(spec.accelerator):
         build = _build_function(path, source, spec.accelerator)

@@ -9,7 +9,7 @@ import importlib.metadata
 import platform
 
 from meshcut import checkpoint
-from meshcut.deploy.mandate import side_log
+from meshcut.deploy.mandate import is_for_lack_of_room, side_log
 from meshcut.deploy.roles import make_run_directory, say
 from meshcut.errors import MeshcutError
 from meshcut.storage import bucket_url, is_rehearsal
@@ -25,7 +25,12 @@ def check_image(run_dir: str, submission: str) -> None:
             make_run_directory(run_dir)
         records, own = side_log(run_dir, f"{IMAGES_FOLDER}/{submission}-{platform.machine()}"), _hash_of_packages()
         if records.read(0) is None:
-            records.create(0, own)
+            try:
+                records.create(0, own)
+            except checkpoint.LogUnavailable as error:
+                if is_for_lack_of_room(error):
+                    return
+                raise
         if records.read(0) != own:
             raise MeshcutError(
                 "This pod's image has other packages than the one with which the Job began, so its tag has been pushed "

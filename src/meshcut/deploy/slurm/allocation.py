@@ -16,7 +16,6 @@ No commit depends on this list. The commit log fences an old coordinator in any 
 
 import argparse
 import contextlib
-import errno
 import itertools
 import os
 import re
@@ -31,7 +30,7 @@ import msgspec
 from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.storages.directories import etcd_log
-from meshcut.deploy.mandate import describe_absence, side_log
+from meshcut.deploy.mandate import describe_absence, is_for_lack_of_room, side_log
 from meshcut.deploy.roles import say
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
@@ -204,8 +203,8 @@ class Allocation(msgspec.Struct):
                 if records.create(index + 1, msgspec.json.encode(own)):
                     self.record_at = index + 1
             except checkpoint.LogUnavailable as error:
-                if getattr(error.__context__, "errno", None) in (errno.ENOSPC, errno.EDQUOT):
-                    return  # Only the run can make room, by retiring older commits.
+                if is_for_lack_of_room(error):
+                    return
                 raise
 
     def check_is_latest(self, records: EntryStore) -> None:

@@ -1,6 +1,6 @@
 """Says what becomes of each leaf of the state when some are loaded, and builds the function `derive`."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import cached_property
 
 import numpy as np
@@ -66,15 +66,20 @@ class Derivation:
                 if name not in self.sources and self._may_be_made_from(name, original):
                     yield name, original
 
-    def unseen(self) -> Iterator[tuple[str, str]]:
-        """Yields each leaf that NumPy may have computed from a loaded one, with that one."""
+    def unseen(self, statistics: Callable[[], Collection[float]]) -> Iterator[tuple[str, str]]:
+        """Yields each leaf that NumPy may have computed from a loaded one, with that one.
+
+        `statistics` returns the numbers that NumPy is seen to compute, which count even if they are round.
+        """
         tables = (
             name for name, value in self._loaded.items() if "float" in value.dtype.name and self._has_table(value)
         )
         if original := next((name for name in tables if not self._lineage.is_random(self._loaded[name])), None):
+            seen = statistics()
             for name, value in self._others.items():
                 form = self._forms[value]
-                is_statistic = not form.is_computed and not all(map(_is_round, form.constants))
+                are_typed = (_is_round(each) and each.flat[0].item() not in seen for each in form.constants)
+                is_statistic = not form.is_computed and not all(are_typed)
                 if name not in self.sources and (is_statistic or self._has_table(value)):
                     yield name, original
 

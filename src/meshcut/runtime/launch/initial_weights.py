@@ -3,9 +3,11 @@
 Whatever would leave a run training on other values than the user meant is refused here, before anything is compiled.
 """
 
+import math
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +23,7 @@ from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput
 from meshcut.files import any_path
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
+from meshcut.frontend.derivation.statistics import statistics_during
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import MADE, STEPS, going_on_from
@@ -86,7 +89,11 @@ def choose_start(
         derivation = Derivation(graph, choice.arrays)
         _refuse_if_unclear(derivation, choice, committed)
         refuse_unused(choice, [name for name in _unloaded_weights(graph, derivation, choice) if name not in committed])
-        _refuse_if_stale(derivation, choice, committed)
+        shapes = [graph.values[name].shape for name in choice.arrays]
+        sizes = {size for shape in shapes for size in (*shape, math.prod(shape))}
+        _refuse_if_stale(
+            derivation, choice, committed, partial(statistics_during, partial(_init_of, job, options), sizes)
+        )
         if not (finer := derivation.finer_copies()):
             break
         choice.arrays |= {name: choice.arrays[original] for name, original in finer.items()}
@@ -296,14 +303,16 @@ def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice, committed: 
         )
 
 
-def _refuse_if_stale(derivation: Derivation, choice: WeightChoice, committed: Collection[str]) -> None:
+def _refuse_if_stale(
+    derivation: Derivation, choice: WeightChoice, committed: Collection[str], statistics: Callable[[], set[float]]
+) -> None:
     for name, original in (pair for pair in derivation.stale() if pair[0] not in committed):
         raise BadInput(
             f"`init` makes {original} and {name} from the same numbers. {original} is loaded from "
             f"{choice.arrays[original].source.path}, and {name} cannot be worked out from it, so the two would "
             f"disagree. Compute {name} from {original} in `init`, or load it too, with another --init-from PREFIX=PATH."
         )
-    for name, original in (pair for pair in derivation.unseen() if pair[0] not in committed):
+    for name, original in (pair for pair in derivation.unseen(statistics) if pair[0] not in committed):
         raise BadInput(
             f"`init` makes both {original}, which is loaded, and {name} outside JAX, as with NumPy. So nothing shows "
             f"whether {name} follows from it. Make {original} with jax.random, and compute what follows from it with "
