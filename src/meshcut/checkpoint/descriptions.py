@@ -80,8 +80,8 @@ def read(storage: Storage, name: str) -> ModelFolder:
 
 def left_out(run: Run, folder: ModelFolder) -> dict[str, str]:
     """Returns the file of each leaf that `--init-from` gave to a base, if an earlier release did not describe that."""
-    weights = run.invocation.weights
-    if run.invocation.model != upgrade.SHARED_DESCRIPTION or not weights or ADAPTER_CONFIG not in folder.files:
+    is_old_adapter = run.invocation.model == upgrade.SHARED_DESCRIPTION and ADAPTER_CONFIG in folder.files
+    if not is_old_adapter or not (weights := run.invocation.weights):
         return {}
     base, described = json.loads(folder.files[ADAPTER_CONFIG]).get("base_model_name_or_path") or "", folder.leaves
     files = {array.path for array in weights.arrays.values()}
