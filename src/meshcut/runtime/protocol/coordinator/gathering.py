@@ -14,10 +14,13 @@ from meshcut.runtime.protocol.coordinator.latecomers import Latecomers
 from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.training import Training
-from meshcut.runtime.protocol.messages import Cause
+from meshcut.runtime.protocol.messages import Cause, Status
 
 VERIFY_PATIENCE_S = 20.0
 """A command that has nothing left to do waits this long for the machines whose disks hold the last commit."""
+DRAIN_PATIENCE_S = 3.0
+"""A machine that has to hand its copies over is kept for a replay only if the workers are ready within this time.
+Commits matter more than steps that a resume can repeat."""
 
 
 class Gathering:
@@ -33,7 +36,7 @@ class Gathering:
         self._placement: Placement | None = None
         """The working machines as of the last `Place`, and which of them keep which shards."""
         self._had_machines_at = self._ran_at = lead.now
-        self._has_given_up_replay = False
+        self._has_given_up_replay = self._holds_up_drain = False
 
     @property
     def lacks_machines(self) -> bool:
@@ -41,17 +44,33 @@ class Gathering:
         return self._lead.phase is not Phase.RUNNING and self._membership.is_short
 
     @property
+    def last_reported(self) -> int:
+        """The step up to which a stop has to replay, or 0. A caller gives its own orders for that."""
+        lead, doubts = self._lead, self._training.doubts
+        if doubts.steps or lead.config.has_caller:
+            return doubts.last_reported(lead.config)
+        return min(lead.lost_until, lead.config.last_step)
+
+    @property
     def owes_replay(self) -> bool:
-        """Whether a stop has yet to get back to the step before a bad one. Agents that leave with it must stay."""
+        """Whether a stop or a hand-over has yet to commit that step. Agents that leave with it must stay."""
         lead = self._lead
-        is_open = lead.is_stopping and not (lead.has_last_commit or self._has_given_up_replay)
-        return is_open and lead.start_step < self._training.doubts.last_reported(lead.config)
+        is_open = (lead.is_stopping or lead.is_resigning) and not (lead.has_last_commit or self._has_given_up_replay)
+        return is_open and lead.generation > 0 and lead.start_step < self.last_reported
+
+    def keep_for_replay(self, status: Status) -> Status:
+        """Returns an agent's status without its wish to leave, for as long as that replay is owed."""
+        if not (status.leaving and self.owes_replay):
+            return status
+        self._holds_up_drain = bool(self._lead.config.copies)
+        return msgspec.structs.replace(status, leaving=False)
 
     def _must_stop(self) -> bool:
         """Returns whether the run was told to stop, and either needs no such replay or cannot have it."""
         lead = self._lead
         if self.owes_replay:
             has_waited = lead.now - max(lead.stopped_at, self._ran_at) >= lead.config.stall_limit_s
+            has_waited |= self._holds_up_drain and lead.now - self._ran_at >= DRAIN_PATIENCE_S
             self._has_given_up_replay = has_waited or self._failures.keep_coming or self._membership.is_short
         return lead.is_stopping and not self.owes_replay
 
@@ -103,6 +122,7 @@ class Gathering:
             lead.config, lead.generation, placed.checkpoint, self._placement, endpoints, self._failures.save_before
         )
         if lead.is_stopping:
+            state.ends.replay_until(self.last_reported)
             state.ends.stop()
         return state
 
@@ -120,11 +140,12 @@ class Gathering:
             self._ran_at = lead.now
 
     def describe_wait(self) -> str | None:
-        """Returns which machines the next generation is waiting for, if the user should hear of that."""
+        """Returns which machines or replay the run is waiting for, if the user should hear of that."""
         if self.lacks_machines and (self._lead.generation or not self._membership.has_leader):
             outlook = self._resizing.describe_wait(self._lead.start_step)
             return self._membership.describe_shortage() + outlook
-        return self._latecomers.describe(self._lead.now)
+        replay = f"the steps up to {self.last_reported} are run again, so that they can be committed before stopping"
+        return self._latecomers.describe(self._lead.now) or (replay if self.owes_replay else None)
 
     def _choose_plan(self) -> Generator[Decision, None, bool]:
         """Takes the plan that the next generation should have, and returns whether that may begin."""

@@ -35,9 +35,12 @@ class Leadership:
     """The generation that this coordinator began last, or 0 while it does not lead."""
     state: GenerationState | None = None
     """The generation that is running, or the one that failed until its failure has been handled."""
+    lost_until: int = 0
+    """The last step that it has reported in any generation that has ended."""
     is_stopping: bool = False
+    is_resigning: bool = False
     stopped_at: float = float("-inf")
-    """Whether the whole run was told to stop, and when."""
+    """Whether the whole run was told to stop, or only this coordinator, and when."""
 
     @property
     def running(self) -> GenerationState | None:

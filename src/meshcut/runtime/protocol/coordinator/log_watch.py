@@ -7,9 +7,10 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Decision, End, StepDown
 from meshcut.runtime.protocol.coordinator.election import LOG_HEARTBEAT_S
+from meshcut.runtime.protocol.coordinator.leadership import Leadership
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
-from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.messages import Cause
 
 LOG_PATIENCE_S = 60.0
 """A lone coordinator waits this long for a log that is not the run's, or whose disk has just refused the last step."""
@@ -49,21 +50,21 @@ class LogWatch:
             self._log_queue.ask(request())
 
     def failed(
-        self,
-        now: float,
-        config: CoordinatorConfig,
-        failure: s.LogFailed,
-        last_fault: Fault | None,
-        has_lost_race: bool,
-        is_stopping: bool,
+        self, lead: Leadership, failure: s.LogFailed, has_lost_race: bool, owes_commit: bool
     ) -> Iterator[Decision]:
-        """Waits for a log that is away or full as for a machine, with no limit, unless another coordinator may do."""
-        failing_s, silence_s = self._log_queue.failed(now), config.timing.silence_s
+        """Waits for a log that is away or full as for a machine, with no limit, unless another coordinator may do.
+
+        A leader that is to leave and `owes_commit` keeps trying too, until storage_stalls.py has it give up.
+        """
+        config, last_fault = lead.config, lead.fault
+        failing_s, silence_s = self._log_queue.failed(lead.now), config.timing.silence_s
+        if owes_commit and not failure.is_wrong_directory:
+            return
         has_refused_a_save = not config.copies and last_fault is not None and last_fault.cause is Cause.STORAGE
         is_limited = failure.is_wrong_directory or has_refused_a_save
         if config.num_coordinators > 1 and (has_lost_race or failing_s > 2 * silence_s):
             yield StepDown("this coordinator cannot reach the log, and another might")
-        elif (is_limited and failing_s > LOG_PATIENCE_S) or (is_stopping and failing_s > silence_s):
+        elif (is_limited and failing_s > LOG_PATIENCE_S) or (lead.is_stopping and failing_s > silence_s):
             yield End(f"Cannot write to the commit log: {failure.reason}\nRun the same command again to resume.")
 
     def watch(

@@ -175,6 +175,10 @@ class StepWindow:
         """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
         self._wanted.add(step)
 
+    def is_wanted(self, step: int) -> bool:
+        """Returns whether `save_at` has asked for this step, so that no later save may come to make up for it."""
+        return step in self._wanted
+
     def save_soon(self) -> int:
         """Adds a save of the last granted step, which no worker can be past, and returns that step.
 

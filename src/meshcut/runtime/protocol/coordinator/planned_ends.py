@@ -39,6 +39,13 @@ class PlannedEnds:
     def __contains__(self, party: Party | str) -> bool:
         return party in self._steps
 
+    def replay_until(self, reported: int) -> None:
+        """Has a stop and every party wait for a step that an earlier generation has reported."""
+        if (step := min(reported, self._window.last_step)) > self._window.finished:
+            self._reported = max(self._reported, step)
+            self._steps = {party: max(each, step) for party, each in self._steps.items()}
+            self._window.save_at(step)
+
     def ask(self, party: Party | str) -> None:
         """Asks for the commit after which a party may end the generation."""
         self._steps[party] = max(self._window.save_soon(), self._reported)

@@ -232,9 +232,8 @@ class Training:
         elif (is_stopping or state.ends.has_leavers) and state.sets.give_up_if_stuck(step := state.window.finished + 1):
             reason = f"step {step} is left for later, because the next batch of its evaluation has not come"
             self._record("waiting", reason=reason)
-            if state.window.abandoned == step - 1:  # Its files are being deleted, so it cannot be tried again.
-                error = f"Could not save step {step - 1} before stopping: {state.save_error}"
-                yield End(error) if is_stopping else Abort(Fault(Cause.STRAGGLER, reason))
+            if state.window.abandoned == step - 1:  # Its files are being deleted, so only a replay can save it.
+                yield Abort(Fault(Cause.STRAGGLER, reason))
             state.window.close_at_finished()
             state.ends.settle_for_granted()
             yield Tell.WORKING
@@ -301,7 +300,7 @@ class Training:
         state.settle(now, report.step, is_committed=False)
         is_awaited = is_stopping or state.ends.is_left_after(report.step)
         may_move = config.copies and not is_awaited
-        if is_awaited and state.window.may_try_again:
+        if (is_awaited or state.window.is_wanted(report.step)) and state.window.may_try_again:
             state.window.save_soon()
         elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):
             yield self._hand_over(member, f"every save has failed, last with: {report.error}")

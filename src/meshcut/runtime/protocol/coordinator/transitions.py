@@ -68,7 +68,7 @@ class Transitions:
         if lead.state:
             lead.state.fault = m.root_cause(lead.state.fault, fault)
         if state := lead.running:
-            lead.phase = Phase.CLAIMING
+            lead.phase, lead.lost_until = Phase.CLAIMING, max(lead.lost_until, state.reported)
             lead.commits.discard_failed_save(state)  # The log may need the room.
             self._assignments.broadcast()
             self._log_queue.ask(s.BeginGeneration(fault.reason, takeover=False))
@@ -84,6 +84,12 @@ class Transitions:
         outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=bounds)
         if owes_audit:
             outcome = msgspec.structs.replace(outcome, unaudited="stopped" if lead.is_stopping else "no machines")
+        if lead.is_stopping and not (error or outcome.note) and lead.start_step < self._gathering.last_reported:
+            note = (
+                f"The work after step {lead.start_step}, up to step {self._gathering.last_reported}, was lost in a "
+                "failure and could not be done again before stopping. A resume repeats it."
+            )
+            outcome = msgspec.structs.replace(outcome, note=note)
         finish = m.Finish(lead.config.program, outcome, log.retained if log else None, lead.generation)
         self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         if lead.config.num_coordinators > 1 and lead.generation and (error or lead.is_stopping):
@@ -111,7 +117,7 @@ class Transitions:
         self._election.give_way(lead.now, rival_generation or 0, replaced_generation, log_length)
         self._log_queue.give_up()
         lead.auditing = Auditing(lead.config.audit, self._log_queue, self._effects)
-        lead.phase, lead.generation, lead.state = Phase.STANDBY, 0, None
+        lead.phase, lead.generation, lead.state, lead.lost_until = Phase.STANDBY, 0, None, 0
         lead.commits.leave_to_successor()
         for member in self._membership.members.values():
             member.ranks = ()

@@ -1,0 +1,123 @@
+"""A run that ends commits the steps that it has reported, although a fault or a failed save has come in between."""
+
+import pytest
+
+from meshcut.runtime.protocol.events import Stop
+from meshcut.runtime.protocol.set_batches import MeshSets
+from tests.simulation.children import LoaderProcess
+from tests.simulation.test_planned_ends import ENDS, last_step, run_until
+from tests.simulation.test_scripted_faults import Scripted
+
+
+def reach(world: Scripted, step: int) -> None:
+    run_until(world, lambda: world.events("step") and last_step(world) >= step)
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("end", ["stop", "stop all", "hand-over"])
+@pytest.mark.parametrize("after_s", [0, 0.05, 0.2, 1, 3])
+def test_a_stop_commits_the_steps_that_were_reported_before_a_crash(end, after_s, copies):
+    with Scripted(step_s=0.1, commit_every=500, copies=copies) as world:
+        reach(world, 60)
+        world.worker(3).kill()
+        world.run(after_s)
+        ENDS[end](world)
+        run_until(world, lambda: world.outcome(0))
+        assert world.commits[-1:] == [last_step(world)]
+        assert not (world.outcome(0).error or world.outcome(0).note)
+        assert "run again" in str(world.events("waiting"))
+
+
+def test_a_stop_with_no_machines_for_that_ends_at_once_and_says_what_is_not_committed():
+    with Scripted(step_s=0.1, commit_every=50) as world:
+        reach(world, 60)
+        world.machines["host1"].power_off()
+        world.run(10)
+        ENDS["stop"](world)
+        world.run(1)
+        assert not world.outcome(0).error and "after step 50, up to step 60" in world.outcome(0).note
+
+
+@pytest.mark.parametrize("end", ["stop", "hand-over"])
+def test_a_crash_during_a_stop_loses_no_step(end):
+    with Scripted(step_s=1.0, commit_every=500) as world:
+        reach(world, 20)
+        ENDS[end](world)
+        world.run(0.1)
+        world.worker(3).kill()
+        run_until(world, lambda: world.outcome(0))
+        assert world.commits[-1:] == [last_step(world)]
+
+
+def test_that_replay_does_not_queue_behind_a_later_batch_that_is_stuck():
+    with Scripted(step_s=4.0, commit_every=500) as world:
+        world.machines["host1"].stuck_batch = 5
+        reach(world, 3)
+        (stuck,) = (one for one in world.machines["host1"].agent.children.values() if isinstance(one, LoaderProcess))
+        ENDS["stop"](world)
+        world.run(1)
+        world.worker(3).kill()
+        world.run(1)
+        assert not stuck.alive
+        world.run(25)
+        assert world.commits[-1:] == [last_step(world)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new coordinator knows only the commits.")
+def test_a_stop_commits_what_an_earlier_coordinator_has_reported():
+    with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
+        reach(world, 60)
+        world.machines["coordinator0"].power_off()
+        world.run(20)
+        world.coordinator_hosts[1].coordinator.feed(Stop())
+        world.run(90)
+        assert world.outcome(1).committed_step >= 60
+
+
+@pytest.mark.parametrize(("end", "coordinators"), [("stop", 1), ("stop", 2), ("hand-over", 2)])
+@pytest.mark.parametrize("outage_s", [40, 200])
+def test_a_stop_waits_for_the_commit_log_up_to_its_limit(end, coordinators, outage_s):
+    with Scripted(step_s=0.1, commit_every=500, copies=2, num_coordinators=coordinators) as world:
+        reach(world, 60)
+        world.etcd.down += 1
+        ENDS[end](world)
+        world.run(outage_s)
+        if outage_s > 2 * world.setup.stall_limit_s:
+            assert world.outcome(0) and not world.commits
+            return
+        world.etcd.down -= 1
+        run_until(world, lambda: world.outcome(0))
+        assert world.commits == [last_step(world)] and not world.outcome(0).error
+
+
+def fail_the_next_save(world: Scripted) -> None:
+    world.shared_disk.full = 1
+    run_until(world, lambda: world.events("save_failed"))
+    world.shared_disk.full = 0
+
+
+def test_a_stop_in_an_evaluation_saves_again_the_step_whose_save_had_failed(monkeypatch):
+    with Scripted(step_s=1.0, commit_every=10) as world:
+        reach(world, 15)
+        fail_the_next_save(world)
+        monkeypatch.setattr(MeshSets, "give_up_if_stuck", lambda _, step: step == 21 and not world.events("resume"))
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert (world.outcome(0).committed_step, world.outcome(0).error) == (20, None)
+
+
+@pytest.mark.parametrize("trouble", ["NaN", "batch"])
+def test_the_save_before_a_step_that_ends_the_run_is_tried_again(trouble):
+    with Scripted(step_s=0.1, commit_every=15) as world:
+        if trouble == "NaN":
+            world.nan_changes = {(25, 2): {"w": 1}}
+            run_until(world, lambda: world.events("waiting"))
+            run_until(world, lambda: world.open_log().generation == 2)
+            world.run(0.3)  # The replay has begun.
+        else:
+            world.machines["host1"].crashing_batch = 25
+            reach(world, 20)
+        fail_the_next_save(world)
+        run_until(world, lambda: world.outcome(0))
+        assert trouble in world.outcome(0).error and world.commits == [15, 24]
+        assert [event["step"] for event in world.events("step")].count(24) == 1
