@@ -320,16 +320,18 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
 - [Augmented images were parted from their labels](augmented_images_are_parted_from_their_labels.md)
 - [An autocast that was made at import was ignored](autocast_made_at_import_is_ignored.md)
-- [An editor's backup turns the check of a JSON configuration off (partly open)](backup_file_turns_the_check_of_a_json_config_off.md)
+- [An editor's backup turns the check of a JSON configuration off](backup_file_turns_the_check_of_a_json_config_off.md)
 - [A bar was lost with its leader, or escaped by a restarted agent](bar_is_lost_or_escaped.md)
 - [A base that was lost at a planned restart left no readable commit](base_lost_at_a_change_of_shapes_loses_the_run.md)
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
+- [A base that lost every copy during the last save took all commits](base_lost_on_every_local_disk_during_the_last_save.md)
 - [`batch` was called before `make`](batch_is_called_before_make_and_its_cache_stays.md)
 - [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
 - [`batch` set autocast, or read a flag that the step resets](batch_sets_autocast_or_reads_a_reset_flag.md)
 - [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
 - [A batch that also read call 0 repeated examples](batch_that_also_reads_call_0_repeats_examples.md)
 - [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
+- [Cases that break a promise were listed as limits (open)](broken_promises_were_listed_as_limits.md)
 - [A call before the first step sees what that step creates](call_before_the_first_step_sees_its_state.md)
 - [A called function freezes Python's random numbers](called_function_freezes_pythons_random_numbers.md)
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
@@ -343,11 +345,13 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [SIGHUP ended `train` with no commit](closed_terminal_commits_nothing.md)
 - [A coin from a fresh generator is tossed once](coin_from_a_fresh_numpy_generator_is_tossed_once.md)
 - [Collection emptied a linked backup](collection_deletes_a_linked_backup.md)
+- [A compiled library or another program reads a stranger's file (partly open)](compiled_library_reads_a_strangers_file.md)
 - [A coordinator refused the change that its twin had just recorded](coordinator_refuses_its_twins_identical_change.md)
 - [A coordinator's port that is taken during `submit --hosts` keeps its host out](coordinators_port_is_taken_during_a_submission.md)
 - [A copy from a bucket lost its history](copy_from_a_bucket_loses_its_history.md)
 - [A copy on another disk passed for a moved directory](copy_on_another_disk_retires_the_originals_commits.md)
 - [A corpus could not be extended twice](corpus_cannot_be_extended_twice.md)
+- [A corpus that became rare started over](corpus_that_becomes_rare_starts_over.md)
 - [A counter behind a library's registry is frozen](counter_behind_a_librarys_registry_is_frozen.md)
 - [A counter in a frozen dataclass with slots crashes](counter_in_a_frozen_slots_dataclass_crashes.md)
 - [A counter in a hook's object is recorded for ever](counter_in_a_hook_is_recorded_for_ever.md)
@@ -357,6 +361,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
+- [A dataset that was corrected here and there started over](dataset_corrected_here_and_there_starts_over.md)
 - [A dataset with its first leaf edited started over](dataset_with_its_first_leaf_edited_starts_over.md)
 - [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
 - [`device_map` and generators need a GPU](device_map_and_generators_need_a_gpu.md)
@@ -369,11 +374,12 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Spawned workers import an edit by a computed name, or after files were moved](edit_of_a_module_named_by_a_setting_reaches_spawned_workers.md)
 - [An edit reaches a module outside the job's folder that is imported late](edit_reaches_a_module_that_is_imported_late.md)
 - [An edit reaches a running job through its loader's spawned workers](edit_reaches_a_running_job_through_spawned_workers.md)
-- [An edit reaches joblib's workers](edit_reaches_joblibs_workers.md)
+- [An edit reaches joblib's workers, and a Python that the job starts](edit_reaches_joblibs_workers.md)
 - [An edited module is trained after a lost connection](edited_module_is_trained_after_a_lost_connection.md)
 - [An endless run on a terminal ended with a traceback](endless_run_on_a_terminal_ends_with_a_traceback.md)
 - [An epoch that was added or removed later was ignored](epoch_added_after_a_change_of_size_trains_on_held_out_rows.md)
 - [An epoch was missed if its stage ended soon after](epoch_is_missed_if_its_stage_ends_before_the_next_look.md)
+- [An epoch's end was missed when the search gave up](epoch_is_missed_when_the_search_gives_up.md)
 - [`log(1 - p + 1e-8)` lost its epsilon](epsilon_in_log_of_one_minus_p_is_optimized_away.md)
 - [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
 - [The error of a later batch failed an earlier evaluation](error_of_a_later_batch_fails_an_earlier_evaluation.md)
@@ -383,13 +389,17 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An evaluation could stand still with no fault](evaluation_hangs_the_run_with_no_fault.md)
 - [An evaluation mixed two machines' different files](evaluation_mixes_machines_stale_files.md)
 - [An evaluation sorts its sampler](evaluation_sorts_a_loaders_sampler.md)
+- [A PyTorch evaluation's batches were cut as JAX's containers](evaluations_last_batch_goes_through_jaxs_containers.md)
 - [Every batch of an evaluation draws the same numbers](every_batch_of_an_evaluation_draws_the_same_numbers.md)
+- [An `except ZeroDivisionError` was never taken](except_for_a_division_by_zero_is_never_taken.md)
 - [Rows that were sorted by gate too ended planning](experts_sorted_by_gate_crash_the_compiler.md)
 - [An export gives the local trial in place of the submitted run](export_after_submit_gives_the_earlier_local_trial.md)
 - [An export cuts 64-bit tensors to 32](export_cuts_64_bit_tensors_to_32.md)
+- [An export deleted files that it had not looked at](export_deletes_what_was_added_while_it_ran.md)
 - [An export has another model's tokenizer](export_has_another_models_tokenizer.md)
 - [An export lacked some of its tokenizer's files](export_lacks_a_tokenizers_files.md)
 - [An export leaves out a model that the step freezes in turn](export_leaves_out_a_model_that_the_step_freezes_in_turn.md)
+- [The export of a released run's adapter lacked its base](export_of_a_released_runs_adapter_lacks_its_base.md)
 - [The export of a renamed run gives another run's weights](export_of_a_renamed_run_gives_another_runs_weights.md)
 - [`export` says that an older Slurm run on local disks has no commit](export_of_an_older_slurm_run_says_nothing_is_committed.md)
 - [An export paired a commit with another command's config](export_pairs_a_commit_with_another_jobs_config.md)
@@ -398,8 +408,12 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An exported adapter loses its seeded indices](exported_adapter_loses_its_seeded_indices.md)
 - [An extended dataset lost its place after the first pass](extended_dataset_loses_its_place_after_the_first_pass.md)
 - [A failed export to a URL deleted the earlier one](failed_export_to_a_url_destroys_the_earlier_export.md)
+- [A failed upload of an Orbax checkpoint blocked its retry](failed_orbax_upload_blocks_its_retry.md)
+- [One failed save before a NaN lost the good steps](failed_save_before_a_nan_loses_the_good_steps.md)
 - [Failed saves after a lost base dropped the only whole state](failed_saves_after_a_lost_base_drop_the_only_state.md)
+- [A failed upload of an adapter with its base destroyed the earlier export](failed_upload_of_an_adapter_destroys_the_earlier_export.md)
 - [The first batch of each loader gets other augmentations](first_batch_of_each_loader_gets_other_augmentations.md)
+- [A fixed call kept a source from its place](fixed_call_keeps_a_source_from_its_place.md)
 - [A caller's flag for a PyTorch scheduler was dropped](flag_for_a_torch_scheduler_is_silently_dropped.md)
 - [Attention that was cast to float32 ran in bfloat16](float32_attention_is_computed_in_bfloat16.md)
 - [A PyTorch job's float32 matmuls would have run in TF32 on GPUs](float32_matmuls_of_pytorch_ran_in_tf32.md)
@@ -413,6 +427,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A fork began lazy state at zero](fork_starts_lazy_optimizer_state_at_zero.md)
 - [A dataset whose first example changed began a new pass](fork_that_adds_a_column_starts_the_dataset_over.md)
 - [Fork to new data is refused if its first label is the same](fork_to_new_data_is_refused_if_its_first_label_is_the_same.md)
+- [A fork's export lacked the weights that its parent had trained](forks_export_lacks_the_weights_that_its_parent_trained.md)
 - [FP8 weights were loaded without their scales](fp8_weights_load_without_their_scales.md)
 - [A full disk at a change of shapes ended the run](full_disk_at_a_change_of_shapes_ends_the_run.md)
 - [A fused AdamW lost its weight decay in bfloat16](fused_adamw_is_replaced_by_one_that_rounds_more.md)
@@ -438,8 +453,10 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
 - [`meshcut.jit` mixed the processes' own NumPy batches](jit_splits_each_process_own_numpy_batch.md)
 - [A Slurm array trains an edit, and its last task fails](job_array_trains_an_edit.md)
+- [A job object trained on a cache that an error had left half filled](job_object_trains_on_a_half_filled_cache.md)
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
 - [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
+- [A job trained an edit after sbatch had timed out](job_trains_an_edit_after_sbatch_timed_out.md)
 - [A job with noise was refused a new corpus](job_with_noise_is_refused_a_new_corpus.md)
 - [A job's signal handlers kept a stop from committing](jobs_signal_handler_disables_the_stop.md)
 - [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
@@ -488,10 +505,12 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stranger's long link turns the check of reads off](long_link_turns_the_guard_off.md)
 - [The manual's recipe for adding LoRA to a fork was refused](lora_fork_by_the_manuals_recipe_is_refused.md)
 - [A machine that could not read held up a run that might have shrunk](machine_that_cannot_read_blocks_a_run_that_may_shrink.md)
+- [Machines that were slow by turns were replaced for no gain](machines_that_are_slow_by_turns_are_replaced.md)
 - [`make` scaled a large array twice](make_changes_a_large_array_twice.md)
 - [`make` was refused for scaling codes by `.item()`](make_that_dequantizes_with_item_is_refused.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
+- [A module that `mv` had replaced was trained](module_replaced_by_an_older_file_is_trained.md)
 - [A move to a computed "cpu" made no copy](move_to_a_computed_cpu_makes_no_copy.md)
 - [Naming a job file deleted the caller's temporary folder](naming_a_job_file_deletes_the_callers_temporary_folder.md)
 - [A NaN or an infinity reached other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
@@ -520,7 +539,9 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
 - [Two exports to one URL could mix their shards](overlapping_exports_to_one_url_leave_no_weights.md)
 - [A padded token file was taken for a mask](padded_token_file_is_taken_for_a_mask.md)
+- [A part of a PyTorch batch stayed that of batch 0, or was dropped](part_of_a_batch_stays_that_of_batch_0.md)
 - [A passing error in the planner kept a run from ever shrinking](passing_read_error_in_the_planner_ends_shrinking.md)
+- [A pod trained the image's installed copy of a submitted module, or none](pod_trains_the_images_copy_of_a_module.md)
 - [A pod trains the image's job](pod_trains_the_images_job_instead_of_the_volumes.md)
 - [A source that a thread called lost its place](prefetch_thread_skips_data_after_batch_change.md)
 - [The release of format 1 deleted an upgraded run's commits](previous_release_deletes_an_upgraded_runs_commits.md)
@@ -528,7 +549,9 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Prints piled up in `train` on a terminal](prints_pile_up_in_train_on_a_terminal.md)
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
 - [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
+- [A PyTorch job that holds a `Path` failed on Python 3.13](pytorch_job_with_a_path_fails_on_python_3_13.md)
 - [A rare source among thousands lost its place](rare_source_of_thousands_loses_its_place.md)
+- [A rare source that older rules had moved failed the check of the data](rare_source_that_older_rules_moved_fails_the_audit.md)
 - [A rare source's own shift was undone](rare_sources_own_shift_is_undone.md)
 - [A reboot before the mount starts a submitted run over](reboot_before_the_mount_starts_the_run_over.md)
 - [A recovery restored a snapshot in which a bit had flipped](recovery_restores_a_decayed_snapshot_twice.md)
@@ -545,11 +568,13 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
 - [A run with a commit trains an edit of its configuration](resubmitted_run_trains_an_edit_of_a_file_run_by_path.md)
+- [A resume that added a PyTorch evaluation was refused](resume_that_adds_a_pytorch_evaluation_is_refused.md)
 - [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
 - [Retired commits stayed in a bucket](retired_commits_stay_in_a_bucket.md)
 - [A batch that had raised was tried again in the same process](retry_of_a_batch_that_raised_trains_on_stale_data.md)
 - [A return to an earlier length went back in the corpus](return_to_an_earlier_length_goes_back_in_the_corpus.md)
 - [Copies of a row got different bits](routed_experts_break_ties_between_copies.md)
+- [Rows from a file were parted from a moved source](rows_from_a_file_are_parted_from_a_moved_source.md)
 - [Run call keeps the first steps done](run_call_keeps_the_first_steps_done.md)
 - [Run call misses values read by a constructor](run_call_misses_values_read_by_a_constructor.md)
 - [A run in a bucket filled the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)
@@ -571,7 +596,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
 - [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
 - [A setting that a scheduler adds is ignored](setting_that_a_scheduler_adds_to_a_group_is_ignored.md)
-- [A growing cache fails a queued job (partly open)](shared_cache_fails_a_queued_job.md)
+- [A growing cache fails a queued job, and a new configuration file is trained](shared_cache_fails_a_queued_job.md)
 - [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
 - [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
@@ -579,13 +604,16 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A slow observer made `train` ignore SIGTERM](slow_observer_makes_train_ignore_sigterm.md)
 - [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
 - [A Slurm job completes on an empty mount point](slurm_job_completes_on_an_empty_mount_point.md)
+- [A Slurm job held its nodes for ever, on a full disk or with expired keys](slurm_job_waits_for_ever_before_it_starts.md)
 - [`status` of a Slurm job on local disks says that nothing is committed](slurm_status_says_nothing_is_committed.md)
+- [A source that was called inside lazy rows was not placed](source_called_inside_lazy_rows_is_not_placed.md)
 - [A stage after a synthetic warm-up skipped its first examples](stage_after_a_synthetic_warm_up_skips_its_first_examples.md)
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
 - [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
 - [`status` showed a step that was given up](status_shows_a_step_that_was_given_up.md)
 - [State in a package's registry or in C was frozen](step_counts_where_no_snapshot_looks.md)
+- [A step froze a tokenizer's settings, a shared registry and a compiled library's variables (partly open)](step_freezes_a_tokenizer_a_shared_registry_or_a_compiled_library.md)
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
 - [`is_compiling()` was true in the user's step](step_that_asks_is_compiling_goes_the_compiled_way.md)
@@ -594,7 +622,9 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stop during the replay of a NaN dropped reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
 - [A stop gave up on a store that answered slowly](stop_gives_up_on_a_store_that_answers_slowly.md)
+- [A stop in a short outage of the log dropped reported steps](stop_in_a_short_outage_drops_reported_steps.md)
 - [A stop just before a NaN was seen committed nothing](stop_just_before_a_nan_is_seen_commits_nothing.md)
+- [A stop near a failure dropped reported steps](stop_near_a_crash_drops_reported_steps.md)
 - [An upload on a slow link began again for ever](stop_never_ends_on_a_slow_link_to_the_store.md)
 - [A stop skipped an evaluation for good, and a drain dropped steps](stop_skips_an_evaluation_for_good.md)
 - [A `train` that was stopped as it started did not say that its disk must be kept](stopped_command_does_not_say_to_keep_its_disk.md)
@@ -630,6 +660,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
 - [A dataset that had grown since format 2 began again](upgrade_with_a_grown_dataset_starts_it_over.md)
 - [Waiting for a shard's only copies ended the run](waiting_for_the_only_copies_ends_the_run.md)
+- [The watcher of an array exited once a task ran](watcher_of_an_array_exits_at_once.md)
 - [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
 - [A write to a tensor missed its NumPy array](write_to_a_tensor_misses_its_numpy_array.md)
 - [Rows that the code sets to zero became NaN](zeroed_rows_of_attention_become_nan.md)
