@@ -10,6 +10,8 @@ Each folder in old_runs is named for the commit or the format that made it. Neve
                   --init-from start.safetensors --run-dir run
     *-local-disks.tar.xz
               the same with --etcd, --etcd-name run and --copies 1, beside the data of a `meshcut etcd` of one member
+    *-bucket.tar.xz
+              the objects of the same in a bucket, with frozen_job.py, so that two of its commits use a base
 
 The weights, a "total" of 1000 to 4000, are gone, as they may be for any run that has a commit.
 """
@@ -18,6 +20,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tarfile
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +31,7 @@ import meshcut
 from meshcut import checkpoint
 from meshcut.checkpoint.etcd.client import EtcdCluster
 from meshcut.checkpoint.log import entries
+from meshcut.cloud.bucket import Bucket
 from meshcut.rpc import Secret
 from tests.runtime.commands import Command, files_of, train
 from tests.support.needs import needs_etcd
@@ -37,6 +41,7 @@ pytestmark = pytest.mark.processes
 
 OLD_RUNS = Path(__file__).with_name("old_runs")
 FIXTURE = OLD_RUNS / "3c9765a"
+SINCE_FORMAT_2 = ["1bebcaf0", "576af76d", "5a508dc6"]
 
 
 @pytest.fixture
@@ -111,7 +116,7 @@ def expected_total(step: int) -> list[int]:
 def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     """Resumes as a user would: first with no flag, and then with the one that a refusal asks for."""
     before, options = files_of(run_dir), {"job": OLD_RUNS / "tokens_job.py", "mesh": "data=2", "steps": 8}
-    if release in ("1bebcaf0", "format-3"):  # Whether it needs the flag depends on JAX's version and the processor.
+    if release in (*SINCE_FORMAT_2, "format-3"):  # The need for the flag depends on JAX's version and the processor.
         return train(run_dir, "--allow-change", "numerics,program", **options, prefix=prefix)
     with train(run_dir, **options, prefix=prefix) as run:
         changes = re.search(r"--allow-change ([a-z,]+)", run.refusal())[1]
@@ -120,7 +125,7 @@ def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     return train(run_dir, "--allow-change", changes, **options, prefix=prefix)
 
 
-@pytest.mark.parametrize("release", ["43807c4", "66007733", "1bebcaf0", "format-3"])
+@pytest.mark.parametrize("release", ["43807c4", "66007733", *SINCE_FORMAT_2, "format-3"])
 def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(release, tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
     assert [total_at(step, run_dir) for step in (2, 4, 6)] == [expected_total(step) for step in (2, 4, 6)]
@@ -134,7 +139,7 @@ def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(relea
     assert noted > checkpoint.open_log(run_dir).extent.length + 10_000
 
 
-@pytest.mark.parametrize("release", ["66007733", "1bebcaf0"])
+@pytest.mark.parametrize("release", ["66007733", *SINCE_FORMAT_2])
 def test_the_earlier_batches_of_a_released_run_are_audited(release, tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
     with resume_tokens(run_dir, release, prefix=("env", "ALTERED_BATCH=3")) as run:
@@ -151,8 +156,29 @@ def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(t
         checkpoint.open_log(run_dir, skip_damaged=True)
 
 
+@pytest.mark.parametrize("release", SINCE_FORMAT_2)
+def test_a_released_run_in_a_bucket_goes_on_with_its_base(release, tmp_path, bucket):
+    with tarfile.open(OLD_RUNS / f"{release}-bucket.tar.xz") as archive:
+        for member in filter(tarfile.TarInfo.isfile, archive):
+            Bucket(bucket).write(member.name.removeprefix("run/"), archive.extractfile(member).read())
+
+    def assert_whole(step: int) -> None:
+        meshcut.export(bucket, path := tmp_path / "out.safetensors", step=step)
+        state = safetensors.flax.load_file(path)
+        assert state["total"].tolist() == expected_total(step) and (state["frozen"] == np.arange(40_000) % 7).all()
+
+    assert_whole(6)
+    with train(
+        bucket, "--allow-change=numerics,program", job=OLD_RUNS / "frozen_job.py", mesh="data=2", steps=8
+    ) as run:
+        assert run.result()["committed_step"] == 8
+    assert [[base.step for base in each.bases] for each in checkpoint.open_log(bucket).commits] == [[], [2], [2], [2]]
+    for step in 2, 4, 6, 8:
+        assert_whole(step)
+
+
 @needs_etcd
-@pytest.mark.parametrize("release", ["66007733", "1bebcaf0"])
+@pytest.mark.parametrize("release", ["66007733", *SINCE_FORMAT_2])
 def test_a_released_run_on_local_disks_goes_on_with_its_etcd_at_a_new_address(release, tmp_path):
     subprocess.run(["tar", "-xf", OLD_RUNS / f"{release}-local-disks.tar.xz", "-C", tmp_path], check=True)
     Secret.read_or_create(secret := tmp_path / "secret")
