@@ -1,5 +1,6 @@
 """A source is moved only on proof, and a job that would otherwise repeat or skip examples is refused."""
 
+import dataclasses
 import functools
 import time
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from meshcut.data import Examples, Rows, Schedule, TokenFiles
+from meshcut.data import Examples, Rows, Schedule, Stream, TokenFiles
 from meshcut.epochs import Epochs, Reach
 from meshcut.errors import BadInput
 from meshcut.places import HandOver, Offset, Placing, placing
@@ -290,3 +291,26 @@ def test_a_stage_whose_source_an_older_build_overlooked_stays_where_it_was(is_la
     first, source = corpus(0, 2), corpus(1000, 2)
     (run := PaperRun()).train(lambda n: first(n) if n < 5 else stage(n), 8)
     assert run.train(Schedule({0: first, 5: stage}), 1, may_change=False)[0].tolist() == [1016, 1017]
+
+
+class AttributeDict(dict):
+    def __init__(self, **items):
+        super().__init__(items)
+        self.__dict__ = self
+
+
+@dataclasses.dataclass
+class WithMask:
+    ids: np.ndarray
+
+    def __post_init__(self):
+        self.mask = -self.ids
+
+
+@pytest.mark.parametrize("container", [lambda ids: AttributeDict(ids=ids, mask=-ids), WithMask])
+def test_a_batch_that_is_joined_from_two_has_its_attributes_joined_too(container):
+    def batch(size):
+        source = Stream([container(ids) for ids in np.arange(120).reshape(-1, size)])
+        return lambda n: (lambda made: np.concatenate([made.ids, made.mask]))(source(n))
+
+    assert fork(batch(3), 3, batch(2), 1) == [9, 10, -9, -10]

@@ -8,8 +8,24 @@ from typing import Any
 import jax
 
 
-def map_nests(function: Callable[..., Any], *nests: Any, is_leaf: Callable[[Any], bool] | None = None) -> Any:
+def map_nests(
+    function: Callable[..., Any],
+    *nests: Any,
+    is_leaf: Callable[[Any], bool] | None = None,
+    maps_attributes: bool = True,
+) -> Any:
     """Does what `jax.tree.map` does, and also opens every mapping and dataclass."""
+
+    def with_attributes(result: Any, keys: set[Any], first: Any, *others: Any) -> Any:
+        """Maps the arrays that a container holds beside its `keys`, of which a copy has the old values."""
+        if (attributes := getattr(first, "__dict__", {})) is first:
+            object.__setattr__(result, "__dict__", result)
+        for name, value in attributes.items() if maps_attributes and hasattr(result, "__dict__") else ():
+            if name in keys and isinstance(result, Mapping):
+                vars(result)[name] = result[name]
+            elif name not in keys and hasattr(value, "shape"):
+                vars(result)[name] = function(value, *(vars(each)[name] for each in others))
+        return result
 
     def inside(first: Any, *others: Any) -> Any:
         if is_leaf and is_leaf(first):
@@ -18,20 +34,20 @@ def map_nests(function: Callable[..., Any], *nests: Any, is_leaf: Callable[[Any]
             result: Any = copy.copy(first) if isinstance(first, MutableMapping) else {}
             for key in first:
                 result[key] = map_nests(function, *(each[key] for each in (first, *others)), is_leaf=is_leaf)
-            return result
+            return with_attributes(result, set(first), first, *others)
         if dataclasses.is_dataclass(first) and not isinstance(first, type):
             result = copy.copy(first)
             for field in dataclasses.fields(first):
                 children = (getattr(each, field.name) for each in (first, *others))
                 object.__setattr__(result, field.name, map_nests(function, *children, is_leaf=is_leaf))
-            return result
+            return with_attributes(result, {field.name for field in dataclasses.fields(first)}, first, *others)
         return function(first, *others)
 
     return jax.tree.map(inside, *nests, is_leaf=is_leaf)
 
 
 def leaves_in(nest: Any) -> list[Any]:
-    """Returns the leaves that `map_nests` finds."""
+    """Returns the leaves that `map_nests` finds, but for attributes, which the hashes in stored runs lack."""
     leaves: list[Any] = []
-    map_nests(leaves.append, nest)
+    map_nests(leaves.append, nest, maps_attributes=False)
     return leaves

@@ -30,6 +30,8 @@ class Reporter:
         self.until_commit = contextlib.ExitStack()
         """It is closed once the run has made a commit."""
         self.decode: Decode | None = None
+        self.may_owe_evaluation = False
+        """Whether the command is to evaluate a last step that it finds committed."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
@@ -41,7 +43,7 @@ class Reporter:
         self._notes = collections.deque[str]()
         self._step_times = StepTimes(started_at)
         self._metrics: dict[str, object] | None = None
-        self._evaluation: dict[str, object] | None = None
+        self.evaluation: dict[str, object] | None = None
         self._failures = 0
 
     @property
@@ -72,6 +74,12 @@ class Reporter:
     def record(self, event: str, **fields: object) -> None:
         """Appends an event of the command's own to events.jsonl."""
         append_lines(self.folder, encode_event(event, fields))
+
+    def record_and_tell(self, kind: str, **fields: object) -> None:
+        """Does what `record` does, at a time when the file is no longer followed."""
+        self.record(kind, **fields)
+        self._count(event := {"time": time.time(), "event": kind, **fields})
+        self._tell(event)
 
     def start_following(self, run_id: str) -> None:
         """Marks the present end of events.jsonl. Only later lines are forwarded."""
@@ -114,7 +122,7 @@ class Reporter:
             measured_process_bytes=outcome.measured_process_bytes,
             failures=self._failures,
             stopped_by=stopped_by,
-            evaluation=self._evaluation,
+            evaluation=self.evaluation,
         )
 
     def _is_news(self, line: bytes) -> bool:
@@ -130,7 +138,7 @@ class Reporter:
         elif event["event"] == "commit":
             self.until_commit.close()
         elif event["event"] == "eval":
-            self._evaluation = event["metrics"]
+            self.evaluation = event["metrics"]
         elif event["event"] == "failure":
             self._failures += 1
             self.saw_damage = event["cause"] == "damage"

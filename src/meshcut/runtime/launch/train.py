@@ -93,6 +93,7 @@ def train(
     cluster: Cluster | None = None,
     observers: Sequence[Observer] = (),
     started_at: float | None = None,
+    evaluate_last: Callable[[Training, Cluster, Reporter], None] | None = None,
 ) -> TrainResult:
     """Trains until `training.steps` is committed, resuming and recovering as needed.
 
@@ -107,7 +108,11 @@ def train(
     try:
         with signals.caught(), contextlib.ExitStack() as stack:
             launched = launch(training, cluster, reporter, signals, stack)
-            return launched if isinstance(launched, TrainResult) else conclude(launched)
+            result = launched if isinstance(launched, TrainResult) else conclude(launched)
+            if evaluate_last and reporter.may_owe_evaluation and not result.stopped_by:
+                evaluate_last(training, cluster, reporter)
+                return dataclasses.replace(result, evaluation=reporter.evaluation)
+            return result
     except Interrupted as interruption:
         failure: MeshcutError = Stopped(signals.received or 0)
         if not isinstance(interruption, _Drained) and has_local_copies(training.run_dir):
@@ -217,6 +222,7 @@ def launch(
 
     latest, damage, idle = log.as_proposed().latest, None, None
     is_done = _is_done(training, log)
+    reporter.may_owe_evaluation = bool(prepared.program.eval_every and latest and 0 < latest.step == training.steps)
     if latest and is_done and storage.is_shared:
         damage = _confirm_last_commit(training, cluster, log)
         # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
