@@ -92,6 +92,12 @@ def close_after_losing_a_base(job) -> None:
         run.call(lambda state: state["w"])
 
 
+def test_a_run_that_ends_on_its_reserve_can_be_exported(job):
+    close_after_losing_a_base(job)
+    with checkpoint.read_saved(job.with_name("run")) as reader:
+        assert np.array_equal(reader.read_whole("frozen"), np.arange(1_000_000))
+
+
 def test_a_later_command_goes_on_from_the_reserve(job):
     close_after_losing_a_base(job)
     with train(job.with_name("run"), steps=3, mesh="x=1", job=job) as run:
