@@ -9,6 +9,7 @@ import pytest
 
 from meshcut.checkpoint.records import Bar
 from meshcut.runtime.protocol import repeats
+from meshcut.runtime.protocol.coordinator.bars import Bars
 from meshcut.runtime.protocol.coordinator.corruption import WARY_STEPS
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Status
@@ -263,6 +264,20 @@ def test_a_bar_outlasts_a_leader_that_dies_before_the_log_has_it(coordinators):
     world.run(20)
     assert [bar.machine for bar in world.open_log().bars] == ["host1"] and hosts(world) == {"host0", "host2"}
     assert [(event["host"], event["step"]) for event in world.events("barred")] == [("host1", 25)]
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_bar_is_reported_although_its_leader_dies_once_the_log_has_it(monkeypatch, coordinators):
+    world = Scripted(audit=1, hosts=3, num_coordinators=coordinators)
+    spoil(world, "result", 25)
+    with monkeypatch.context() as unanswered:
+        unanswered.setattr(Bars, "recorded", lambda *_: None)
+        while not world.open_log().bars:
+            world.run(0.01)
+        world.coordinator_hosts[0].coordinator.kill()
+    world.coordinator_hosts[0].start_soon()
+    world.run(20)
+    assert [(event["host"], event["commits"]) for event in world.events("barred")] == [("host1", [10, 20])]
 
 
 def test_an_agent_that_shares_its_machines_name_does_not_escape_its_bar_by_a_restart():

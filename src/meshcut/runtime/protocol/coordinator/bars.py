@@ -26,6 +26,8 @@ class Bars:
         """Whether every step of the run was finished under this leader."""
         self._unrecorded: dict[Bar, tuple[str, int | None]] = {}
         """For each new bar, its reason, and the step after which commits are in doubt if any are."""
+        self._known: set[Bar] = set()
+        """The bars that this coordinator has reported, or is about to."""
         self._unreplaced: list[str] = []
         """What is to be said of the machines for which no spare has been found yet."""
         self._recorded_at = 0.0
@@ -33,6 +35,7 @@ class Bars:
     def adopt(self, logged: tuple[Bar, ...], config: CoordinatorConfig) -> bool:
         """Takes the log's bars as a generation begins, and returns whether the command lifts any of them."""
         self._membership.set_bars(bars := tuple(bar for bar in logged if bar not in config.lifted_bars))
+        self._known -= self._unrecorded.keys()  # Their requests were given up, so `recover` has to ask again.
         self._unrecorded = {bar: each for bar, each in self._unrecorded.items() if bar not in logged}
         for bar in set(logged) - set(bars):
             self._effects.append(s.Record("readmitted", {"host": bar.machine, "step": bar.step}))
@@ -47,11 +50,12 @@ class Bars:
         return tuple(self._unrecorded)
 
     def recover(self, members: Iterable[Member], config: CoordinatorConfig) -> None:
-        """Imposes the bars that an earlier leader had told these agents of, and did not live to record."""
+        """Imposes the bars that an earlier leader had told these agents of, and did not live to record or report."""
         told = dict.fromkeys(bar for member in members for bar in member.status.unrecorded_bars)
-        if lost := [bar for bar in told if bar not in (*self._membership.bars, *config.lifted_bars)]:
+        if lost := [bar for bar in told if bar not in (*self._known, *config.lifted_bars)]:
+            self._known.update(lost)
             self._unrecorded |= {bar: (f"an earlier leader blamed {bar.machine} in step {bar.step}", 0) for bar in lost}
-            self._membership.set_bars((*self._membership.bars, *lost))
+            self._membership.set_bars(tuple(dict.fromkeys((*self._membership.bars, *lost))))
             self._log_queue.ask(s.RecordBars(self._membership.bars))
 
     def note_work(self, start: int, has_missed_steps: bool) -> None:
@@ -67,6 +71,7 @@ class Bars:
         for member, reason in culprits:
             name = member.status.machine
             bar = Bar(name, generation, step, member.status.agent if names.count(name) > 1 else "")
+            self._known.add(bar)
             after = self._worked_after[name] if self._has_seen_all else 0
             self._unrecorded[bar] = reason, after if is_repeatable or self.last_unrepeated > after else None
             self._membership.set_bars((*self._membership.bars, bar))
