@@ -1,17 +1,20 @@
 """Machines that are slow but not stuck, in the simulator."""
 
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from meshcut.rpc.links import Traffic
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.slow_machines import REST_S, SlowMachines, _Evidence, _link_mismatch
 from meshcut.runtime.protocol.events import Stop
-from meshcut.runtime.protocol.messages import Cost, Costs, Status
-from tests.simulation.children import WorkerProcess
+from meshcut.runtime.protocol.messages import Cost, Costs, Heartbeat, Status
+from tests.simulation.children import ChildProcess, WorkerProcess
 from tests.simulation.kernel import current_process, sleep
 from tests.simulation.schedules import play_move_seed
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks
@@ -95,6 +98,24 @@ def test_machines_that_are_slow_by_turns_stay_and_hide_none_that_is_slower(spare
             world.machines[name].slowness = 8.0 if name in always_slow else slowness
         world.run(1)
     assert len(slow_hosts(world)) > 3 and moved_hosts(world) == always_slow
+
+
+@pytest.mark.parametrize(("direction", "moved"), [("from", ["host1"]), ("to", ["host0", "host1"])])
+def test_the_machine_at_the_slow_end_of_a_link_is_found_with_one_spare(monkeypatch, direction, moved):
+    """Each machine sends only to the next, so at first both ends of that link look alike."""
+    world, tell, sending_s = training(), ChildProcess.tell, Counter()
+
+    def tell_of_links(child, message):
+        machines = {worker.rank: worker.machine.name for worker in world.running_workers()}
+        if isinstance(message, Heartbeat) and child in world.running_workers():
+            peer = (child.rank + 2) % 6
+            sending_s[child] += 0.4 * (machines.get(peer if direction == "to" else child.rank) == "host1")
+            message = replace(message, sending_s=sending_s[child], traffic=Traffic(busiest=(sending_s[child], peer)))
+        tell(child, message)
+
+    monkeypatch.setattr(ChildProcess, "tell", tell_of_links)
+    world.run(90)
+    assert slow_hosts(world) == moved_hosts(world) == moved and hosts_at_work(world) == {"host0", "host2", "host3"}
 
 
 def test_an_occasional_slow_step_is_forgotten():

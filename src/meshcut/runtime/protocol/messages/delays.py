@@ -45,7 +45,7 @@ class Stall(msgspec.Struct, frozen=True, array_like=True):
         The second shows while some workers still compute or send. If there was congestion at first, or some link is
         silent, it gets as long as a silent link does, and time to resend once after the congestion.
         """
-        calm_s, unanswered_s, _ = self.traffic
+        calm_s, unanswered_s, *_ = self.traffic
         if unanswered_s >= timing.link_silence_s and calm_s >= LONGEST_TIMEOUT_MS / 1e3:
             return self.unanswered_link
         if self.lasted_s >= timing.deadlock_s:
