@@ -316,6 +316,11 @@ class Losses:
     def get(self, name):
         return self._by_name[name]
 
+_SHOWN = []
+
+def print_line(text):
+    _SHOWN.append(str(text))
+
 import queue, threading
 
 class Shared:
@@ -580,3 +585,26 @@ def make_is_the_first_to_use_a_path():
     path = Hiding()
     path.parts = "a"
     return prepared(lambda _: setattr(path, "parts", "b"))
+
+
+def masks_a_reshape(x):
+    flat = x.reshape(-1)
+    flat[flat < 0] = 0
+    return x.abs().mean() + flat.mean()
+
+
+STRIDED = {"a_slice": lambda x: x[:, :3], "transposed": torch.t, "sparse": lambda x: x[:, ::2]}
+STRIDED |= {"expanded": lambda x: x[0].expand(8, 4), "windows": lambda x: x.flatten().unfold(0, 4, 2)}
+for name, view in STRIDED.items():
+    MATCHING[f"step_reshapes_a_batch_that_is_{name}"] = reading(masks_a_reshape, lambda n, view=view: view(batch(n)))
+
+
+@matches
+def step_logs_and_prints_through_a_package_that_keeps_a_history():
+    def factor():
+        log.warning("A step")
+        lab.print_line("A step")
+        return 1
+
+    (log := logging.Logger("own")).addFilter((lab := installed()).print_line)
+    return job(factor)

@@ -20,7 +20,7 @@ from meshcut.corpus import recording_sources  # noqa: E402
 from meshcut.data import Examples  # noqa: E402
 from meshcut.job.hashes import CORPUS, add, find_change, totals_of  # noqa: E402
 from meshcut.job.hashing import identify  # noqa: E402
-from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402, F401
+from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
 
@@ -230,6 +230,12 @@ def test_an_evaluation_keeps_the_order_of_a_dict_of_tensors():
     assert evaluated(job, "all")[0]["first"] == 1
 
 
+def test_an_evaluation_gets_the_strides_of_its_batch():
+    masks, given = lambda _, x: {"it": sharing_jobs.masks_a_reshape(x)}, batch(0)[:, :3]
+    job = built(evaluations={"all": Evaluation(masks, [given])})
+    assert evaluated(job, "all")[0]["it"] == pytest.approx(masks(None, given)["it"].item())
+
+
 def test_a_datasets_text_is_there_but_cannot_be_used():
     examples = [{"x": row, "kind": "smooth"} for row in batch(0)]
     using = lambda use: built(step=lambda _, __, given: {"it": use(given["kind"])}, batch=examples, batch_size=8)
@@ -412,6 +418,12 @@ def test_generators_go_by_their_states():
     job = built(make=make, step=draws)
     first, second = (x["drawn"] for x in translated(job, initial_state(job), 2).metrics)
     assert first[0] == second[0] and len({*first, *second}) == 5
+
+
+def test_a_called_function_takes_and_returns_what_a_tokenizer_gives():
+    encodings = sharing_jobs.tokenizers.Tokenizer(sharing_jobs.tokenizers.models.BPE()).encode_batch([""])
+    given = sharing_jobs.transformers.BatchEncoding({"ids": torch.ones(1)}, encodings)
+    assert caller(built())[0](lambda _, inputs: inputs.to("cuda"), given).ids == 1
 
 
 def test_a_called_function_may_not_draw_in_python():

@@ -6,7 +6,7 @@ arrays by leaf name, and is put together again, with tensors, for the step.
 
 import copy
 import dataclasses
-from collections.abc import Callable, KeysView, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, KeysView, Mapping, MutableMapping
 from functools import cached_property
 from typing import Any
 
@@ -21,6 +21,7 @@ from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.refusals import lines_of_the_job
 from meshcut.frontend.torch.settings import keeping_settings
+from meshcut.frontend.torch.strides import Strides
 from meshcut.job.user_code import user_code
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
@@ -156,6 +157,8 @@ class Batches:
     ) -> None:
         """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
+        self.strides: dict[str, Strides] = {}
+        """Those of the tensors that the recorded code writes to."""
 
     @property
     def number(self) -> int:
@@ -187,6 +190,12 @@ class Batches:
         """Those of the arrays that the step is recorded for."""
         return shapes_of(self.flatten(self.first, self.name))
 
+    def note_writes(self, names: Iterable[str]) -> bool:
+        """Adds to `strides`, and tells whether the code has to be recorded again with them."""
+        new = {name: Strides.of(self.arrays[name]) for name in names if name not in self.strides}
+        self.strides |= new
+        return not all(each.is_contiguous for each in new.values())
+
     def prepare(self) -> None:
         """Makes batch 0 now, since its tensors must be real ones."""
         _ = self._form
@@ -207,6 +216,13 @@ class Batches:
             )
         if list(found) != list(form):
             raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
+        for name, strides in self.strides.items():
+            is_alike = isinstance(leaf := leaves[name], torch.Tensor) and leaf.shape == self.arrays[name].shape
+            if is_alike and Strides.of(leaf) != strides:
+                raise BadInput(
+                    f'The step writes to "{name}", which has other strides in {label} than in {self.name}(0). '
+                    "Make it contiguous() in every batch."
+                )
         arrays = {name: self._array(name, leaves[name], label) for name in self.arrays}
         for name in self.arrays:
             if form[name] in (torch.float64, torch.complex128) and arrays[name].dtype.itemsize < form[name].itemsize:

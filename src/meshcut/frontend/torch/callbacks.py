@@ -12,6 +12,7 @@ from functools import cache
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any
 
+from meshcut.frontend.torch.callers import only_serves_output
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.registries import named_data
 from meshcut.objects import closure_of, nested_code
@@ -36,7 +37,7 @@ def noticing_callbacks(
             return
         if is_users := is_users_file(code.co_filename):
             on_users_call(frame)
-        if id(code) in passed or _is_importing(frame):
+        if id(code) in passed or _is_importing(frame) or only_serves_output(frame):
             return
         for each in named_data(frame, reached):
             note_data(*each)

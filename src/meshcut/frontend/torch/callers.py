@@ -11,6 +11,7 @@ import sys
 from functools import lru_cache
 from itertools import dropwhile
 from types import FrameType
+from typing import Any
 
 from torch.compiler import is_compiling
 
@@ -79,8 +80,23 @@ def is_only_shown(frame: FrameType | None = None) -> bool:
         frame = frame.f_back
     if frame is None or installed_path(path := frame.f_code.co_filename) or not is_model_file(path):
         return True
-    nodes = ast.walk(ast.parse("".join(linecache.getlines(path, frame.f_globals))))
-    return any(_shows(node) and node.lineno <= frame.f_lineno <= node.end_lineno for node in nodes)  # type: ignore[attr-defined]
+    return frame.f_lineno in _showing_lines("".join(linecache.getlines(path, frame.f_globals)))
+
+
+@lru_cache(64)
+def _showing_lines(source: str) -> set[int]:
+    nodes: Any = filter(_shows, ast.walk(ast.parse(source)))
+    return {line for node in nodes for line in range(node.lineno, node.end_lineno + 1)}
+
+
+def only_serves_output(frame: FrameType | None) -> bool:
+    """Tells whether a library's function runs for `logging`, or for a line of the user's that only prints or logs."""
+    inner = frame
+    while frame and not is_users_file(frame.f_code.co_filename):
+        if (module := frame.f_globals.get("__name__")) in ("logging", f"{__package__}.session"):
+            return bool(module == "logging")
+        frame = frame.f_back
+    return frame is not None and frame is not inner and is_only_shown(frame)
 
 
 def may_catch(*errors: str) -> bool:

@@ -22,6 +22,7 @@ from meshcut.frontend.torch.program import Program, evaluation_key
 from meshcut.frontend.torch.recorded import Phase, Recorded
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.sentry import Sentry
+from meshcut.frontend.torch.strides import Strides
 from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job.calls import Arguments, Translated
@@ -132,7 +133,8 @@ class TorchDialect:
 def _describe(_: str, leaf: Any) -> Any:
     """Returns what the recording depends on. Of an object that has no literal, that is its identity."""
     if isinstance(leaf, ARRAYS):
-        return type(leaf) in (bool, int, float), tuple(getattr(leaf, "shape", ())), dtype_in_step(leaf)
+        form = type(leaf) in (bool, int, float), tuple(getattr(leaf, "shape", ())), dtype_in_step(leaf)
+        return (*form, Strides.of(leaf)) if isinstance(leaf, torch.Tensor) and not leaf.is_contiguous() else form
     if isinstance(leaf, str | bytes | torch.dtype | None):
         return leaf
     raise BadInput(f"An argument holds a {type(leaf).__name__}. Give tensors and numbers, and close over the rest.")

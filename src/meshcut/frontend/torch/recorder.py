@@ -100,6 +100,7 @@ class Recorder:
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
         self._counters, self._guards, self._has_zeroed = Counters(), list[Guard](), False
+        self._lacked_strides = False
 
     def begin(self) -> None:
         """Takes things as they are now for the start of the run."""
@@ -185,6 +186,7 @@ class Recorder:
         def convert(name: str, leaf: Any) -> Any:
             tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
             if isinstance(leaf, torch.Tensor):
+                tensor = batches.strides[name].given_to(tensor) if name in batches.strides else tensor
                 self._given[name] = tensor.detach(), tensors.contents_of(tensor)
             if requires_grad(leaf):
                 return tensor.requires_grad_() if getattr(leaf, "is_leaf", False) else tensor.requires_grad_().clone()
@@ -320,13 +322,21 @@ class Recorder:
                 self._latest.writes[name] = self._replay.elements(written, Geometry.of(tensor))
             if storage_id(tensor) in held:
                 self._latest.keeps.add(name)
+        self._lacked_strides |= self._note_writes(batches)
         return self._latest
+
+    def _note_writes(self, batches: Batches) -> bool:
+        """Tells whether the latest recording has written to a tensor of its batch that lacked its true strides."""
+        written = [name for name, (tensor, was) in self._given.items() if tensors.contents_of(tensor) is not was]
+        with private.without_function_modes():
+            return batches.note_writes(written)
 
     def later_step(self, batches: Batches) -> Recorded | None:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
         before = self.moment()
         recorded = self.step(batches)
-        if self.needs_more_state(before, batches) or (self._has_zeroed and self._changing.is_state_read):
+        was_wrong = self._lacked_strides or (self._has_zeroed and self._changing.is_state_read)
+        if self.needs_more_state(before, batches) or was_wrong:
             return None
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
         if self.seal.file_read:
@@ -366,7 +376,8 @@ class Recorder:
             self.noted.extend(each.before for each in found if _notes_a_result(each))
             if self.seal.file_read or any(each.after.key != "training" for each in found):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
-        return recorded
+            lacked_strides = self._note_writes(batches)
+        return self.evaluate(function, batches, moment) if lacked_strides else recorded
 
     def _require_repeatable(
         self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str

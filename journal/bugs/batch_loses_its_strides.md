@@ -1,0 +1,13 @@
+# A PyTorch batch lost its strides
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `batch` returned `rows[:, :8]`. The step masked `ids.contiguous()`, and that changed `ids` too, with exit code 0.
+
+**Cause.** Every traced tensor of a batch was contiguous, so it gave a view where eager PyTorch copies.
+
+**Fix.** If a recording writes to a tensor of its batch, it is made again with that tensor's layout (`strides.py`), and later batches must have the same. Doing so for every tensor would put a padded copy into the program of each job that slices its tokens.
+
+**Test.** `step_reshapes_a_batch_that_is_…` in `tests/torch/sharing_jobs.py`, and `test_an_evaluation_gets_the_strides_of_its_batch`.
+
+**Cost.** Only such a job is recorded once more, and copies that tensor in each step.

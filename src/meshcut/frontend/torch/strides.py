@@ -1,0 +1,41 @@
+"""Gives a batch's traced tensor the layout of the real one.
+
+`reshape` and `contiguous` return a view of some layouts, and a copy of others. That shows only if a step writes to the
+tensor, so only then does it get its layout, which costs a copy.
+"""
+
+from itertools import pairwise
+from typing import NamedTuple
+
+import torch
+
+
+class Strides(NamedTuple):
+    """What decides which reshapes of a tensor are views. `rows[:, :8].T` has the order (1, 0), and the gaps (0,)."""
+
+    order: tuple[int, ...]
+    """The dimensions that have several elements, from the largest stride down."""
+    gaps: tuple[int, ...]
+    """Those that do not end where the next outer one goes on."""
+    is_sparse: bool
+    """Whether the innermost one has a stride other than 1."""
+
+    @staticmethod
+    def of(tensor: torch.Tensor) -> "Strides":
+        shape, strides = tensor.shape, tensor.stride()
+        order = sorted((dim for dim, size in enumerate(shape) if size > 1), key=lambda dim: -strides[dim])
+        gaps = (inner for outer, inner in pairwise(order) if strides[outer] != shape[inner] * strides[inner])
+        return Strides(tuple(order), tuple(gaps), bool(order) and strides[order[-1]] != 1)
+
+    @property
+    def is_contiguous(self) -> bool:
+        return not (self.gaps or self.is_sparse) and list(self.order) == sorted(self.order)
+
+    def given_to(self, tensor: torch.Tensor) -> torch.Tensor:
+        """Returns a tensor that has this layout and the elements of a contiguous one."""
+        if self.is_contiguous:
+            return tensor
+        order = [*(dim for dim in range(tensor.ndim) if dim not in self.order), *self.order]
+        padded = tensor.new_zeros([*(tensor.shape[dim] + (dim in self.gaps) for dim in order), 1 + self.is_sparse])
+        view = padded[..., 0].permute([order.index(dim) for dim in range(tensor.ndim)])
+        return view[tuple(map(slice, tensor.shape))].copy_(tensor).detach()
