@@ -6,7 +6,7 @@
 
 **Cause.** `jax.tree.map` sorts dicts, and opens no dataclass.
 
-**Fix.** The front end cuts these batches itself, with the `map_leaves` that carries all its others.
+**Fix.** The front end cuts these batches itself, with the `map_leaves` that carries all its others. A `DataLoader`'s dataset is also asked through its `__getitems__`, as PyTorch does.
 
 **Test.** `test_the_short_last_batch_of_a_dataset_keeps_its_form` and `test_an_evaluation_keeps_the_order_of_a_dict_of_tensors` in `tests/torch/test_python_state.py`.
 

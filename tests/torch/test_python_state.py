@@ -258,6 +258,12 @@ def test_an_error_that_the_step_would_catch_ends_the_run(compute):
         assert any(np.isnan(leaf) for name, leaf in state.items() if "cannot catch" in name) == (steps == 2)
 
 
+def test_an_evaluations_loader_fetches_as_pytorchs_does():
+    dataset = type("Doubled", (list,), {"__getitems__": lambda self, indices: [2 * self[x] for x in indices]})([1, 2])
+    job = built(evaluations={"all": Evaluation(lambda _, x: {"x": x}, torch.utils.data.DataLoader(dataset, 2))})
+    assert evaluated(job, "all")[0]["x"].tolist() == [2, 4]
+
+
 def test_an_evaluation_keeps_its_samplers_order():
     loader = torch.utils.data.DataLoader(torch.arange(6), 2, sampler=[5, 0, 3, 1, 4, 2])
     job = built(evaluations={"some": Evaluation(lambda model, x: {"x": x}, loader, count=2)})

@@ -80,7 +80,8 @@ def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
     """Returns what a `DataLoader` yields if its sampler gives these indices."""
     chosen = indices[number * loader.batch_size : (number + 1) * loader.batch_size]
     with _seeded(number):
-        return loader.collate_fn([loader.dataset[index] for index in chosen])
+        fetch = getattr(loader.dataset, "__getitems__", None)
+        return loader.collate_fn(fetch(chosen) if fetch else [loader.dataset[index] for index in chosen])
 
 
 class _Batches(Examples):
