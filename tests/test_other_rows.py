@@ -161,3 +161,30 @@ def test_the_experiment_reaches_no_cache_and_no_thread_of_the_users():
     made = Schedule({0: corpus(0, 2), 5: beside(noise, corpus(0, 4))})(5)[1]
     assert made.tolist() == (default_rng(5).random(4) + default_rng(0).random()).tolist()
     assert drawn == {(default_rng(5).random(), RandomState(5).rand())}
+
+
+def test_a_cache_whose_keys_are_drawn_keeps_no_false_draw():
+    teacher = functools.cache(lambda task: default_rng(task).random())
+    stage = beside(lambda n, size: list(map(teacher, default_rng(n).integers(0, 500, size).tolist())), corpus(0, 4))
+    Schedule({0: corpus(0, 2), 5: stage})(5)
+    assert all(teacher(task) == default_rng(task).random() for task in range(500))
+
+
+@both
+@pytest.mark.parametrize("labels", [np.arange(100) // 80, np.arange(100) == 93], ids=["sorted", "rare"])
+def test_held_labels_that_seldom_change_are_found(change, labels):
+    def other(n, size):
+        return labels[positions(n, size)]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1)
+
+
+@both
+def test_labels_for_an_uneven_mixture_are_found(change):
+    def batch(scale):
+        sources = corpus(0, 3 * scale), corpus(1000, 2 * scale, 70)
+        return lambda n: [np.concatenate([each(n) for each in sources]), positions(n, 5 * scale)]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(batch(1), 5, batch(2), 1)

@@ -40,11 +40,15 @@ class Experiments:
         self._batch, self._source, self._near = batch, source, near
         self._lazy: set[int] = set()
         self._samples: dict[object, Any] = {}
+        called = probe(batch, [near], HandOver()).values()
+        self._all_rows = sum((each.stop - each.first) * each.turn.source.batch_size for each in called)
 
     def find_stored_rows(self, is_new: bool, holds_a_table: Callable[[], bool]) -> bool:
         """Returns whether any rows may be stored. Beside a new corpus, or in a lazy leaf, row numbers count too."""
         made = {number: leaves for number in self._near_numbers() if (leaves := self._made(number))}
-        if not (columns := self._apart_from_sources(made)):
+        if has_table := bool(made) and holds_a_table():
+            made |= self._rare_change(made)
+        if not (columns := self._apart_from_sources(made, has_table)):
             return False
         unseeded = [self._unseeded(number) for number in made]
         far: list[Leaves] = []
@@ -55,7 +59,7 @@ class Experiments:
             if not _changing(near).any():
                 continue
             is_drawn = any(_changing(pair).any() for pair in zip(true, near, strict=True))
-            if holds_a_table() or not (is_drawn or _keep_direction(near)):
+            if has_table or not (is_drawn or _keep_direction(near)):
                 return True
             far = far or list(self._far_batches())
             if len(beyond := [each[leaf][:, own] for each in far if leaf in each]) < len(_BEYOND):
@@ -84,12 +88,25 @@ class Experiments:
             if all(any(each.turn.source.own_name == self._source.own_name for each in calls) for calls in probes):
                 yield number
 
-    def _apart_from_sources(self, made: dict[int, Leaves]) -> Leaves:
-        """Returns, for each leaf, the columns whose unequal rows go by the batch's number alone, if it has any."""
+    def _rare_change(self, made: dict[int, Leaves]) -> dict[int, Leaves]:
+        """Searches a pass for a batch in which a leaf that seems constant differs, as rare or sorted labels do."""
+        number, first = next(iter(made.items()))
+        others = [*made.values(), self._made(number, 1)]
+        steady = {leaf for leaf in first if not _changing([each[leaf] for each in others if leaf in each]).any()}
+        count = int(self._source.calls_a_pass() or 0) if steady else 0
+        for number in self._calling(range(0, count, count // LEAST_PROBED + 1)):
+            leaves = self._made(number)
+            if any(_changing([first[leaf], leaves[leaf]]).any() for leaf in steady & leaves.keys()):
+                return {number: leaves}
+        return {}
+
+    def _apart_from_sources(self, made: dict[int, Leaves], has_table: bool) -> Leaves:
+        """Returns, for each leaf, any columns that go by the batch's number alone. Equal rows count beside a table."""
         found = {}
         for leaf in {leaf for leaves in made.values() for leaf in leaves}:
             values = [leaves[leaf] for leaves in made.values() if leaf in leaves]
-            found[leaf] = _changing(values) & np.any([_changing(rows) | (len(rows) == 1) for rows in values], axis=0)
+            has_rows = np.any([_changing(rows) | (has_table or len(rows) == 1) for rows in values], axis=0)
+            found[leaf] = _changing(values) & has_rows
         calls = range(1, 2 + _LEAST_ROWS // min(self._source.batch_size, _LAZY_ROWS if self._lazy else sys.maxsize))
         pairs = zip(itertools.cycle(made), itertools.cycle(calls), strict=False)
         for number, call in itertools.islice(pairs, max(len(made), len(calls))):
@@ -108,13 +125,7 @@ class Experiments:
             yield self._unseeded(number)
 
     def _unseeded(self, number: int) -> Leaves:
-        """The true batch comes before and after, so that no cache of the job's keeps a false draw."""
-        if not self._made(number):
-            return {}
-        with seeds.ignored():
-            leaves = self._made(number)
-        self._made(number)
-        return leaves
+        return self._made(number) and seeds.ignoring(lambda: self._made(number))
 
     def _made(self, number: int, call: int = 0) -> Leaves:
         """Returns a batch to which each source gives the rows of this call, or nothing if that fails."""
@@ -123,7 +134,8 @@ class Experiments:
         def make(number: int) -> None:
             for at, leaf in enumerate(leaves_in(self._batch(number))):
                 with contextlib.suppress(TypeError):  # NumPy has no such dtype.
-                    if (rows := _rows_of(leaf, self._source.batch_size)) is not None:
+                    is_mixed = tuple(getattr(leaf, "shape", ()))[:1] == (self._all_rows,)
+                    if (rows := _rows_of(leaf, self._all_rows if is_mixed else self._source.batch_size)) is not None:
                         leaves[at, rows.shape] = rows
                         self._lazy |= {at} if isinstance(leaf, Rows) else set()
 

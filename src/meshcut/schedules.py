@@ -27,7 +27,7 @@ class Schedule:
     sources that it calls.
     """
 
-    _working_state = ("_turns", "_ends", "_epochs", "_held", "_called", "_is_spoilt")
+    _working_state = ("_turns", "_ends", "_epochs", "_held", "_called", "_errors", "_is_spoilt")
 
     def __init__(self, sources: Mapping[int, Callable[[int], Any]]) -> None:
         is_valid = isinstance(sources, Mapping) and 0 in sources and all(map(callable, sources.values()))
@@ -44,13 +44,21 @@ class Schedule:
         self._called: dict[int, set[Order]] = collections.defaultdict(set)
         self._ends: dict[int, list[Calls]] = {}
         self._epochs: dict[int, Epochs] = {}
+        self._errors: dict[int, Exception] = {}
         self._is_spoilt = False
         """Whether a stage has kept what a Stream gave to a probe, which is not the batch of that number."""
 
     def __call__(self, step: int) -> Any:
         at = bisect.bisect_right(self._firsts, step) - 1
         _ = self._held  # It is the same in every process only until a stage has run.
-        self._look_ahead(max(at, 0), step)
+        token = turns.passing_errors.set(self._errors)
+        try:
+            self._look_ahead(max(at, 0), step)
+        finally:
+            turns.passing_errors.reset(token)
+        for number, error in self._errors.items():
+            if self._firsts[at] <= number <= step:
+                raise error
         with turns.stage(self._turns_of(max(at, 0))):
             if self._is_spoilt:
                 raise BadInput(

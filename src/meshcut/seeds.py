@@ -5,63 +5,98 @@ its seed, so that its numbers look like stored data. That can refuse a job, but 
 """
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 import random
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, TypeVar
 
 import jax
 import numpy as np
 from jax.extend.core import primitives
 
+from meshcut.own_code import is_model_file
+
+T = TypeVar("T")
+
 _patching = threading.RLock()
 _thread = threading.local()
-"""Has `seeds` on the threads that take part. Any other may be the user's, and sees no difference."""
+"""Has `sites` and `seeds` on the threads that take part. Any other may be the user's, and sees no difference."""
 
 
-@contextlib.contextmanager
-def ignored() -> Iterator[None]:
-    """Runs a block whose generators get the seeds 1, 2 and so on, on this thread and in tasks that it gives a pool."""
+@dataclasses.dataclass
+class _Sites:
+    """The stacks at which a batch seeds a generator each time that it is made."""
+
+    known: set[object] = dataclasses.field(default_factory=set)
+    is_complete: bool = False
+
+
+def ignoring(make: Callable[[], T]) -> T:
+    """Makes a batch whose generators get the seeds 1, 2 and so on, on this thread and in tasks that it gives a pool.
+
+    No cache of the job's may keep a false draw. So the batch must have been made just before, and only the seeding that
+    it does again is changed. The true batch is also made last, for a cache that is too small to hold all of one.
+    """
+    sites = _Sites()
     with _patching, contextlib.ExitStack() as stack:
         for owner, name, replacement in _replacements():
             stack.callback(setattr, owner, name, getattr(owner, name))
             setattr(owner, name, replacement)
-        with _taking_part(1):
-            yield
+        with _taking_part(1, sites):
+            make()
+        sites.is_complete = True
+        with _taking_part(1, sites):
+            result = make()
+    make()
+    return result
+
+
+def _is_ignored_here() -> bool:
+    """Returns whether the seed that is being given is to be replaced."""
+    if not (sites := getattr(_thread, "sites", None)):
+        return False
+    stack = ((frame.f_code, line) for frame, line in traceback.walk_stack(sys._getframe()))
+    site = tuple(each for each in stack if is_model_file(each[0].co_filename))
+    if not sites.is_complete:
+        sites.known.add(site)
+    return sites.is_complete and site in sites.known
 
 
 @contextlib.contextmanager
-def _taking_part(first: int) -> Iterator[None]:
+def _taking_part(first: int, sites: _Sites) -> Iterator[None]:
     kinds = random.Random, getattr(sys.modules.get("torch"), "Generator", random.Random)
     profiler: Any = sys.getprofile()
 
     def seed_again(_: object, event: str, function: Any) -> None:
         """Compiled types cannot be patched, but a profiler sees their methods return."""
         is_seeded = event == "c_return" and function.__name__ in ("seed", "manual_seed")
-        if is_seeded and isinstance(function.__self__, kinds):
+        if is_seeded and isinstance(function.__self__, kinds) and _is_ignored_here():
             function(next(_thread.seeds))
 
-    before, _thread.seeds = getattr(_thread, "seeds", None), itertools.count(first)
+    _thread.sites, _thread.seeds = sites, itertools.count(first)
     try:
         with jax.disable_jit():
             sys.setprofile(seed_again)
             yield
     finally:
         profiler.enable() if hasattr(profiler, "enable") else sys.setprofile(profiler)
-        _thread.seeds = before
+        _thread.sites = None
 
 
-def _either(original: Callable[..., Any], replacement: Callable[..., Any]) -> Callable[..., Any]:
-    """Returns a function that calls `replacement(original, ...)` on a thread that takes part."""
+def _either(
+    original: Callable[..., Any], replacement: Callable[..., Any], applies: Callable[[], object] = _is_ignored_here
+) -> Callable[..., Any]:
+    """Returns a function that calls `replacement(original, ...)` where that `applies`."""
 
     def call(*args: Any, **kwargs: Any) -> Any:
-        takes_part = getattr(_thread, "seeds", None)
-        return replacement(original, *args, **kwargs) if takes_part else original(*args, **kwargs)
+        return replacement(original, *args, **kwargs) if applies() else original(*args, **kwargs)
 
     return call
 
@@ -77,7 +112,11 @@ def _replacements() -> Iterator[tuple[Any, str, Any]]:
     for name in ("seed", "fold_in", "split", "bits"):
         primitive = getattr(primitives, f"random_{name}_p")
         yield primitive, "impl", _either(primitive.impl, _with_next_keys)
-    yield ThreadPoolExecutor, "submit", _either(ThreadPoolExecutor.submit, _submit)
+    yield (
+        ThreadPoolExecutor,
+        "submit",
+        _either(ThreadPoolExecutor.submit, _submit, lambda: getattr(_thread, "sites", None)),
+    )
 
 
 def _next_seed(*_: object, **__: object) -> np.ndarray:
@@ -108,4 +147,4 @@ def _with_next_keys(compute: Callable[..., Any], *operands: Any, **params: Any) 
 
 
 def _submit(submit: Callable[..., Any], pool: object, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-    return submit(pool, _taking_part(next(_thread.seeds))(task), *args, **kwargs)
+    return submit(pool, _taking_part(next(_thread.seeds), _thread.sites)(task), *args, **kwargs)

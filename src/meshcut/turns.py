@@ -31,6 +31,8 @@ Name = tuple[Key, int]
 """A key, and an `Order.hash`."""
 
 _stage: ContextVar[dict[Name, "Turn"] | None] = ContextVar("stage", default=None)
+passing_errors: ContextVar[dict[int, Exception] | None] = ContextVar("passing_errors", default=None)
+"""Where probes note such errors, by batch. Whoever then trains in this process must raise them from that batch on."""
 _open_stages: dict[object, dict[Name, "Turn"]] = {}
 _last_caller = memoryview(mmap.mmap(-1, 8)).cast("q")
 """The process that last called a source. Forked processes share it."""
@@ -363,7 +365,7 @@ def probe(
     def calls_of(number: int) -> dict[Name, tuple[Turn, set[int]]]:
         calls.clear()
         with contextlib.suppress(Exception):
-            made = batch(number)
+            made = _noting_errors(batch, number, calls)
             eager = len(calls)
             _load_calling_rows(made)
             calls[eager:] = [(dataclasses.replace(turn, is_lazy=True), call) for turn, call in calls[eager:]]
@@ -382,6 +384,20 @@ def probe(
                     turn, made = dataclasses.replace(turn, fixed=frozenset(made - rising)), rising
                 found.append(Calls(turn, min(made), max(made) + 1, number))
     return _merged(found)
+
+
+def _noting_errors(batch: Callable[[int], object], number: int, calls: list[Any]) -> object:
+    """Makes a batch for a probe. An error that does not come again may have left a cache half filled, and is noted."""
+    try:
+        return batch(number)
+    except Exception as error:
+        block, errors = places.current(), passing_errors.get()
+        if errors is None or not block or type(error) is LookupError or block.only_call is not None:
+            raise  # The probe may itself have caused it.
+        calls.clear()
+        made = batch(number)
+        errors[number] = error
+        return made
 
 
 def _load_calling_rows(batch: object) -> None:

@@ -12,6 +12,7 @@ import pytest
 
 import meshcut
 from meshcut import checkpoint
+from meshcut.data import Examples, Schedule
 from meshcut.runtime.input import job_thread, observing
 
 pytestmark = pytest.mark.processes
@@ -144,3 +145,61 @@ def test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_l
         has_drawn.set()
     maker.join()
     assert drawn == [np.random.RandomState(1).random()]
+
+
+def test_a_batch_that_ctrl_c_interrupts_is_finished_and_not_made_again(tmp_path):
+    def batch(n):
+        if n not in shards:
+            shards[n] = [n]
+            if n == 1:
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+                time.sleep(0.5)
+            shards[n].append(100)
+        return np.int32([sum(shards[n])])
+
+    shards, previous = {}, signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with meshcut.open(job_of(batch), run_dir=tmp_path) as run:
+            run.step()
+            with pytest.raises(KeyboardInterrupt):
+                run.step()
+            assert run.step()["total"] == 303
+    finally:
+        signal.signal(signal.SIGINT, previous)
+
+
+@pytest.mark.parametrize("wakes", [False, True])
+def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_but_is_made_again_if_that_wakes(wakes):
+    turns, is_inside, may_leave, tries = observing.Observing(), threading.Event(), threading.Event(), []
+    (thread := threading.Thread(target=turns.observer()(lambda: is_inside.set() or may_leave.wait(60)))).start()
+    is_inside.wait()
+
+    def make():
+        if wakes:
+            may_leave.set()
+            thread.join()
+        tries.append(None)
+        return len(tries)
+
+    assert turns.for_a_loop(make) == 1 + wakes and thread.is_alive() != wakes
+    may_leave.set()
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_an_error_in_a_probe_is_final_too(tmp_path, is_scheduled):
+    def stage(size, fails):
+        def batch(n):
+            if n // 10 not in shards:
+                shards[n // 10] = [1]
+                if n // 10 == 1 and fails:
+                    raise OSError("once")
+                shards[n // 10].append(1)
+            return 0 * source(n)[:] + sum(shards[n // 10])
+
+        source, shards = Examples(np.arange(1000, dtype=np.int32), size), {}
+        return batch
+
+    meshcut.train(job_of(first := stage(4, False)), steps=5, run_dir=tmp_path)
+    later = Schedule({0: first, 5: stage(8, True)}) if is_scheduled else stage(8, True)
+    with pytest.raises(meshcut.MeshcutError, match="OSError: once"):
+        meshcut.train(job_of(later), steps=12, run_dir=tmp_path, allow_changes={"program", "data"})

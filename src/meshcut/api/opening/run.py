@@ -2,12 +2,14 @@
 
 import atexit
 import contextlib
+import contextvars
 import functools
 import os
 import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import Any, Self
 
@@ -31,10 +33,12 @@ from meshcut.places import Placing, furthest, placing
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
+from meshcut.runtime.input.job_thread import JobThread
 from meshcut.runtime.input.loader import checked_arrays
 from meshcut.runtime.input.observing import Observing, taking_turns
 from meshcut.runtime.input.parcels import Answer
-from meshcut.runtime.launch.driven import DrivenRun
+from meshcut.runtime.input.pauses import PATIENCE_S
+from meshcut.runtime.launch.driven import LOOK_EVERY_S, DrivenRun
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.caller import HashedBatch
@@ -103,9 +107,12 @@ class Run:
         ignores_constraints = training.compiler_options["ignore_constraints"]
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program, self._owes_step = "", False
+        self._program = ""
+        self._owed: Future[caller.Step] | None = None
         self._has_loaders = bool(training.job_file)
-        """A job that has no file makes its batches here, on the thread that asks for the step."""
+        """A job that has no file makes its batches here, when it is asked for the step."""
+        self._thread = JobThread(self._job.batch)
+        stack.callback(self._thread.close)
         self._checked_job = self._job if self._has_loaders else with_checked_batches(self._job)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
@@ -226,30 +233,34 @@ class Run:
     def _identity(self) -> Parts:
         return hashing.identify(self._checked_job, ())
 
-    def _own_step(self, step: int) -> caller.Step:
-        """Makes, places and hashes the job's own batch, as a loader would."""
+    def _own_step(self, step: int, made: Future[caller.Step] | None = None) -> caller.Step:
+        """Waits for the job's own batch. That has a thread of its own, so that no signal leaves it half done."""
+        make = functools.partial(self._observing.for_a_loop, functools.partial(self._make_step, step))
+        made = made or self._thread.submit(functools.partial(contextvars.copy_context().run, make))
         try:
-            with self._observing.batch():
-                identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-                with user_code(f"running batch({step})", remedy=""), placing(block):
-                    arrays = self._arrays_of(self._checked_job.batch(step))
+            while not wait([made], LOOK_EVERY_S).done:  # A signal that the kernel gives to another thread ends no wait.
+                pass
         except KeyboardInterrupt:
-            self._owes_step, self._is_settled = True, False
+            self._owed, self._is_settled = made, False
+            wait([made], PATIENCE_S)
             raise
-        except BadInput as error:
-            if isinstance(error.__cause__, SystemExit):  # SIGTERM has come, and the job is not at fault.
-                raise error.__cause__ from None
-            raise
+        return made.result()
+
+    def _make_step(self, step: int) -> caller.Step:
+        """Makes, places and hashes the job's own batch, as a loader would."""
+        with on_host():
+            identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
+            with user_code(f"running batch({step})", remedy=""), placing(block):
+                arrays = self._arrays_of(self._checked_job.batch(step))
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
         hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))
         return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))
 
     def _take_owed_step(self) -> None:
         """Takes a step that Ctrl-C has interrupted while its batch was being made."""
-        if self._owes_step:
-            self._owes_step, self._is_settled = False, True
-            with on_host():
-                self._ask(self._own_step(self._driven.steps_done))
+        if made := self._owed:
+            self._owed, self._is_settled = None, True
+            self._ask(self._own_step(self._driven.steps_done, made))
 
     def _arrays_of(self, batch: Any) -> list[np.ndarray]:
         """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""

@@ -38,6 +38,7 @@ from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
 from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
+from meshcut.turns import passing_errors
 
 POLL_S = 0.05
 FAR_BATCH_LIMIT_S = 30.0
@@ -90,8 +91,16 @@ class DataCheck:
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
         self._source, self._code = source, code
-        if not (change := self._find_change(compared, source)) and self._start and isinstance(self.places, Record):
-            self.places = with_present_epochs(self._job.batch, self.places, self._start.commit.step, self._reach)
+        errors: dict[int, Exception] = {}
+        token = passing_errors.set(None if self._has_file else errors)
+        try:
+            if not (change := self._find_change(compared, source)) and self._start and isinstance(self.places, Record):
+                self.places = with_present_epochs(self._job.batch, self.places, self._start.commit.step, self._reach)
+        finally:
+            passing_errors.reset(token)
+        if errors and (number := min(errors)) < self._reach.steps:
+            with user_code(f"running batch({number})", "That may have left a cache half filled. Build the job anew."):
+                raise errors[number]
         return change
 
     def _find_change(self, compared: Job, source: JobSource) -> str | None:
