@@ -608,3 +608,14 @@ def step_logs_and_prints_through_a_package_that_keeps_a_history():
 
     (log := logging.Logger("own")).addFilter((lab := installed()).print_line)
     return job(factor)
+
+
+@matches
+def both_sides_fill_one_dict_with_their_own_items():
+    def ones(length):
+        if length not in made:
+            made[length] = np.ones(length)
+        return made[length]
+
+    made = {}
+    return job(lambda: ones(2).sum(), batch=lambda n: batch(n) * float(ones(5 + n % 3).mean()))

@@ -37,7 +37,7 @@ from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import cells_of, closure_of, delegates_of, names_in, nested_code, slots_of
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_function
 
-_BLANK = "not looked at"
+BLANK = "not looked at"
 _BETWEEN_THREADS = (queue.Queue, queue.SimpleQueue, threading.Event, futures.Executor, futures.Future)
 """Other threads change these, so they can be neither compared nor put back."""
 _OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
@@ -90,11 +90,11 @@ class Holder:
 
         def write_seen(contents: dict[Any, Any]) -> None:
             held = self.read()
-            write({key: held.get(key) if value is _BLANK else value for key, value in contents.items()})
+            write({key: held.get(key) if value is BLANK else value for key, value in contents.items()})
 
         def read() -> dict[Any, Any]:
             contents = self.read()
-            return contents | dict.fromkeys(contents.keys() & keys, _BLANK)
+            return contents | dict.fromkeys(contents.keys() & keys, BLANK)
 
         return replace(self, read=read, write=write_seen, live=None)
 

@@ -10,7 +10,7 @@ import torch
 from meshcut.frontend.torch import private, tensors, values
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same, is_unchanged
-from meshcut.frontend.torch.holders import Holder
+from meshcut.frontend.torch.holders import BLANK, Holder
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.views import Geometry
@@ -130,7 +130,8 @@ def wired(places: Iterable[Place], alarm: Alarm) -> Iterator[list[str]]:
     wires: list[tuple[Place, Any, Tripwire]] = []
     assigned: list[str] = []
     for place in places:
-        if (real := place.group.holder.read().get(place.key, ABSENT)) is not ABSENT and type(real) is not Tripwire:
+        real = place.group.holder.read().get(place.key, ABSENT)
+        if real is not ABSENT and real is not BLANK and type(real) is not Tripwire:
             place.put(wire := Tripwire(alarm, place.path, real))
             wires.append((place, real, wire))
     try:
