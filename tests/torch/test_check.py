@@ -1,5 +1,8 @@
 """`meshcut check` compares a PyTorch job with eager PyTorch, and so sees a wrong translation."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+
 import pytest
 
 import meshcut
@@ -81,6 +84,12 @@ def test_fused_experts_and_a_frozen_copy_start_from_the_published_weights(tmp_pa
 
 
 def test_eager_pytorch_takes_eight_steps_of_its_own_from_the_raw_batches():
+    """It has a fresh process, since PyTorch's build for GPUs cannot work in a fork once its autograd has run."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(check_eight_steps).result()
+
+
+def check_eight_steps():
     import os
 
     from meshcut.torch import job
