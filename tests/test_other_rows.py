@@ -48,6 +48,8 @@ COMPUTED = {
     "torch": lambda n, size: torch().randn(size, generator=torch().Generator().manual_seed(n)),
     "global torch": lambda n, size: torch().manual_seed(n) and torch().randint(1000, (size,)),
     "annealed": lambda n, size: default_rng(n).normal(size=size) / (1 + n),
+    "fading": lambda n, size: default_rng(n).normal(0, 1 - n / 10_000, size),
+    "cosine": lambda n, size: default_rng(n).normal(size=size) * np.cos(n / 100),
     "curriculum": lambda n, size: RandomState(n).randint(0, min(10 + 9 * n, 1000), size),
     "negatives": lambda n, size: np.arange(500, 600)[default_rng(n).integers(0, 100, size)],
     "a seed a row": lambda n, size: n * size + np.arange(size),
@@ -188,3 +190,9 @@ def test_labels_for_an_uneven_mixture_are_found(change):
 
     with pytest.raises(BadInput, match="go by the batch's number"):
         change(batch(1), 5, batch(2), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="A cached draw must keep its seed.")
+def test_noise_that_the_job_caches_is_no_obstacle():
+    noise = functools.lru_cache(2)(lambda n, size: default_rng(n).random(size))
+    fork(beside(noise, corpus(0, 2)), 5, beside(noise, corpus(0, 4)), 1)

@@ -3,7 +3,7 @@
 Rows that change with the batch's number, and not with the source's, are taken for stored data unless one of two
 experiments shows otherwise. In both, the generators of random numbers ignore their seeds.
 
-1. Noise is then the same in every batch.
+1. Noise is then the same in every batch, but for its scale.
 2. A counter or a schedule, with or without noise, keeps one direction far beyond the end of the data. Stored rows have
    run out by then, or begin again.
 """
@@ -59,6 +59,8 @@ class Experiments:
             if not _changing(near).any():
                 continue
             is_drawn = any(_changing(pair).any() for pair in zip(true, near, strict=True))
+            if is_drawn and not has_table and _differ_only_in_scale(near):
+                continue
             if has_table or not (is_drawn or _keep_direction(near)):
                 return True
             far = far or list(self._far_batches())
@@ -169,3 +171,12 @@ def _keep_direction(values: list[np.ndarray]) -> bool:
     """Returns whether no element both rises and falls."""
     pairs = list(itertools.pairwise(values))
     return not (np.any([a < b for a, b in pairs], axis=0) & np.any([a > b for a, b in pairs], axis=0)).any()
+
+
+def _differ_only_in_scale(values: list[np.ndarray]) -> bool:
+    """Returns whether all are multiples of one matrix, whose elements differ enough for that to tell."""
+    flat = np.array([each.ravel() for each in values]).real.astype(float)
+    largest = flat[abs(flat).sum(axis=1).argmax()]
+    if np.count_nonzero(largest) < 2 or not np.ptp(largest[largest != 0]) > abs(largest).max() / 10:
+        return False
+    return bool(np.allclose(flat, np.outer(flat @ largest / (largest @ largest), largest), rtol=1e-5, atol=0))

@@ -109,14 +109,14 @@ def _replacements() -> Iterator[tuple[Any, str, Any]]:
     yield legacy, "np", SimpleNamespace(**vars(np) | {"asarray": _either(np.asarray, _next_seed)})
     for name in ("Philox", "PCG64", "PCG64DXSM"):
         yield np.random, name, _without_counter(getattr(np.random, name))
-    for name in ("seed", "fold_in", "split", "bits"):
+    for name in ("seed", "fold_in", "split", "bits", "gamma"):
         primitive = getattr(primitives, f"random_{name}_p")
-        yield primitive, "impl", _either(primitive.impl, _with_next_keys)
-    yield (
-        ThreadPoolExecutor,
-        "submit",
-        _either(ThreadPoolExecutor.submit, _submit, lambda: getattr(_thread, "sites", None)),
-    )
+        yield primitive, "impl", _either(primitive.impl, _draw, _takes_part)
+    yield ThreadPoolExecutor, "submit", _either(ThreadPoolExecutor.submit, _submit, _takes_part)
+
+
+def _takes_part() -> bool:
+    return getattr(_thread, "sites", None) is not None
 
 
 def _next_seed(*_: object, **__: object) -> np.ndarray:
@@ -135,7 +135,7 @@ def _without_counter(kind: Any) -> type:
     return type(kind.__name__, (kind,), methods)
 
 
-def _with_next_keys(compute: Callable[..., Any], *operands: Any, **params: Any) -> Any:
+def _draw(compute: Callable[..., Any], *operands: Any, **params: Any) -> Any:
     def replaced(operand: Any) -> Any:
         if jax.dtypes.issubdtype(jax.typeof(operand).dtype, jax.dtypes.prng_key):
             return jax.random.wrap_key_data(replaced(jax.random.key_data(operand)), impl=jax.random.key_impl(operand))
@@ -143,7 +143,13 @@ def _with_next_keys(compute: Callable[..., Any], *operands: Any, **params: Any) 
         return jax.numpy.asarray(numbers, jax.typeof(operand).dtype)
 
     with jax.disable_jit(False):
-        return compute(*map(replaced, operands), **params)
+        return _compiled(compute, **params)(*(map(replaced, operands) if _is_ignored_here() else operands))
+
+
+@functools.lru_cache(64)
+def _compiled(compute: Callable[..., Any], **params: Any) -> Callable[..., Any]:
+    """Uncompiled, a draw from the gamma distribution would run a loop in Python for each element."""
+    return jax.jit(functools.partial(compute, **params))
 
 
 def _submit(submit: Callable[..., Any], pool: object, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
