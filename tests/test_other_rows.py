@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from numpy.random import RandomState, default_rng
 
+from meshcut import seeds
 from meshcut.data import Examples, Rows, Schedule, Stream
 from meshcut.errors import BadInput
 from tests.support.places import PaperRun
@@ -18,6 +19,12 @@ from tests.test_own_numbering import corpus, fork, schedule
 
 KEY, POOL = functools.partial(jax.random.key, 0), ThreadPoolExecutor(2)
 both = pytest.mark.parametrize("change", [fork, schedule])
+
+
+@pytest.fixture(autouse=True)
+def _as_in_the_command_of_a_job_file():
+    with seeds.on_a_copy():
+        yield
 
 
 def torch():
@@ -196,3 +203,37 @@ def test_labels_for_an_uneven_mixture_are_found(change):
 def test_noise_that_the_job_caches_is_no_obstacle():
     noise = functools.lru_cache(2)(lambda n, size: default_rng(n).random(size))
     fork(beside(noise, corpus(0, 2)), 5, beside(noise, corpus(0, 4)), 1)
+
+
+@pytest.mark.parametrize("kind", COMPUTED)
+def test_a_build_that_is_trained_on_gets_no_false_seed(kind):
+    def other(n, size):
+        drawn.add(default_rng(5).random())
+        return COMPUTED[kind](n, size)
+
+    drawn = set()
+    with seeds.on_a_copy(False):
+        assert schedule(corpus(0, 2), 5, beside(other, corpus(0, 4)), 1)[0] == [10, 11, 12, 13]
+    assert drawn == {default_rng(5).random()}
+
+
+NEEDS_FALSE_SEEDS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only false seeds would tell.")
+
+
+@pytest.mark.parametrize("kind", ["cut", "wrapped", pytest.param("noisy", marks=NEEDS_FALSE_SEEDS)])
+def test_a_job_objects_stored_rows_are_found_beside_noise(kind):
+    def other(n, size):
+        default_rng(n).random()
+        return STORED[kind](lambda: np.arange(100) ** 2, n, size)
+
+    with seeds.on_a_copy(False), pytest.raises(BadInput, match="go by the batch's number"):
+        fork(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1)
+
+
+@pytest.mark.parametrize("length", [4000, 400_000])
+def test_sorted_rows_do_not_pass_for_a_counter_whatever_the_length_of_a_pass(length):
+    def other(n, size):
+        return (n * size + np.arange(size)) % length
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        fork(beside(other, corpus(0, 8, length)), 5, beside(other, corpus(0, 4, length)), 1)

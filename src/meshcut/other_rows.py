@@ -6,10 +6,13 @@ experiments shows otherwise. In both, the generators of random numbers ignore th
 1. Noise is then the same in every batch, but for its scale.
 2. A counter or a schedule, with or without noise, keeps one direction far beyond the end of the data. Stored rows have
    run out by then, or begin again.
+
+A build of the job that is trained on gets no false seeds. If it draws, it is refused only on what true batches show.
 """
 
 import contextlib
 import itertools
+import math
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -25,10 +28,15 @@ from meshcut.turns import LEAST_PROBED, MOST_PROBED, Placed, probe
 _LAZY_ROWS, _LEAST_ROWS = 4, 32
 """So many rows of a lazy leaf are loaded. Batches are compared until the second number makes chance unlikely."""
 _FAR, _PASSES, _FURTHEST = 20_011, 4, 2**30
-_BEYOND = (0, 1, 2, 3, 1009, 3122, 5557, 9976, 14_983)
+_BEYOND = (0, 1, 2, 3, 1709, 3122, 5857, 9376, 14_083)
 """The distances between far batches are uneven, so that no cycle passes for a rise."""
 
-Leaves = dict[tuple[int, tuple[int, ...]], np.ndarray]
+_TURNS = 12
+"""After this many passes, the calls of a mixture by turns have come round too."""
+_MOST_AHEAD = 10**6
+
+Leaf = tuple[int, tuple[int, ...]]
+Leaves = dict[Leaf, np.ndarray]
 """The leaves that have rows, by their position and shape, each as a matrix with those rows."""
 
 
@@ -50,6 +58,11 @@ class Experiments:
             made |= self._rare_change(made)
         if not (columns := self._apart_from_sources(made, has_table)):
             return False
+        if seeds.are_given_by(lambda: self._made(self._near)):
+            if any(self._is_tied_despite_noise(made, leaf, own, is_new) for leaf, own in columns.items()):
+                return True
+            if not seeds.is_a_copy.get():
+                return has_table
         unseeded = [self._unseeded(number) for number in made]
         far: list[Leaves] = []
         for leaf, own in columns.items():
@@ -64,13 +77,26 @@ class Experiments:
             if has_table or not (is_drawn or _keep_direction(near)):
                 return True
             far = far or list(self._far_batches())
-            if len(beyond := [each[leaf][:, own] for each in far if leaf in each]) < len(_BEYOND):
+            if len(beyond := [each[leaf][:, own] for each in far if leaf in each]) < len(far):
                 return True
             if not _keep_direction(beyond):
                 return True
             if (is_new or leaf[0] in self._lazy) and not is_drawn and _changing(beyond).any():
                 return True
         return False
+
+    def _is_tied_despite_noise(self, made: dict[int, Leaves], leaf: Leaf, own: np.ndarray, is_new: bool) -> bool:
+        """Judges by true batches alone. Stored rows run out or come again with their examples, and row numbers rise."""
+        values = {number: leaves[leaf][:, own] for number, leaves in made.items() if leaf in leaves}
+        steps = [np.diff(each.astype(complex), axis=0) for each in values.values()]
+        if (is_new or leaf[0] in self._lazy) and steps[0].any() and not _changing(steps).any():
+            return True
+        length, numbers = self._source.order.length // self._source.example_size, list(values)[:_LEAST_ROWS]
+        passes = _TURNS * length // math.gcd(length, self._source.batch_size)
+        later = ((values[number], self._made(number + passes)) for number in numbers)
+        return 0 < passes < _MOST_AHEAD and all(
+            x and (leaf not in x or np.array_equal(rows, x[leaf][:, own])) for rows, x in later
+        )
 
     def _near_numbers(self) -> list[int]:
         """Returns the batches to compare. A function that keeps its batches has none, as it must get no false rows."""
@@ -120,14 +146,17 @@ class Experiments:
     def _far_batches(self) -> Iterator[Leaves]:
         calls = int(_PASSES * (self._source.calls_a_pass() or 0))
         first = number = _FAR + self._near + (calls if calls < _FURTHEST else 0)
-        for distance in _BEYOND:
+        thirds = (calls * each // (3 * _PASSES) for each in range(5) if calls < _FURTHEST)  # These span a pass's end.
+        for distance in sorted({*_BEYOND, *thirds}):
             start = max(first + distance, number + 1)
             if not (number := next(self._calling(range(start, start + MOST_PROBED)), 0)):
+                yield {}
                 return
             yield self._unseeded(number)
 
     def _unseeded(self, number: int) -> Leaves:
-        return self._made(number) and seeds.ignoring(lambda: self._made(number))
+        true = self._made(number)
+        return seeds.ignoring(lambda: self._made(number)) if true and seeds.is_a_copy.get() else true
 
     def _made(self, number: int, call: int = 0) -> Leaves:
         """Returns a batch to which each source gives the rows of this call, or nothing if that fails."""

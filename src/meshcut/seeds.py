@@ -14,6 +14,7 @@ import threading
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
 from types import SimpleNamespace
 from typing import Any, TypeVar
 
@@ -25,6 +26,7 @@ from meshcut.own_code import is_model_file
 
 T = TypeVar("T")
 
+is_a_copy = ContextVar("is_a_copy", default=False)
 _patching = threading.RLock()
 _thread = threading.local()
 """Has `sites` and `seeds` on the threads that take part. Any other may be the user's, and sees no difference."""
@@ -44,11 +46,8 @@ def ignoring(make: Callable[[], T]) -> T:
     No cache of the job's may keep a false draw. So the batch must have been made just before, and only the seeding that
     it does again is changed. The true batch is also made last, for a cache that is too small to hold all of one.
     """
-    sites = _Sites()
-    with _patching, contextlib.ExitStack() as stack:
-        for owner, name, replacement in _replacements():
-            stack.callback(setattr, owner, name, getattr(owner, name))
-            setattr(owner, name, replacement)
+    assert is_a_copy.get()
+    with _patched() as sites:
         with _taking_part(1, sites):
             make()
         sites.is_complete = True
@@ -56,6 +55,32 @@ def ignoring(make: Callable[[], T]) -> T:
             result = make()
     make()
     return result
+
+
+def are_given_by(make: Callable[[], object]) -> bool:
+    """Returns whether a batch seeds any generator. It changes no seed."""
+    with _patched() as sites, _taking_part(1, sites):
+        make()
+    return bool(sites.known)
+
+
+@contextlib.contextmanager
+def on_a_copy(is_so: bool = True) -> Iterator[None]:
+    """Runs a block whose build of the job is never trained on. Only such a one may be given false seeds."""
+    token = is_a_copy.set(is_so)
+    try:
+        yield
+    finally:
+        is_a_copy.reset(token)
+
+
+@contextlib.contextmanager
+def _patched() -> Iterator[_Sites]:
+    with _patching, contextlib.ExitStack() as stack:
+        for owner, name, replacement in _replacements():
+            stack.callback(setattr, owner, name, getattr(owner, name))
+            setattr(owner, name, replacement)
+        yield _Sites()
 
 
 def _is_ignored_here() -> bool:
@@ -111,7 +136,8 @@ def _replacements() -> Iterator[tuple[Any, str, Any]]:
         yield np.random, name, _without_counter(getattr(np.random, name))
     for name in ("seed", "fold_in", "split", "bits", "gamma"):
         primitive = getattr(primitives, f"random_{name}_p")
-        yield primitive, "impl", _either(primitive.impl, _draw, _takes_part)
+        compute = _compiled(primitive.impl) if name == "gamma" else primitive.impl
+        yield primitive, "impl", _either(compute, _draw, _takes_part)
     yield ThreadPoolExecutor, "submit", _either(ThreadPoolExecutor.submit, _submit, _takes_part)
 
 
@@ -143,13 +169,13 @@ def _draw(compute: Callable[..., Any], *operands: Any, **params: Any) -> Any:
         return jax.numpy.asarray(numbers, jax.typeof(operand).dtype)
 
     with jax.disable_jit(False):
-        return _compiled(compute, **params)(*(map(replaced, operands) if _is_ignored_here() else operands))
+        return compute(*(map(replaced, operands) if _is_ignored_here() else operands), **params)
 
 
-@functools.lru_cache(64)
-def _compiled(compute: Callable[..., Any], **params: Any) -> Callable[..., Any]:
+@functools.cache
+def _compiled(gamma: Callable[..., Any]) -> Callable[..., Any]:
     """Uncompiled, a draw from the gamma distribution would run a loop in Python for each element."""
-    return jax.jit(functools.partial(compute, **params))
+    return jax.jit(gamma, static_argnames="log_space")
 
 
 def _submit(submit: Callable[..., Any], pool: object, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
