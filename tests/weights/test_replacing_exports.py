@@ -5,6 +5,7 @@ import functools
 import itertools
 import json
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -201,6 +202,34 @@ def test_no_refused_upload_loses_a_file_of_an_adapter_and_its_base(run, bucket, 
         export(run, 2, out, WITH_BASE)
         assert len(contents(out)) == len(before)
     assert first >= 5 and len(contents(out)) == len(before)
+
+
+def interrupt_the_adapters_upload(run, out):
+    """Exports step 2, with a Ctrl-C as the adapter is sent. The store completes that request afterwards."""
+    put, in_flight = Bucket.put, []
+
+    def interrupted(self, name, content, *more, **options):
+        if name == "adapter_model.safetensors" and not in_flight:
+            in_flight.append(functools.partial(put, self, name, list(content)))
+            raise KeyboardInterrupt
+        return put(self, name, content, *more, **options)
+
+    with mock.patch.object(Bucket, "put", interrupted), pytest.raises(KeyboardInterrupt):
+        export(run, 2, out, WITH_BASE)
+    in_flight[0]()
+
+
+def test_ctrl_c_in_an_upload_leaves_no_mixture_that_would_load(run, bucket):
+    export(run, 1, out := f"{bucket}/out", WITH_BASE)
+    interrupt_the_adapters_upload(run, out)
+    assert "adapter_config.json" not in contents(out) and ".replaced/adapter_config.json" in contents(out)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket cannot replace two files at once.")
+def test_an_interrupted_upload_leaves_a_folder_that_loads(run, bucket):
+    export(run, 1, out := f"{bucket}/out", WITH_BASE)
+    interrupt_the_adapters_upload(run, out)
+    assert "adapter_config.json" in contents(out)
 
 
 def test_an_orbax_upload_that_failed_can_be_run_again(run, bucket, proxy):

@@ -129,7 +129,7 @@ class Upload:
             versions = {name: self._bucket.version(name) for name in earlier - configs}
             try:
                 self._replace({name: fixed[name] for name in changed | configs})
-            except (Refusal, KeyboardInterrupt):  # After any other error, a request may yet land.
+            except Refusal:  # After Ctrl-C or any other error, a request may yet land.
                 with contextlib.suppress(OSError):
                     intact = {name for name, version in versions.items() if self._bucket.version(name) == version}
                     self._replace({name: copy for name, copy in copies.items() if name not in intact})
