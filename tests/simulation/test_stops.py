@@ -28,6 +28,21 @@ def test_a_stop_commits_the_steps_that_were_reported_before_a_crash(end, after_s
         assert "run again" in str(world.events("waiting"))
 
 
+@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("after_s", [0.2, 3])
+@pytest.mark.parametrize("skew_s", [0.3, 1.5])
+def test_so_does_a_stop_that_reaches_an_agent_before_the_leader(skew_s, after_s, copies):
+    with Scripted(step_s=0.1, commit_every=500, copies=copies) as world:
+        reach(world, 60)
+        world.worker(3).kill()
+        world.run(after_s)
+        ENDS["drain"](world)
+        world.run(skew_s)
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert world.commits[-1:] == [last_step(world)]
+
+
 def test_a_stop_with_no_machines_for_that_ends_at_once_and_says_what_is_not_committed():
     with Scripted(step_s=0.1, commit_every=50) as world:
         reach(world, 60)

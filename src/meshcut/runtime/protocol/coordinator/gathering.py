@@ -21,6 +21,8 @@ VERIFY_PATIENCE_S = 20.0
 DRAIN_PATIENCE_S = 3.0
 """A machine that has to hand its copies over is kept for a replay only if the workers are ready within this time.
 Commits matter more than steps that a resume can repeat."""
+STOP_SKEW_S = 2.0
+"""A signal to all machines may reach an agent this much sooner than the leader, and until then looks like a drain."""
 
 
 class Gathering:
@@ -37,6 +39,7 @@ class Gathering:
         """The working machines as of the last `Place`, and which of them keep which shards."""
         self._had_machines_at = self._ran_at = lead.now
         self._has_given_up_replay = self._holds_up_drain = False
+        self._leaving_since: dict[str, float] = {}
 
     @property
     def lacks_machines(self) -> bool:
@@ -59,11 +62,23 @@ class Gathering:
         return is_open and lead.generation > 0 and lead.start_step < self.last_reported
 
     def keep_for_replay(self, status: Status) -> Status:
-        """Returns an agent's status without its wish to leave, for as long as that replay is owed."""
-        if not (status.leaving and self.owes_replay):
+        """Returns an agent's status without its wish to leave, for as long as that replay is owed or soon may be."""
+        if not status.leaving:
             return status
-        self._holds_up_drain = bool(self._lead.config.copies)
+        if self.owes_replay:
+            self._holds_up_drain = bool(self._lead.config.copies)
+        elif not self._may_precede_stop(status):
+            return status
         return msgspec.structs.replace(status, leaving=False)
+
+    def _may_precede_stop(self, status: Status) -> bool:
+        """Returns whether an agent has only just asked to leave, at a time when a stop would need it for a replay."""
+        lead = self._lead
+        is_new = lead.now - self._leaving_since.setdefault(status.agent, lead.now) < STOP_SKEW_S
+        is_ending = lead.is_stopping or lead.is_resigning or lead.has_last_commit
+        if is_ending or not (is_new and lead.generation and status.ranks):
+            return False
+        return (lead.running.window.finished if lead.running else lead.start_step) < self.last_reported
 
     def _must_stop(self) -> bool:
         """Returns whether the run was told to stop, and either needs no such replay or cannot have it."""

@@ -1,0 +1,13 @@
+# A stop that reached an agent first lost the replay
+
+**Found by** an independent test of the fixes to storage.
+
+**How it showed.** Every machine got SIGTERM during a replay, an agent 0.3 s before the leader. Step 60 had been reported, and 3 was committed.
+
+**Cause.** Until the leader has the signal, it looks like a drain. The agent left at once, and the stop had no machines for its replay.
+
+**Fix.** While reported steps are undone, the leader keeps a working agent for 2 s after it asks to leave. Having every drain wait for the whole replay was rejected, since a machine that is being taken away may have little time. A signal that is later than that finds the machine gone, and the stop says what is not committed.
+
+**Test.** `test_so_does_a_stop_that_reaches_an_agent_before_the_leader`.
+
+**Cost.** A drain during a replay takes 2 s longer.
