@@ -25,10 +25,13 @@ from meshcut.checkpoint import (
 from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
 from meshcut.checkpoint.shards import peers
+from meshcut.checkpoint.shards.reserves import Label
 from meshcut.checkpoint.store import FileStore
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol.coordinator.membership import Membership
-from meshcut.runtime.protocol.messages import Status
+from meshcut.runtime.protocol.events import Heal
+from meshcut.runtime.protocol.messages import Status, Timing
+from meshcut.runtime.services.healing import Healer
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
 
@@ -330,3 +333,35 @@ def test_a_hang_anywhere_in_showing_the_copies_counts_as_the_disks(tmp_path):
         return waited_s
 
     assert asyncio.run(reported_s()) >= 0.2
+
+
+async def heal_with_only_a_reserve(root, harm=lambda _: None):
+    """Replaces every copy of a shard by one reserve, and returns what each machine then finds."""
+    machines = await Machines().start(root)
+    save = await machines.commit(1)
+    blocks = blocks_of(SCHEMA, state_at(SCHEMA, 1), 1)
+    machines.shards[1].write_reserve(save, Label(machines.log.latest.digest, SCHEMA, 1), blocks)
+    harm(next(root.glob("m1/shards/*/reserve-*")))
+    for shards in machines.shards:
+        shards.path(save, 1).unlink(missing_ok=True)
+    order = Heal(generation=1, checkpoint=machines.log.checkpoint(), coordinator=0)
+    pairs = zip(machines.services, machines.shards, strict=True)
+    try:
+        return await asyncio.gather(
+            *(Healer(*pair, mock.AsyncMock(return_value=[]), Timing()).heal(order) for pair in pairs)
+        )
+    finally:
+        for service in machines.services:
+            service.close()
+
+
+def test_a_shard_is_not_lost_while_its_reserve_is_intact(tmp_path):
+    assert not any(each.lost for each in asyncio.run(heal_with_only_a_reserve(tmp_path / "intact")))
+    found = asyncio.run(heal_with_only_a_reserve(tmp_path / "flipped", lambda file: flip_byte(file, -1)))
+    assert any(each.lost for each in found)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the shards that the log lists are copied.")
+def test_a_reserve_gets_as_many_copies_as_the_shard_had(tmp_path):
+    asyncio.run(heal_with_only_a_reserve(tmp_path))
+    assert len(list(tmp_path.glob("m?/shards/*/reserve-*"))) == 2
