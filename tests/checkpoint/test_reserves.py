@@ -1,10 +1,12 @@
 """Reserves make up for the lost files of a commit, and never give other values than were committed."""
 
 import shutil
+from unittest import mock
 
 import pytest
 
 from meshcut.checkpoint import Damaged, read_saved
+from meshcut.checkpoint.failures import DiskFull
 from meshcut.checkpoint.shards.confirmation import Confirmation
 from tests.checkpoint.support import blocks_of, flip_byte
 from tests.checkpoint.test_reuse import Run, schema_on
@@ -60,6 +62,22 @@ def test_workers_that_restart_leave_a_commit_that_needs_no_base(tmp_path):
     assert_whole(run)
 
 
+@pytest.mark.parametrize("schema", [None, schema_on(model=2), schema_on(data=2, model=3)], ids=["stay", "same", "2x3"])
+@pytest.mark.parametrize("damaged_step", [None, 1, 3])
+def test_only_the_reserves_of_lost_files_stay_once_the_run_goes_on(tmp_path, schema, damaged_step):
+    run = run_with_two_bases(tmp_path)
+    reserves = confirm(run, restarts=True)
+    if damaged_step:
+        flip_byte(run.file(damaged_step, rank=1), -1)
+    if schema:
+        run.resume(schema)
+    for writer in run.writers:
+        latest = writer.checkpoint_of(run.log.latest.save, run.log.latest.digest, None)
+        Confirmation(run.shards, writer, latest, run.shards.reader, lambda *_: None).release()
+    assert sum(reserve.exists() for reserve in reserves) == bool(damaged_step)
+    assert_whole(run)
+
+
 @pytest.mark.parametrize("at", [3, 200, -1])
 def test_a_damaged_reserve_is_not_believed(tmp_path, at):
     run = run_with_two_bases(tmp_path)
@@ -78,3 +96,12 @@ def test_the_reserve_of_another_state_is_not_believed(tmp_path):
     run.file(1).unlink()
     with pytest.raises(Damaged):
         run.check_step()
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="Between two sets of workers, the state is only in storage.")
+def test_a_restart_with_no_room_for_reserves_outlives_its_base(tmp_path):
+    run = run_with_two_bases(tmp_path)
+    with mock.patch.object(run.shards, "put", side_effect=DiskFull("No space left on device.")):
+        confirm(run, restarts=True)
+    run.file(1).unlink()
+    assert_whole(run)

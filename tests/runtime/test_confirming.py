@@ -78,6 +78,14 @@ def test_a_restart_needs_no_room_for_reserves(bucket, proxy):
         assert run.call(lambda state: state["w"]) == 2 and "/reserve-" in str(proxy.requests)
 
 
+def test_the_reserves_of_a_restart_give_up_their_room_before_the_next_save(tmp_path):
+    with meshcut.open(job_on(2), run_dir=tmp_path) as run:
+        commit_two_steps(run)
+        assert run.call(lambda state: state["w"]) == 2 and list(tmp_path.glob("shards/*/reserve-*"))
+        run.step()
+        assert run.commit() == 3 and not list(tmp_path.glob("shards/*/reserve-*"))
+
+
 def test_a_commit_that_cannot_be_mended_raises_and_keeps_the_state(tmp_path):
     with meshcut.open(job_on(1), run_dir=(run_dir := tmp_path / "run")) as run:
         commit_two_steps(run)

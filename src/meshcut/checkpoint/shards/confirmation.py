@@ -4,17 +4,19 @@ Every worker that has a part of a lost file finds the loss by itself, even if it
 Together their reserves then have all that the file had.
 """
 
+import contextlib
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 import numpy as np
 
-from meshcut.checkpoint.failures import Damaged, SaveFailed, Unreachable
+from meshcut.checkpoint.failures import BadCopy, Damaged, SaveFailed, Unreachable
 from meshcut.checkpoint.records import Checkpoint, Save
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.checkpoint.shards.reserves import Label
+from meshcut.checkpoint.shards.reserves import FIRST_NUMBER, Label
 from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.checkpoint.shards.shard_file import checksum_of
 from meshcut.checkpoint.shards.shards import Shards
 
 
@@ -47,6 +49,30 @@ class Confirmation:
             if fault := self._find_fault(savers):  # The write may have taken long, and its files may be back or gone.
                 return f"{fault}. {failure}"
         return ""
+
+    def release(self) -> None:
+        """Deletes the reserves that stand in for no lost file. Once the run has gone on, its saves need their room.
+
+        Workers that have resumed the commit share the work. One that has saved it knows only its own files.
+        """
+        writer = self.writer
+        with contextlib.suppress(BadCopy):
+            for number in self.shards.ranks(self.checkpoint.commit.save, FIRST_NUMBER):
+                if self.checkpoint is not writer.resumed or number % writer.schema.mesh.size == writer.rank:
+                    with contextlib.suppress(BadCopy, OSError):
+                        self._delete_unless_needed(number)
+
+    def _delete_unless_needed(self, number: int) -> None:
+        commit = self.checkpoint.commit
+        reserve = self.shards.local_copy(commit.save, number)
+        label = Label.of(self.shards.open(commit.save, number, checksum_of(reserve)))
+        savers = self.checkpoint.schema.savers_of(label.schema.pieces_of(label.rank))
+        if savers <= {rank for part in commit.parts for rank in part.shards}:
+            for part in commit.parts:
+                for rank in savers & part.shards.keys():
+                    self.shards.local_copy(part.save, rank).drop_cache()
+                    self.shards.open(part.save, rank, part.shards[rank]).verify()
+            self.shards.store.delete(reserve.name)
 
     def _find_fault(self, savers: set[int]) -> str:
         def verify() -> None:

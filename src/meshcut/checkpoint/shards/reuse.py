@@ -84,7 +84,7 @@ class ShardWriter:
         self._report_damage = on_damage
         self.has_lost_base = False
         """Whether the latest `write` has found the only copy of a base damaged."""
-        self._resumed, self._last_written = resumed, Written(shard_file.NO_FILE, ())
+        self.resumed, self._last_written = resumed, Written(shard_file.NO_FILE, ())
         self._is_base_awaited = False
         """Whether the last try was written without a base on the local disk, for the agent to fetch."""
         self._seed = secrets.randbits(64)
@@ -109,8 +109,8 @@ class ShardWriter:
 
     def checkpoint_of(self, save: Save, digest: str, placement: Placement | None) -> Checkpoint:
         """Returns the commit that was resumed, or else this rank's part of the last save, which is committed."""
-        if self._resumed and self._resumed.commit.save == save:
-            return self._resumed
+        if self.resumed and self.resumed.commit.save == save:
+            return self.resumed
         ranks, (own, reused) = self.schema.mesh.size, self._last_written
         commit = Commit.of(save, [own if rank == self.rank else shard_file.NO_FILE for rank in range(ranks)], digest)
         run = self._shards.owner.run if self._shards.owner else ""

@@ -154,6 +154,18 @@ class Snapshot:
         self.in_use = True
         self._jobs.put(run)
 
+    def release(self, confirmation: Confirmation, on_done: Callable[[], None]) -> None:
+        """Starts deleting a commit's needless reserves. The next save waits for that."""
+
+        def run() -> None:
+            with contextlib.suppress(Exception):  # A reserve that stays goes with its commit.
+                self._shards.patiently(confirmation.release)
+            self.in_use = False
+            on_done()
+
+        self.in_use = True
+        self._jobs.put(run)
+
     def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
         parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)
         if parts < 2 or not source.flags.c_contiguous:

@@ -91,7 +91,14 @@ class Worker(Participant):
         writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
         self._repeater = self._begin_repeating(generation, join, batches)
         step = start.step
+        reserved = None  # The commit that may have been given reserves for a restart.
+        if start.checkpoint and start.checkpoint.commit.bases and not start.placement:
+            reserved = self._confirmation(generation, writer, start.checkpoint)
         while True:
+            if reserved and step > reserved.checkpoint.commit.step:
+                self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
+                self._snapshot.release(reserved, self._agent_link.wake)
+                reserved = None
             with span("wait", step + 1):
                 turn = self._await_turn(generation, step)
             if turn == "save":
@@ -100,7 +107,10 @@ class Worker(Participant):
                     save = checkpoint.Save(generation, step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
             elif isinstance(turn, m.Confirm):
-                self._confirm(generation, start, writer, turn)
+                latest = writer.checkpoint_of(start.save_of(generation, turn.step), turn.digest, start.placement)
+                confirmation = self._confirmation(generation, writer, latest)
+                self._confirm(generation, confirmation, turn)
+                reserved = confirmation if turn.restarts else reserved
             elif turn == "again":
                 self._repeater.run_third(step)
             elif isinstance(turn, m.Returned):
@@ -135,18 +145,19 @@ class Worker(Participant):
             self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
             snapshot.keep(map(self._device.view, self._state))
 
-    def _confirm(self, generation: int, start: m.Start, writer: ShardWriter, request: m.Confirm) -> None:
+    def _confirmation(self, generation: int, writer: ShardWriter, latest: checkpoint.Checkpoint) -> Confirmation:
         def report_damage(save: checkpoint.Save, reason: str) -> None:
             if self._agent_link.lease.holds(generation):  # Otherwise the run may have gone on, and retired the commit.
                 self._agent_link.record("damaged", {"step": save.step, "reason": reason})
 
+        open_reader = partial(self._shards.reader, secret=self._setup.secret)
+        return Confirmation(self._shards, writer, latest, open_reader, report_damage)
+
+    def _confirm(self, generation: int, confirmation: Confirmation, request: m.Confirm) -> None:
         def answer(error: str) -> None:
             self._agent_link.tell(m.Confirmed(generation, request.serial, error))
             self._agent_link.wake()
 
-        latest = writer.checkpoint_of(start.save_of(generation, request.step), request.digest, start.placement)
-        open_reader = partial(self._shards.reader, secret=self._setup.secret)
-        confirmation = Confirmation(self._shards, writer, latest, open_reader, report_damage)
         self._snapshot.confirm(confirmation, request.restarts, answer)
 
     def _restore_kept_state(self) -> None:
