@@ -146,7 +146,7 @@ def test_a_job_inherits_nothing_from_the_slurm_job_that_submits_it(stand_in, mon
     stand_in("sbatch", "env | grep ^SLURM_")
     for name, value in {"SLURM_JOB_ID": "1", "SLURM_CPU_BIND": "mask_cpu:0x1", "SLURM_CONF": "/lab.conf"}.items():
         monkeypatch.setenv(name, value)
-    assert commands.submit(Path("job.sbatch")) == "SLURM_CONF=/lab.conf"
+    assert commands.submit(Path("job.sbatch"), "mark") == "SLURM_CONF=/lab.conf"
 
 
 @pytest.mark.needs("etcd")
