@@ -9,10 +9,10 @@
 **Fix.** Its copy [sends them too](edit_reaches_a_running_job_through_spawned_workers.md).
 
 A program that the job starts with `subprocess` or `os.system` gets an archive in memory on its `PYTHONPATH`, with the texts and a `sitecustomize` (`job/served_elsewhere.py`). That needs only the standard library, and then runs the user's own `sitecustomize`.
-Scripts that the job's strings name are frozen too, with their imports, unless the job has written them. Refusing every subprocess after an edit was rejected, since it would end a job that only calls `ffmpeg`.
+Freezing the scripts that the job's strings name [was undone](job_runs_the_script_that_an_earlier_run_wrote.md). Refusing every subprocess after an edit was rejected, since it would end a job that only calls `ffmpeg`.
 
-**Still not reached.** A Python that is started with `-I`, `-E` or `-S`, or in a container, and a script whose name the job computes.
+**Still not reached.** A Python that is started with `-I`, `-E` or `-S`, with a `PYTHONPATH` that a shell sets, or in a container. Nor is a script or module that the job itself does not import.
 
-**Test.** `test_another_python_that_the_job_starts_does_not_import_an_edit` in `tests/runtime/test_served_source.py`, and the one after it.
+**Test.** `test_another_python_that_the_job_starts_does_not_import_an_edit` in `tests/runtime/test_served_source.py`, and two expected failures after it.
 
 **Cost.** Such a Python reads one small archive as it starts. Nothing in a step.

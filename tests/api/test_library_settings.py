@@ -52,6 +52,13 @@ def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path):
         meshcut.plan(tmp_path / "job.py", {"x": 1})
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only three batches are compared.")
+def test_a_setting_that_only_a_late_batch_asks_for_is_refused(tmp_path):
+    (tmp_path / "job.py").write_text(JOB.format("").replace("(ROW)", "(n > 9 and np.get_printoptions()['precision'])"))
+    with np.printoptions(precision=3), pytest.raises(meshcut.BadInput, match="has told a library"):
+        meshcut.plan(tmp_path / "job.py", {"x": 1})
+
+
 def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):
     assert plan(tmp_path, "START = np.random.default_rng().random()").plan_hash
 

@@ -106,17 +106,30 @@ def test_the_first_pod_too_waits_at_a_bare_mount_point_until_it_has_what_was_sub
     assert not (tmp_path / "shared").exists()
 
 
-@pytest.mark.needs("mount", "unshare", "mounts")
-@pytest.mark.parametrize("run_dir", ["", "run"])
-def test_a_first_pod_waits_at_a_bare_mount_point_that_holds_other_files(run_dir, mount_point, tmp_path):
+def first_pod_waits(disk, on_node, mount_point, run_dir):
+    """Gives a first pod the folder `on_node` of a local disk as its volume, with another's folder in it."""
     code = "import sys; from meshcut.deploy.kubernetes import volume; volume.say = sys.exit; "
     code += "volume.medium_of = lambda _: volume.Medium.LOCAL_DISK; "
     code += f"volume.await_run_directory('{mount_point / run_dir}', '{mount_point}', lambda: True)"
-    for on_node, exit_code in (f"{tmp_path}{mount_point}", 1), (tmp_path, 0):  # The root's disk, or one of its own.
-        script = f"mount -t tmpfs none {tmp_path}; mkdir -p {on_node}/other; mount --bind {on_node} {mount_point}"
-        command = ["unshare", "--mount", "sh", "-ec", f'{script}; "$@"', "-", sys.executable, "-c", code]
-        done = subprocess.run(command, capture_output=True, text=True)
-        assert done.returncode == exit_code == ("this pod waits" in done.stderr), done.stderr
+    script = f"mount -t tmpfs none {disk}; mkdir -p {on_node}/other; mount --bind {on_node} {mount_point}"
+    command = ["unshare", "--mount", "sh", "-ec", f'{script}; "$@"', "-", sys.executable, "-c", code]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == ("this pod waits" in done.stderr), done.stderr
+    return bool(done.returncode)
+
+
+@pytest.mark.needs("mount", "unshare", "mounts")
+@pytest.mark.parametrize("run_dir", ["", "run"])
+def test_a_first_pod_waits_at_a_bare_mount_point_that_holds_other_files(run_dir, mount_point, tmp_path):
+    assert first_pod_waits(tmp_path, f"{tmp_path}{mount_point}", mount_point, run_dir)
+    assert not first_pod_waits(tmp_path, tmp_path, mount_point, run_dir), "a whole disk is no mount point"
+
+
+@pytest.mark.needs("mount", "unshare", "mounts")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like a volume on that disk.")
+def test_a_first_pod_waits_at_a_bare_mount_point_on_a_second_disk(mount_point, tmp_path):
+    if not first_pod_waits(tmp_path, tmp_path / mount_point.name, mount_point, "run"):
+        pytest.fail("the pod began a run there")
 
 
 def test_a_new_run_begins_on_an_empty_file_server(tmp_path, monkeypatch):

@@ -166,7 +166,7 @@ class Mandate(msgspec.Struct):
         """Returns the digests of the job's configuration files, or refuses one that has changed."""
         if not self.configuration:
             return {}
-        digests = self.configuration.digests(code.paths)
+        digests = self.configuration.digests(code.texts)
         if not self.code_path and (change := self.configuration.find_change(submitted_code().digests)):
             raise BadInput(
                 f"{change[0]}, which configures the job, has been {change[1]} since the run was submitted, or differs "

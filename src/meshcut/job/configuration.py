@@ -1,26 +1,26 @@
 """Finds the file by which a submitted job has become another one.
 
 A job reads its settings as it would read data, so they are not frozen. The trial notes the small files that it reads,
-and a hash of the job that it builds. A later start is refused if one of those files is different, gone or new, *and*
-the job is different. Neither is enough: a cache changes no job, and a job may suit itself to its machine.
+and a later start is refused if one of them is different or gone. Nothing can show that an edit is harmless, since a
+late batch may be the first to use it.
 
-What can only be settings, such as YAML and the Python that is run by its path, must stay as it is in any case. A file
-among data may be its index, which may grow, so it counts only if the program is different. Whatever the job writes
-itself never counts.
+Whatever the job writes itself never counts, and a cache may gain entries (see caches.py). A file among data may be its
+index, which may grow, so it counts only if the program is different. A file that the trial did not read may be one that
+only a compute node has, so it counts only if the job that is built is different.
 """
 
 import contextlib
-import json
 import os
 import sys
 import time
 import traceback
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from types import CodeType
 from typing import Any
 
-from meshcut.job.file_kinds import MOST_FILES, SETTINGS, is_among_data, named_files, read_small, suffix_of
+from meshcut.job.caches import digest_of_entries, has_only_grown, is_cache
+from meshcut.job.file_kinds import MOST_FILES, is_among_data, named_files, read_small, suffix_of
 from meshcut.job.guarded_reads import is_guarding
 from meshcut.job.submitted import digest_of
 from meshcut.own_code import is_users_file
@@ -45,6 +45,7 @@ class Configuration:
         self._opened_code: dict[int, tuple[str, bytes]] = {}
         self._written: set[str] = set()
         self._job: dict[str, str] = {}
+        self._source: list[bytes] = []
         self._step, self._among_data = 0, set[str]()
         self._is_listening = True
         sys.addaudithook(self._on_event)
@@ -54,17 +55,17 @@ class Configuration:
         from meshcut.job.held_values import hash_held_values  # This imports NumPy.
 
         if self._is_listening:
-            documents = {path: _parsed(text) for path, text in list(self._texts.items())}
-            held = part, [documents[path] for path in sorted(self._read_when_called) if not self._is_written(path)]
-            self._job[f"<{name}>"] = ",".join(hash_held_values(held, list(documents.values()), self._homes))
+            read = [digest_of(self._texts[path]) for path in sorted(self._read_when_called - self._written)]
+            self._job[f"<{name}>"] = hash_held_values((part, read), self._homes)
             self._step = step
 
-    def digests(self, frozen: Collection[str]) -> dict[str, str]:
+    def digests(self, frozen: Mapping[str, bytes]) -> dict[str, str]:
         """Returns the hashes of the job and of its files, other than the `frozen` ones."""
-        self._is_listening = False
+        self._is_listening, self._source = False, list(frozen.values())
         modules = set(map(os.path.realpath, frozen))
         self._texts = {path: text for path, text in self._texts.items() if os.path.realpath(path) not in modules}
         files = {path: digest_of(text) for path, text in sorted(self._texts.items())}
+        files |= {path: digest_of_entries(self._texts[path]) for path in files if is_cache(path)}
         for path in filter(self._is_written, sorted({*self._texts, *self._written})):
             if path in files or (os.path.isfile(path) and not self._is_foreign(path) and len(files) < 2 * MOST_FILES):
                 files[path] = _WRITTEN
@@ -73,10 +74,13 @@ class Configuration:
 
     def find_change(self, submitted: Mapping[str, str]) -> tuple[str, str] | None:
         """Returns a file that keeps this from being the job with those digests, and what has become of it."""
-        parts = {name for name, own in self._job.items() if {*submitted[name].split(",")} - {*own.split(",")}}
+        parts = {name for name, own in self._job.items() if submitted[name] != own}
         for path, fate in self._changed_files(submitted):
-            matters = "<program>" in parts if is_among_data(path) else bool(parts)
-            if not self._is_written(path) and (matters or (fate != "created" and suffix_of(path) in SETTINGS)):
+            if is_among_data(path) or (is_cache(path) and fate != "edited"):
+                matters = "<program>" in parts
+            else:
+                matters = fate != "created" or bool(parts)
+            if matters and not self._is_written(path):
                 return path, fate
         return None
 
@@ -85,7 +89,10 @@ class Configuration:
             if name.startswith(_FILE) and digest != _WRITTEN:
                 path = os.path.join(self._homes[1], name.removeprefix(_FILE))
                 try:
-                    if digest_of(self._texts[path] if path in self._texts else Path(path).read_bytes()) != digest:
+                    text = self._texts[path] if path in self._texts else Path(path).read_bytes()
+                    if digest_of(text) != digest and not (
+                        is_cache(path) and has_only_grown(text, digest, self._source)
+                    ):
                         yield path, "edited"
                 except OSError:  # One that is elsewhere may belong to the submitting machine.
                     if any(map(Path(path).is_relative_to, self._homes)):
@@ -150,13 +157,6 @@ class Configuration:
             self._texts[path] = read_small(path)
             if not any(frame.f_code.co_name == "load_job" for frame, _ in traceback.walk_stack(None)):
                 self._read_when_called.add(path)
-
-
-def _parsed(text: bytes) -> object:
-    try:
-        return json.loads(text)
-    except (ValueError, RecursionError):
-        return digest_of(text)
 
 
 def _words(text: bytes) -> int:

@@ -12,6 +12,8 @@ MOST_FILES = 500
 SETTINGS = {".yaml", ".yml", ".toml", ".gin", ".ini", ".cfg", ".conf", ".json5", ".jsonc", ".flags", ".py"}
 
 _DATA = {".jsonl", ".csv", ".tsv", ".bin", ".idx", ".npy", ".npz", ".parquet", ".arrow", ".tar", ".gz", ".zst", ".pt"}
+_FOLDERS_OF_DATA = {"data", "dataset"}
+_FOLDERS_OF_SETTINGS = {"cfg", "conf", "config", "configuration", "setting"}
 
 
 def is_among_data(path: str) -> bool:
@@ -19,7 +21,15 @@ def is_among_data(path: str) -> bool:
     folder = os.path.dirname(path)
     if suffix_of(path) in SETTINGS:
         return False
-    return _is_data(path) if path in named_files() or folder in (os.getcwd(), *sys.path) else _has_data(folder)
+    name = os.path.basename(folder).lower().removesuffix("s")
+    if path in named_files() or is_beside_code(path) or name in _FOLDERS_OF_SETTINGS:
+        return _is_data(path)
+    return name in _FOLDERS_OF_DATA or _has_data(folder)
+
+
+def is_beside_code(path: str) -> bool:
+    """Returns whether a file lies in the working directory, or in one that modules are imported from."""
+    return os.path.dirname(path) in (os.getcwd(), *sys.path)
 
 
 @functools.cache

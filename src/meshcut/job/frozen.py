@@ -26,7 +26,6 @@ import msgspec
 from meshcut.errors import BadInput
 from meshcut.garbage import without_garbage_collection
 from meshcut.job.file_kinds import MOST_FILES, read_small
-from meshcut.job.scripts import programs_named_in
 from meshcut.job.served import run_in_children, serve, served_text
 from meshcut.job.submitted import read_source, submitted_code
 from meshcut.own_code import is_users_code, loaded_namespaces
@@ -68,8 +67,6 @@ class JobCode(msgspec.Struct, frozen=True):
     """The Unix time of the capture, or of the run's submission."""
     withheld: tuple[str, ...] = ()
     """The files of the other modules that a Python caller has imported, and may have assigned to."""
-    scripts: dict[str, bytes] = {}
-    """By path, the texts of the other Python programs that the job may start, and of the modules that those import."""
     checksums: dict[str, int] = {}
     """By path, those of the Python files beside these, which the job may import by a computed name."""
 
@@ -107,14 +104,12 @@ class JobCode(msgspec.Struct, frozen=True):
         others = {name: file for name, file in modules.items() if Path(file.path).resolve() != path}
         near = [own, *(file for file in others.values() if Path(file.path).is_relative_to(path.parent))]
         checksums = submitted_code().checksums or _checksums_beside([*near, *others.values()])
-        return JobCode(own, others, submitted_code().time or time.time(), (), _scripts_of(near), checksums)
+        return JobCode(own, others, submitted_code().time or time.time(), (), checksums)
 
     @property
     def texts(self) -> dict[str, bytes]:
         """Every frozen text by its path, with the job's file first."""
-        own = {file.path: file.text for file in (self.job_file, *self.modules.values())}
-        known = set(map(os.path.realpath, own))
-        return own | {path: text for path, text in self.scripts.items() if path not in known}
+        return {file.path: file.text for file in (self.job_file, *self.modules.values())}
 
     @property
     def paths(self) -> list[str]:
@@ -145,21 +140,6 @@ class JobCode(msgspec.Struct, frozen=True):
 
 def _install_encoded(code: bytes) -> None:
     msgspec.msgpack.decode(code, type=JobCode).install()
-
-
-def _scripts_of(sources: list[SourceFile]) -> dict[str, bytes]:
-    """Reads the programs that these files name, and all that those import. It leaves out any that the job writes."""
-    submitted, found = submitted_code(), dict[str, bytes]()
-    unread = [each for source in sources for each in _files_named_by(source, set())]
-    while unread and sum(map(len, found.values())) < MOST_FOLLOWED_BYTES:
-        name, path = unread.pop()
-        with contextlib.suppress(OSError):
-            is_as_given = path in submitted.texts or os.path.getmtime(path) < (submitted.time or _STARTED_AT)
-            if path not in found and is_as_given and is_users_code(name, path):
-                found[path] = read_source(path)
-                source = SourceFile.of(path, found[path])
-                unread += _files_named_by(source, _names_imported_by(name, source))
-    return found
 
 
 def _checksums_beside(sources: list[SourceFile]) -> dict[str, int]:
@@ -194,16 +174,6 @@ def _folder_of(name: str, modules: Iterable[str]) -> importlib.machinery.ModuleS
     """Stands in for a plain folder that this machine lacks, if any of these modules was in it."""
     is_needed = any(each.startswith(f"{name}.") for each in modules)
     return importlib.machinery.ModuleSpec(name, None, is_package=True) if is_needed else None
-
-
-def _files_named_by(source: SourceFile, imported: set[str]) -> list[tuple[str, str]]:
-    """Returns the module's name, if it has one, and the path of each file that may be meant."""
-    (paths, modules), folder = programs_named_in(source.text), os.path.dirname(source.path)
-    mains = (f"{name}.__main__".rsplit(".", cuts)[0] for name in modules for cuts in range(name.count(".") + 2))
-    files: list[tuple[str, str | Path | None]] = [(name, f"{folder}/{name}.py") for name in imported]
-    files += [(name, _users_file(name, _find_without_importing(name))) for name in {*imported, *mains}]
-    files += [("", f"{home}/{path}") for path in paths for home in (folder, f"{folder}/..", ".", "")]
-    return sorted({(name, os.path.realpath(file)) for name, file in files if file and os.path.isfile(file)})
 
 
 def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:

@@ -1,4 +1,4 @@
-"""Hashes the plain values that a job holds, which shows whether a changed file has changed the job.
+"""Hashes the plain values that a job holds, which shows whether a new file has changed the job.
 
 The program and the first batch do not show that by themselves. A schedule's last step, or the name of a second corpus,
 waits in a closure or in an attribute until a late batch needs it.
@@ -7,7 +7,6 @@ waits in a closure or in an attribute until a late batch needs it.
 import contextlib
 import hashlib
 import itertools
-import json
 import os
 import sys
 import tempfile
@@ -20,7 +19,7 @@ from typing import Any
 import numpy as np
 
 from meshcut.job.data_sample import sample_of
-from meshcut.objects import Visit, Walk, closure_of, delegates_of, names_in, nested_code, slots_of
+from meshcut.objects import Visit, Walk, closure_of, delegates_of, names_in, slots_of
 from meshcut.own_code import is_users_class, is_users_code, is_users_function
 
 MOST_PARTS = 500_000
@@ -32,18 +31,15 @@ _OPAQUE = (sys.stdlib_module_names - {"types", "argparse", "collections"}) | {"j
 """The objects of these packages hold the state of a process, such as locks and loggers, and no settings."""
 
 
-def hash_held_values(root: object, documents: Sequence[object], homes: Sequence[str]) -> list[str]:
-    """Returns hashes that another build of the same job has too, even if one of its JSON `documents` has grown.
+def hash_held_values(root: object, homes: Sequence[str]) -> str:
+    """Returns a hash that another build of the same job has too. `homes` are folders whose own paths do not count.
 
-    A dict that is a whole document gives a hash for each entry, since it may be a cache that other jobs add to. But a
-    new entry does change the first hash if the job has its name. `homes` are folders whose own paths do not count.
+    The walk does not find every value, so two jobs with the same hash may still differ.
     """
-    hasher = _Hasher([each for each in documents if isinstance(each, dict) and len(each) <= MOST_ITEMS], homes)
+    hasher = _Hasher(homes)
     (walk := Walk(hasher.look_into, nearest_first=True)).reach([root], ())
     walk.finish()
-    hasher.rest.update(ascii(sorted(hasher.words & {key for key, _ in hasher.entries})).encode())
-    entries = (hashlib.sha256(ascii(each).encode()).hexdigest()[:8] for each in hasher.entries)
-    return [hasher.rest.hexdigest()[:16], *sorted(entries)]
+    return hasher.hash.hexdigest()[:16]
 
 
 def own_numbers(root: object) -> set[float]:
@@ -74,27 +70,21 @@ def own_numbers(root: object) -> set[float]:
 
 
 class _Hasher:
-    def __init__(self, documents: list[dict[str, Any]], homes: Sequence[str]) -> None:
-        self.rest, self.words, self.entries = hashlib.sha256(), set[str](), set[tuple[str, str]]()
-        self._documents, self._homes, self._room = documents, homes, MOST_PARTS
+    def __init__(self, homes: Sequence[str]) -> None:
+        self.hash, self._homes, self._room = hashlib.sha256(), homes, MOST_PARTS
 
     def look_into(self, walk: Walk, visit: Visit) -> None:
         thing = visit.thing
         if self._room < 0:
             return
-        if type(thing) is dict and any(thing.keys() == each.keys() for each in self._documents):
-            self.entries.update((key, _as_json(value)) for key, value in thing.items())
-            return
         names = visit.context
         if type(thing) is FunctionType and is_users_function(thing):
             names = names_in(thing.__code__)
-            constants = (each for code in nested_code(thing.__code__) for each in (*code.co_consts, *code.co_varnames))
-            self.words.update(each for each in constants if isinstance(each, str))
         with contextlib.suppress(Exception):  # A proxy or a lazy collection may raise anything, as it will next time.
             for name, part in _parts_of(thing, names):
                 self._room -= 1
                 if (value := self._plain(part)) is not None:
-                    self.rest.update(ascii((self._plain(name), value)).encode())
+                    self.hash.update(ascii((self._plain(name), value)).encode())
                 else:
                     walk.reach(part, names if issubclass(type(part), ModuleType) else ())
 
@@ -102,7 +92,7 @@ class _Hasher:
         """Returns what counts of a plain value, and None for any other object."""
         kind = type(thing)
         if issubclass(kind, str | PurePath):
-            self.words.add(text := os.fspath(thing))
+            text = os.fspath(thing)
             for home in self._homes:
                 text = text.removeprefix(home)
             return "" if text.startswith(tempfile.gettempdir()) else text
@@ -113,13 +103,6 @@ class _Hasher:
         if kind is np.ndarray and thing.dtype.kind in "biuf":
             return thing.shape, sample_of(thing)
         return None
-
-
-def _as_json(value: object) -> str:
-    try:
-        return json.dumps(value, sort_keys=True, default=lambda each: type(each).__name__)
-    except (TypeError, ValueError):  # The job has put something of its own there.
-        return ""
 
 
 def _parts_of(thing: Any, names: tuple[str, ...]) -> Iterable[tuple[object, object]]:
