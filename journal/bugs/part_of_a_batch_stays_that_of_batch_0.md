@@ -6,7 +6,10 @@
 
 **Cause.** The step got a shallow copy of batch 0 in which only items and fields were replaced, and of those only the shapes and dtypes counted.
 
-**Fix.** A container's other attributes are leaves too, and `requires_grad` is part of a batch's form. A dataset's texts and a container's private lists, such as a `BatchEncoding`'s words, arrive as an object that refuses any use. Refusing them outright would have refused every dataset with an unused column.
+**Fix.** A container's other attributes are leaves too, and `requires_grad` is part of a batch's form. A dataset's texts and a container's other private attributes, such as a `BatchEncoding`'s words, arrive as an object that refuses any use. Refusing them outright would have refused every dataset with an unused column.
+The first fix went by names, and so missed a dict that mirrors its items, and private numbers. An attribute now counts as an item only if it is the very same object.
+
+**Still open.** `batch["flag"] is True` is always false for a Python bool, since nothing can intercept `is`. No fix has been tried. `test_a_batchs_flag_may_be_tested_with_is` is expected to fail.
 
 **Test.** The jobs under "What a batch holds beside its items" in `tests/torch/sharing_jobs.py`, and `test_a_datasets_text_is_there_but_cannot_be_used`.
 

@@ -564,6 +564,25 @@ MATCHING["batch_requires_a_gradient"] = reading(
 )
 
 
+def with_attributes(of):
+    def make_batch(n):
+        vars(given := Plain(x=batch(n))).update(of(given["x"]))
+        return given
+
+    Plain = type("Plain", (dict,), {})
+    return make_batch
+
+
+MATCHING["dict_mirrors_its_items"] = reading(lambda it: it.x.norm(), with_attributes(lambda x: {"x": x}))
+MATCHING["dict_has_masks_under_the_same_keys"] = reading(
+    lambda it: it.masks["x"].sum() / 9, with_attributes(lambda x: {"masks": {"x": x > 0}})
+)
+REFUSED["dict_has_a_private_number"] = (
+    reading(lambda it: float(it._count), with_attributes(lambda x: {"_count": int((x > 0).sum())})),
+    "_count",
+)
+
+
 @refused("_encodings")
 def step_asks_a_batch_for_its_words():
     tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel({"a": 0}, "a"))

@@ -6,7 +6,8 @@ arrays by leaf name, and is put together again, with tensors, for the step.
 
 import copy
 import dataclasses
-from collections.abc import Callable, Iterable, KeysView, Mapping, MutableMapping
+import operator
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from functools import cached_property
 from typing import Any
 
@@ -40,6 +41,7 @@ class Unsent:
         raise BadInput("\n".join([reason, *lines_of_the_job(), "Turn it into numbers where the batch is made."]))
 
     __eq__ = __hash__ = __bool__ = __len__ = __iter__ = __getitem__ = __contains__ = _refuse
+    __int__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
 
     def __repr__(self) -> str:
         return f"<{self._name}>" if is_only_shown() else str(self._refuse())
@@ -52,41 +54,41 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
         return map_leaves(function, child, f"{name}/{key}" if name else str(key))
 
     if isinstance(tree, Mapping):
-        items = {key: inside(key, child) for key, child in tree.items()}
-        if not isinstance(tree, MutableMapping):
-            return items
-        result: Any = _copy_with_attributes(tree, items.keys(), inside)
-        for key, child in items.items():
-            result[key] = child
-        return result
+        if isinstance(tree, MutableMapping):
+            return _rebuilt(tree, dict(tree.items()), operator.setitem, inside)
+        return {key: inside(key, child) for key, child in tree.items()}
     if isinstance(tree, tuple) and hasattr(tree, "_fields"):
         return type(tree)(*map(inside, tree._fields, tree))
     if isinstance(tree, tuple | list):
         return (list if isinstance(tree, list) else tuple)(inside(*item) for item in enumerate(tree))
     if dataclasses.is_dataclass(tree) and not isinstance(tree, type):
-        fields = {field.name: inside(field.name, getattr(tree, field.name)) for field in dataclasses.fields(tree)}
-        result = _copy_with_attributes(tree, fields.keys(), inside)
-        for key, child in fields.items():
-            object.__setattr__(result, key, child)
-        return result
+        fields = {field.name: getattr(tree, field.name) for field in dataclasses.fields(tree)}
+        return _rebuilt(tree, fields, object.__setattr__, inside)
     return function(name, tree)
 
 
-def _copy_with_attributes(container: Any, keys: KeysView[Any], inside: Callable[[Any, Any], Any]) -> Any:
-    """Copies a container. What it holds beside its `keys` counts as an item too, or it would stay that of batch 0."""
-    result = copy.copy(container)
-    if (attributes := getattr(container, "__dict__", None)) is container:
+def _rebuilt(container: Any, old: dict[Any, Any], put: Callable[..., None], inside: Callable[[Any, Any], Any]) -> Any:
+    """Maps a container whose items are `old`. Each attribute is mapped too or is `Unsent`, so none stays batch 0's."""
+    result, new = copy.copy(container), {key: inside(key, child) for key, child in old.items()}
+    if (attributes := getattr(container, "__dict__", {})) is container:
         object.__setattr__(result, "__dict__", result)
-        return result
-    for key, value in (attributes or {}).items():
-        if key in keys or value is None:
-            continue
-        if isinstance(container, Mapping) and isinstance(value, dict) and value.keys() == keys:
+        attributes = {}
+    mapped = {}
+    for key, value in attributes.items():
+        if key in old and value is old[key]:
+            mapped[key] = new[key]
+        elif isinstance(value, dict) and value.keys() == old.keys() and all(value[x] is old[x] for x in old):
             vars(result)[key] = copy.copy(value)  # It keeps its items there.
+            vars(result)[key].update(new)
+        elif value is None or (isinstance(value, list) and [*map(id, value)] == [*map(id, old)]):
+            continue
         elif not key.startswith("_") or isinstance(value, np.ndarray | torch.Tensor | Rows):
-            vars(result)[key] = inside(key, value)
-        elif isinstance(value, list) and not all(isinstance(each, str) and each in keys for each in value):
-            vars(result)[key] = Unsent(key)  # A `BatchEncoding` has each row's words in such a list.
+            mapped[key] = inside(f".{key}" if key in old else key, value)
+        else:
+            mapped[key] = Unsent(key)  # A `BatchEncoding` has each row's words in such an attribute.
+    for key, child in new.items():
+        put(result, key, child)
+    getattr(result, "__dict__", {}).update(mapped)
     return result
 
 
