@@ -484,3 +484,17 @@ def test_a_job_file_that_breaks_a_rule_late_is_not_tried_again(tmp_path):
     assert error.value.exit_code == 1
     meshcut.export(tmp_path / "run", kept := tmp_path / "kept.safetensors")
     assert f"step {load_file(kept)['steps'] + 1}:" in str(error.value)
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="Two kept tensors share memory only after the first step.")
+def test_a_step_may_keep_its_last_two_outputs():
+    def case():
+        def keeps(model, optimizer, x):
+            kept["old"] = kept.get("new", output := model(x)).detach()
+            kept["new"] = output
+            return stateful_jobs.step(model, optimizer, x, 1 + kept["old"].square().mean())
+
+        kept = {}
+        return stateful_jobs.job(step=keeps)
+
+    assert_as_eager(case)
