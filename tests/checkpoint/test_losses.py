@@ -160,10 +160,11 @@ def test_a_save_whose_commit_may_have_landed_is_never_discarded(job, tmp_path):
         assert count_in(tmp_path / "run", 2) == 2 and run.events("failure")
 
 
-@pytest.mark.parametrize("can_pin", [True, False])
-def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path, monkeypatch, can_pin):
+@pytest.mark.parametrize(("can_pin", "is_stale"), [(True, False), (True, True), (False, True)])
+def test_a_directory_that_is_unmounted_during_a_read_is_not_damaged(tmp_path, monkeypatch, can_pin, is_stale):
     save_step(start_run(run_dir := tmp_path / "run", small_schema()), checkpoint.Shards(run_dir), 1)
-    monkeypatch.setattr(os, "preadv", mock.Mock(side_effect=OSError(errno.ESTALE, "Stale file handle")))
+    if is_stale:
+        monkeypatch.setattr(os, "preadv", mock.Mock(side_effect=OSError(errno.ESTALE, "Stale file handle")))
     if can_pin:
         locks.allow_pins(run_dir)
     with pytest.raises(checkpoint.Unreachable, match="directory back"), checkpoint.read_saved(run_dir) as reader:

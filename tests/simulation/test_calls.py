@@ -99,10 +99,7 @@ def test_a_step_is_not_committed_until_the_caller_has_its_results(monkeypatch):
 
 BUGS = {
     "a replay takes the wrong batch": ((Caller, "_begin_order", "[-behind]", "[-1]"), "same bits"),
-    "lost results are not sent again": (
-        (MachineProgress, "take_order", "self.orders.repeat()", "pass"),
-        "(explanation|progress)",
-    ),
+    "lost results are not sent again": ((MachineProgress, "take_order", "self.orders.repeat()", "pass"), "explanation"),
     "a worker that has returned hides a deadlock": (
         (reports, "stall", "processes.stall(now, judged, call)", "processes.stall(now, step)"),
         "abort",
@@ -116,4 +113,8 @@ def test_the_simulator_catches(name, monkeypatch):
     plant(monkeypatch, *patch)
     with pytest.raises(Violation, match=f"^{promise}"):
         for seed in range(2 * SEEDS_IN_A_SHARE):
-            play_driven_seed(seed)
+            try:
+                play_driven_seed(seed)
+            except Violation as violation:  # A silent hang in a short run may pass the run's deadline first.
+                if promise != "explanation" or not str(violation).startswith("progress: the run is not over"):
+                    raise

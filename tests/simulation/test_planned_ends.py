@@ -154,7 +154,7 @@ def replaying_a_nan(copies: int | None = None) -> Scripted:
 @pytest.mark.parametrize("copies", [None, 2])
 @pytest.mark.parametrize(
     ("end", "after_s"),
-    [*itertools.product(["stop", "stop all"], [0, 0.1, 0.15, 0.2, 0.3, 1]), ("hand-over", 1), ("drain", 1)],
+    [*itertools.product(["stop", "stop all"], [0, 0.05, 0.1, 0.15, 0.2, 0.3, 1]), ("hand-over", 1), ("drain", 1)],
 )
 def test_the_steps_that_were_reported_before_a_nan_are_committed(end, after_s, copies):
     with replaying_a_nan(copies) as world:
