@@ -326,6 +326,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A base that was lost during a save ended the run](base_lost_during_a_save_ends_the_run.md)
 - [A base that lost every copy during the last save took all commits](base_lost_on_every_local_disk_during_the_last_save.md)
 - [`batch` was called before `make`](batch_is_called_before_make_and_its_cache_stays.md)
+- [A PyTorch batch lost its strides](batch_loses_its_strides.md)
 - [An assignment to a buffer's `data` is ignored](batch_or_scheduler_assigns_a_buffers_data.md)
 - [`batch` set autocast, or read a flag that the step resets](batch_sets_autocast_or_reads_a_reset_flag.md)
 - [A switch to a third object is ignored](batch_switches_to_a_third_object_tested_with_is.md)
@@ -381,6 +382,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An epoch was missed if its stage ended soon after](epoch_is_missed_if_its_stage_ends_before_the_next_look.md)
 - [An epoch's end was missed when the search gave up](epoch_is_missed_when_the_search_gives_up.md)
 - [`log(1 - p + 1e-8)` lost its epsilon](epsilon_in_log_of_one_minus_p_is_optimized_away.md)
+- [An error in a probe left a half-filled cache](error_in_a_probe_is_swallowed.md)
 - [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
 - [The error of a later batch failed an earlier evaluation](error_of_a_later_batch_fails_an_earlier_evaluation.md)
 - [etcd's members call each other through the web proxy](etcd_members_call_each_other_through_the_web_proxy.md)
@@ -392,6 +394,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A PyTorch evaluation's batches were cut as JAX's containers](evaluations_last_batch_goes_through_jaxs_containers.md)
 - [Every batch of an evaluation draws the same numbers](every_batch_of_an_evaluation_draws_the_same_numbers.md)
 - [An `except ZeroDivisionError` was never taken](except_for_a_division_by_zero_is_never_taken.md)
+- [The experiment on seeds spoilt a cache](experiment_on_seeds_spoils_a_cache.md)
 - [Rows that were sorted by gate too ended planning](experts_sorted_by_gate_crash_the_compiler.md)
 - [An export gives the local trial in place of the submitted run](export_after_submit_gives_the_earlier_local_trial.md)
 - [An export cuts 64-bit tensors to 32](export_cuts_64_bit_tensors_to_32.md)
@@ -448,6 +451,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`--hosts` takes `alpha:8` and `node[01-02]` for names](hosts_of_mpich_and_slurm_are_taken_for_names.md)
 - [`--init-from` mistook the first step](init_from_mistakes_the_first_step.md)
 - [A mask of integers was added to attention's scores, and `ctc_loss` refused lists](integer_mask_is_added_to_attention.md)
+- [An interrupted batch of an open run was made again](interrupted_batch_of_an_open_run_is_made_again.md)
 - [`max` of a sequence of `.item()`s was refused](item_in_max_of_a_deque_or_np_clip_is_refused.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
@@ -459,6 +463,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A job trained an edit after sbatch had timed out](job_trains_an_edit_after_sbatch_timed_out.md)
 - [A job with noise was refused a new corpus](job_with_noise_is_refused_a_new_corpus.md)
 - [A job's signal handlers kept a stop from committing](jobs_signal_handler_disables_the_stop.md)
+- [A joined batch kept the attributes of one batch](joined_batch_keeps_one_batchs_attributes.md)
 - [Plain attention got cuDNN's rounding on GPUs](k06_cudnn_rounds_plain_attention.md)
 - [On GPUs, fused attention made and lost NaNs](k07_cudnn_moves_nans.md)
 - [A job file trained without its caller's Gin bindings](k09_job_file_misses_gin_bindings.md)
@@ -493,6 +498,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A lab's etcd with an open peer port is accepted](labs_etcd_has_an_open_peer_port.md)
 - [A resume jumped over a lambda's late milestone](lambda_with_a_late_milestone_forgets_it.md)
 - [The large Slurm test raced with its own job](large_slurm_test_races_with_its_job.md)
+- [A last step that was already committed was not evaluated](last_step_that_is_already_committed_is_not_evaluated.md)
 - [A late refusal of a batch exits with 1](late_breach_of_rule_3_exits_with_1_after_three_restarts.md)
 - [A late upload overwrote a committed shard](late_upload_overwrites_a_retried_save.md)
 - [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
@@ -504,6 +510,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A long export did not wait out a short outage](long_export_does_not_wait_out_a_short_outage.md)
 - [A stranger's long link turns the check of reads off](long_link_turns_the_guard_off.md)
 - [The manual's recipe for adding LoRA to a fork was refused](lora_fork_by_the_manuals_recipe_is_refused.md)
+- [A leader that died as it barred a machine never said which commits are in doubt](lost_leader_never_reports_its_bar.md)
 - [A machine that could not read held up a run that might have shrunk](machine_that_cannot_read_blocks_a_run_that_may_shrink.md)
 - [Machines that were slow by turns were replaced for no gain](machines_that_are_slow_by_turns_are_replaced.md)
 - [`make` scaled a large array twice](make_changes_a_large_array_twice.md)
@@ -536,6 +543,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An open run's loop did not see what `make` had set](open_loop_does_not_see_what_make_has_set.md)
 - [`run.step()` on a cluster ignored the place](open_on_a_cluster_forgets_the_place_in_the_data.md)
 - [A new function restarted the workers from a commit whose base was lost](open_restarts_from_a_commit_with_a_lost_base.md)
+- [An open run hung on a lock that its observer shared](open_run_hangs_on_a_lock_that_an_observer_shares.md)
 - [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
 - [Two exports to one URL could mix their shards](overlapping_exports_to_one_url_leave_no_weights.md)
 - [A padded token file was taken for a mask](padded_token_file_is_taken_for_a_mask.md)
@@ -550,6 +558,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
 - [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
 - [A PyTorch job that holds a `Path` failed on Python 3.13](pytorch_job_with_a_path_fails_on_python_3_13.md)
+- [Rare labels, and those of an uneven mixture, were parted from their source](rare_labels_are_parted_from_a_moved_source.md)
 - [A rare source among thousands lost its place](rare_source_of_thousands_loses_its_place.md)
 - [A rare source that older rules had moved failed the check of the data](rare_source_that_older_rules_moved_fails_the_audit.md)
 - [A rare source's own shift was undone](rare_sources_own_shift_is_undone.md)
@@ -600,6 +609,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
 - [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
+- [A slow incoming link was blamed on the sender](slow_incoming_link_is_blamed_on_the_sender.md)
 - [A slow observer kept a dead coordinator from being replaced](slow_observer_keeps_a_dead_coordinator_from_being_replaced.md)
 - [A slow observer made `train` ignore SIGTERM](slow_observer_makes_train_ignore_sigterm.md)
 - [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
@@ -617,6 +627,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
 - [`is_compiling()` was true in the user's step](step_that_asks_is_compiling_goes_the_compiled_way.md)
+- [A step that logs through Rich was refused](step_that_logs_with_rich_is_refused.md)
 - [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
 - [A step's write to a slice of the data was lost](step_writes_to_a_tensor_that_batch_reuses.md)
 - [A stop during the replay of a NaN dropped reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
@@ -644,6 +655,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A step could not write to a global tensor](tensor_in_a_global_updated_in_place_is_refused.md)
 - [A tensor that was moved to the CPU was not a copy](tensor_moved_to_the_cpu_is_not_a_copy.md)
 - [TensorBoard lost steps when the lead came back](tensorboard_loses_steps_when_the_lead_comes_back.md)
+- [TensorBoard merged two metrics](tensorboard_merges_two_metrics.md)
 - [TensorBoard silently lacked the end of a run](tensorboard_silently_lacks_the_end_of_a_run.md)
 - [`tokenize` took a Chinese text whole](tokenize_takes_a_chinese_text_whole.md)
 - [A called function keeps an old setting](torch_call_keeps_an_old_sampling_setting.md)
@@ -651,6 +663,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A float64 batch is rounded](torch_float64_batch_is_rounded.md)
 - [A called PyTorch function kept an old `steps_done`](torch_run_call_keeps_an_old_steps_done.md)
 - [A step can tell its tensors from real ones](traced_tensors_are_told_from_real_ones.md)
+- [A tripwire stayed in a dict that both sides fill](tripwire_stays_in_a_dict_that_both_sides_fill.md)
 - [Two submissions share one run](two_submissions_share_one_run.md)
 - [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
 - [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
