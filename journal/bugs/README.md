@@ -316,6 +316,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
 - [The advice for a relabelled dataset skipped a batch](advice_for_a_relabelled_dataset_skips_a_batch.md)
 - [All of etcd is put in one declared rack](all_of_etcd_is_put_in_one_declared_rack.md)
+- [Annealed noise was refused a new batch size, and JAX's beta stalled one](annealed_noise_is_refused_a_new_batch_size.md)
 - [An assertion on a comparison is refused on Python 3.13](assert_on_a_comparison_is_refused_on_python_313.md)
 - [Assigning to a real tensor's `data` crashes](assigning_data_to_a_real_tensor_crashes.md)
 - [Augmented images were parted from their labels](augmented_images_are_parted_from_their_labels.md)
@@ -360,6 +361,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stop signal cut a batch short, and the run trained on it](ctrl_c_commits_a_batch_that_it_cut_short.md)
 - [Ctrl-C half a second into a command crashed it](ctrl_c_during_an_import_crashes.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
+- [Ctrl-C in an upload left a mixture of two exports](ctrl_c_in_an_upload_mixes_two_exports.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
 - [A dataset that was corrected here and there started over](dataset_corrected_here_and_there_starts_over.md)
@@ -415,6 +417,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [One failed save before a NaN lost the good steps](failed_save_before_a_nan_loses_the_good_steps.md)
 - [Failed saves after a lost base dropped the only whole state](failed_saves_after_a_lost_base_drop_the_only_state.md)
 - [A failed upload of an adapter with its base destroyed the earlier export](failed_upload_of_an_adapter_destroys_the_earlier_export.md)
+- [A finished run on local disks ignored its reserve](finished_run_on_local_disks_ignores_its_reserve.md)
 - [The first batch of each loader gets other augmentations](first_batch_of_each_loader_gets_other_augmentations.md)
 - [A fixed call kept a source from its place](fixed_call_keeps_a_source_from_its_place.md)
 - [A caller's flag for a PyTorch scheduler was dropped](flag_for_a_torch_scheduler_is_silently_dropped.md)
@@ -460,6 +463,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A job object trained on a cache that an error had left half filled](job_object_trains_on_a_half_filled_cache.md)
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
 - [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
+- [A job runs the script that an earlier run wrote](job_runs_the_script_that_an_earlier_run_wrote.md)
 - [A job trained an edit after sbatch had timed out](job_trains_an_edit_after_sbatch_timed_out.md)
 - [A job with noise was refused a new corpus](job_with_noise_is_refused_a_new_corpus.md)
 - [A job's signal handlers kept a stop from committing](jobs_signal_handler_disables_the_stop.md)
@@ -558,6 +562,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
 - [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
 - [A PyTorch job that holds a `Path` failed on Python 3.13](pytorch_job_with_a_path_fails_on_python_3_13.md)
+- [A queued job trains an edited JSON file](queued_job_trains_an_edit_that_the_walk_misses.md)
 - [Rare labels, and those of an uneven mixture, were parted from their source](rare_labels_are_parted_from_a_moved_source.md)
 - [A rare source among thousands lost its place](rare_source_of_thousands_loses_its_place.md)
 - [A rare source that older rules had moved failed the check of the data](rare_source_that_older_rules_moved_fails_the_audit.md)
@@ -573,6 +578,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Replay of a job with epochs takes other batches](replay_of_a_job_with_epochs_takes_other_batches.md)
 - [A replay saved values that the run never had](replay_saves_values_that_the_run_never_had.md)
 - [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
+- [Reserves filled the disk, and no later save succeeded](reserves_fill_the_disk.md)
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
@@ -605,7 +611,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
 - [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
 - [A setting that a scheduler adds is ignored](setting_that_a_scheduler_adds_to_a_group_is_ignored.md)
-- [A growing cache fails a queued job, and a new configuration file is trained](shared_cache_fails_a_queued_job.md)
+- [A growing cache fails a queued job, and a new configuration file is trained (partly open)](shared_cache_fails_a_queued_job.md)
 - [An outage of the corpus's store ended the run within ten minutes](short_outage_of_the_corpus_store_ends_the_run.md)
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
 - [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
@@ -638,6 +644,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stop near a failure dropped reported steps](stop_near_a_crash_drops_reported_steps.md)
 - [An upload on a slow link began again for ever](stop_never_ends_on_a_slow_link_to_the_store.md)
 - [A stop skipped an evaluation for good, and a drain dropped steps](stop_skips_an_evaluation_for_good.md)
+- [A stop that reached an agent first lost the replay](stop_that_reaches_an_agent_first_loses_the_replay.md)
 - [A `train` that was stopped as it started did not say that its disk must be kept](stopped_command_does_not_say_to_keep_its_disk.md)
 - [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
 - [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
