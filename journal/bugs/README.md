@@ -633,6 +633,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
 - [`is_compiling()` was true in the user's step](step_that_asks_is_compiling_goes_the_compiled_way.md)
+- [A step that keeps its last two outputs is refused (open)](step_that_keeps_its_last_two_outputs_is_refused.md)
 - [A step that logs through Rich was refused](step_that_logs_with_rich_is_refused.md)
 - [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
 - [A step's write to a slice of the data was lost](step_writes_to_a_tensor_that_batch_reuses.md)

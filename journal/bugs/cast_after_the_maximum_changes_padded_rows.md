@@ -26,4 +26,4 @@ The first part now also tries saturated scores on the gradients, and keys with a
 | Seeds | The judge says | Explanation |
 |---|---|---|
 | 5005, 5525, 5536 | Copies of a row differ | They are no copies. One row averages one padding key and the other three, which as written round alike by chance. They differ by 1e-7 to 5e-7. |
-| 5340, 5526 | The queries' gradient is up to 2e-6, where it is 0 as written | Three keys tie, so float32 leaves noise. As written, float16 rounds that to 0 on the way. The same code in float32 has as much noise, up to 4e-6. |
+| 5340, 5526 | The queries' gradient is up to 4e-6, where it is 0 as written | Three keys tie, so float32 leaves noise. As written, float16 rounds that to 0 on the way. The same code in float32 has as much noise, up to 4e-6. |
