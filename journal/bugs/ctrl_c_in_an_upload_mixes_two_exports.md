@@ -6,8 +6,8 @@
 
 **Cause.** A regression. The earlier files were put back after Ctrl-C, although a request was still in flight.
 
-**Fix.** That part is undone: they are put back only after a refusal. After Ctrl-C the folder has no config, and the earlier files are in `.replaced/`. Deferring the signal was rejected, since an upload can take minutes.
+**Fix.** That part is undone: they are put back only after a refusal. After Ctrl-C the folder then had no config, which [a later fix](interrupted_upload_leaves_a_folder_with_no_config.md) mends.
 
 **Test.** `test_ctrl_c_in_an_upload_leaves_no_mixture_that_would_load`.
 
-**Cost.** The folder does not load until the next export, so `test_an_interrupted_upload_leaves_a_folder_that_loads` is expected to fail.
+**Cost.** None.

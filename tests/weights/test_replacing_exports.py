@@ -1,6 +1,7 @@
 """An earlier export stays whole until the one that replaces it is."""
 
 import contextlib
+import errno
 import functools
 import itertools
 import json
@@ -8,6 +9,8 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+import safetensors.numpy
+from msgspec.structs import replace
 
 import meshcut
 from meshcut import checkpoint
@@ -15,9 +18,10 @@ from meshcut.checkpoint.formats import huggingface
 from meshcut.checkpoint.formats.uploads import Upload
 from meshcut.checkpoint.storages import leases
 from meshcut.cloud.bucket import Bucket
+from meshcut.cloud.client import Refusal
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
-from tests.checkpoint.support import save_step, small_schema, start_run
+from tests.checkpoint.support import MESH, blocks_of, leaf, save_step, small_schema, start_run, state_at
 
 ARRAY = FolderArray(leaf="params/w", leaf_shape=(9, 7), box=((0, 9), (0, 7)), shape=(9, 7), dtype="float32")
 OTHERS = {"generation_config.json": b"{}", "tokenizer_config.json": b"{}"}
@@ -204,32 +208,74 @@ def test_no_refused_upload_loses_a_file_of_an_adapter_and_its_base(run, bucket, 
     assert first >= 5 and len(contents(out)) == len(before)
 
 
-def interrupt_the_adapters_upload(run, out):
-    """Exports step 2, with a Ctrl-C as the adapter is sent. The store completes that request afterwards."""
+def steps_in(files):
+    """Returns the steps of the adapter and of the base that a reader would load, or None if it finds no config."""
+    if not files.keys() >= WITH_BASE.files.keys():
+        return None
+    shard = json.loads(files["base/model.safetensors.index.json"])["weight_map"]["w"]
+    arrays = (safetensors.numpy.load(files[name])["w"] for name in ("adapter_model.safetensors", f"base/{shard}"))
+    states = {state_at(small_schema(), step)["params/w"].tobytes(): step for step in (1, 2)}
+    return tuple(states[array.tobytes()] for array in arrays)
+
+
+def interrupt_the_adapters_upload(run, out, *errors):
+    """Exports step 2, with these errors as the adapter is sent. The store completes the first request afterwards."""
     put, in_flight = Bucket.put, []
 
     def interrupted(self, name, content, *more, **options):
-        if name == "adapter_model.safetensors" and not in_flight:
+        if name == "adapter_model.safetensors" and len(in_flight) < len(errors):
             in_flight.append(functools.partial(put, self, name, list(content)))
-            raise KeyboardInterrupt
+            raise errors[len(in_flight) - 1]
         return put(self, name, content, *more, **options)
 
-    with mock.patch.object(Bucket, "put", interrupted), pytest.raises(KeyboardInterrupt):
+    with mock.patch.object(Bucket, "put", interrupted), pytest.raises((KeyboardInterrupt, SystemExit, MeshcutError)):
         export(run, 2, out, WITH_BASE)
     in_flight[0]()
 
 
-def test_ctrl_c_in_an_upload_leaves_no_mixture_that_would_load(run, bucket):
+@pytest.mark.parametrize("second", [KeyboardInterrupt, Refusal(errno.EACCES, "read only")], ids=["ctrl-c", "refusal"])
+def test_ctrl_c_in_an_upload_leaves_no_mixture_that_would_load(run, bucket, second):
     export(run, 1, out := f"{bucket}/out", WITH_BASE)
-    interrupt_the_adapters_upload(run, out)
+    interrupt_the_adapters_upload(run, out, KeyboardInterrupt, second)
     assert "adapter_config.json" not in contents(out) and ".replaced/adapter_config.json" in contents(out)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket cannot replace two files at once.")
-def test_an_interrupted_upload_leaves_a_folder_that_loads(run, bucket):
+@pytest.mark.parametrize("signal", [KeyboardInterrupt, SystemExit])
+def test_an_interrupted_upload_leaves_a_folder_that_loads(run, bucket, signal):
     export(run, 1, out := f"{bucket}/out", WITH_BASE)
-    interrupt_the_adapters_upload(run, out)
-    assert "adapter_config.json" in contents(out)
+    before = contents(out)
+    interrupt_the_adapters_upload(run, out, signal)
+    assert steps_in(contents(out)) == (2, 2)
+    export(run, 1, out, WITH_BASE)
+    assert steps_in(contents(out)) == (1, 1) and len(contents(out)) == len(before)
+
+
+FROZEN = checkpoint.Schema.of(MESH, [leaf(MESH, name, (9, 7), "float32", "data") for name in ("params/w", "frozen")])
+
+
+@pytest.mark.parametrize("frozen, steps", [("adapter_model.safetensors", (1, 2)), ("base/model.safetensors", (2, 1))])
+def test_an_upload_with_one_trained_part_may_be_killed_at_any_time(tmp_path, bucket, states, frozen, steps):
+    log, shards, schema = start_run(run := tmp_path / "run", FROZEN), checkpoint.Shards(run), FROZEN
+    for step in 1, 2:
+        state = state_at(schema, step) | {"frozen": state_at(schema, 1)["params/w"]}
+        save = checkpoint.Save(log.generation, step)
+        ranks = range(schema.mesh.size)
+        log.commit(step, [shards.write(schema, save, rank, blocks_of(schema, state, rank)) for rank in ranks], 2)
+    file = replace(WITH_BASE.weights[frozen], arrays={"w": replace(ARRAY, leaf="frozen")})
+    export(run, 1, out := f"{bucket}/out", folder := replace(WITH_BASE, weights=WITH_BASE.weights | {frozen: file}))
+    before = contents(out)
+    states.clear()
+    export(run, 2, out, folder)
+    assert set(map(steps_in, states)) == {(1, 1), steps} and steps_in(states[-1]) == steps
+    assert len(states[-1]) == len(before) and not any(b'"step":"1"' in data for data in states[-1].values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket cannot replace two files at once.")
+def test_an_upload_of_a_trained_base_and_its_adapter_may_be_killed_at_any_time(run, bucket, states):
+    export(run, 1, out := f"{bucket}/out", WITH_BASE)
+    states.clear()
+    export(run, 2, out, WITH_BASE)
+    assert set(map(steps_in, states)) == {(1, 1), (2, 2)}
 
 
 def test_an_orbax_upload_that_failed_can_be_run_again(run, bucket, proxy):

@@ -5,6 +5,7 @@ import json
 import math
 import re
 import shutil
+import struct
 from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path, PurePosixPath
@@ -31,6 +32,10 @@ REPLACED = ".replaced/"
 """In a bucket, an export's files are copied to this subfolder before several of them are replaced."""
 _SHARD_NUMBER = re.compile(r"(-v[0-9]+)?-[0-9]{5}-of-[0-9]{5}(?=\.safetensors$)")
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
+
+
+class _Index(msgspec.Struct):
+    weight_map: dict[str, str]
 
 
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
@@ -101,6 +106,30 @@ def is_replaceable(path: "Path | ObjectPath", folder: ModelFolder) -> bool:
 def is_shard(name: str) -> bool:
     """Tells whether a file is one that readers find only through an index."""
     return bool(_SHARD_NUMBER.search(name))
+
+
+def has_same_arrays(path: "ObjectPath", name: str, files: Mapping[str, Content]) -> bool:
+    """Tells whether a stored weights file, or the shards of a stored index, have the same arrays as in `files`."""
+
+    def is_same(stored: str, new: str) -> bool:
+        pieces, length = iter(files[new]()), safetensors_header.LENGTH
+        tensors, _ = safetensors_header.decode_header(bytes(next(pieces))[length.size :])
+        with (path / stored).open("rb") as file:
+            header = file.read(min(*length.unpack(file.read(length.size)), safetensors_header.MAX_HEADER_BYTES))
+            is_alike = safetensors_header.decode_header(header)[0] == tensors
+            return is_alike and all(file.read(len(piece)) == piece for piece in map(bytes, pieces))
+
+    def places(index: bytes) -> dict[str, str]:
+        shards = msgspec.json.decode(index, type=_Index).weight_map
+        return {key: PurePosixPath(name).with_name(shard).as_posix() for key, shard in shards.items()}
+
+    try:
+        if not name.endswith(".safetensors.index.json"):
+            return name.endswith(".safetensors") and is_same(name, name)
+        stored, new = places((path / name).read_bytes()), places(b"".join(files[name]()))
+        return stored.keys() == new.keys() and all(itertools.starmap(is_same, {(stored[k], new[k]) for k in new}))
+    except (FileNotFoundError, ValueError, struct.error, msgspec.DecodeError):  # The stored export is damaged.
+        return False
 
 
 def _is_exported(path: "Path | ObjectPath") -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import logging
 import math
 import shutil
 import tempfile
@@ -21,6 +22,8 @@ from meshcut.cloud.client import Refusal, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import ModelFolder
+
+_log = logging.getLogger(__name__)
 
 _UNFINISHED = ".unfinished"
 """An upload of an Orbax checkpoint lists its files here until all are there, so that the next may replace them."""
@@ -68,6 +71,9 @@ class Upload:
                     with open(copy, "wb") as file:
                         file.writelines(files[name]())
                 self._put_shards({name: content for name, content in files.items() if name not in fixed})
+                for name in list(fixed) if len(folder.weights) > 1 else ():
+                    if name in self._taken and huggingface.has_same_arrays(self._path, name, files):
+                        self._replace({name: fixed.pop(name)})  # A frozen part suits either export.
                 self._switch(fixed)
             for name in self._bucket.walk():
                 if name.startswith(huggingface.REPLACED) or (name in self._taken and name not in files):
@@ -127,9 +133,15 @@ class Upload:
                     shutil.copyfileobj(stored, file)
                 self._put(huggingface.REPLACED + name, functools.partial(_content_of, copy))
             versions = {name: self._bucket.version(name) for name in earlier - configs}
+            files = {name: fixed[name] for name in changed | configs}
             try:
-                self._replace({name: fixed[name] for name in changed | configs})
-            except Refusal:  # After Ctrl-C or any other error, a request may yet land.
+                self._replace(files)
+            except (KeyboardInterrupt, SystemExit):
+                if earlier:  # A request may yet land, so the only way to a whole folder is forward.
+                    _log.warning("Finishing the export, or %s would not load. Interrupt again to quit.", self._path)
+                    self._replace(files)
+                raise
+            except Refusal:  # After any other error, a request may yet land.
                 with contextlib.suppress(OSError):
                     intact = {name for name, version in versions.items() if self._bucket.version(name) == version}
                     self._replace({name: copy for name, copy in copies.items() if name not in intact})
