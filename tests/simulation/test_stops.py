@@ -3,6 +3,7 @@
 import pytest
 
 from meshcut.runtime.protocol.events import Stop
+from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.set_batches import MeshSets
 from tests.simulation.children import LoaderProcess
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
@@ -136,3 +137,16 @@ def test_the_save_before_a_step_that_ends_the_run_is_tried_again(trouble):
         run_until(world, lambda: world.outcome(0))
         assert trouble in world.outcome(0).error and world.commits == [15, 24]
         assert [event["step"] for event in world.events("step")].count(24) == 1
+
+
+@pytest.mark.parametrize("are_agents_left", [True, False])
+def test_a_standby_that_is_about_to_lead_does_not_leave_its_agents_to_audit_alone(are_agents_left):
+    with Scripted(step_s=0.1, num_coordinators=2) as world:
+        reach(world, 20)
+        standby, unaudited = world.coordinator_hosts[1].coordinator.core, Outcome(20, unaudited="no machines")
+        for name, machine in world.machines.items():
+            if name == "coordinator0" or not (are_agents_left or name == "coordinator1"):
+                machine.power_off()
+        run_until(world, lambda: not standby.hears_of_leader)
+        assert not standby.generation and standby.may_end_as_logged(Outcome(20))
+        assert standby.may_end_as_logged(unaudited) != are_agents_left
