@@ -245,3 +245,15 @@ def test_the_commits_that_a_rollback_has_not_yet_given_up_are_handed_over():
         world.drain(0, 1)
         assert world.time_to_leave(0, 1) < 2 and not world.kept_disks and len(world.open_log().commits) == 5
         world.assert_is_spread()
+
+
+def test_machines_whose_batch_is_stuck_still_take_copies():
+    with Drained("a b c") as world:
+        for host in world.hosts:
+            host.stuck_batch = world.events("step")[-1]["step"] + 30
+        world.run(20)
+        assert "batch" in str(world.events("slow"))
+        world.coordinator_hosts[0].coordinator.feed(s.Stop())
+        world.drain(1)
+        assert world.time_to_leave(1) < 2 and not world.kept_disks
+        world.assert_can_export()

@@ -88,11 +88,11 @@ def slowdowns(
         yield m.Slowdown("every save has failed", last_at - first_at, is_stuck=True)
     if progress and progress.sets.is_awaited:
         reason = "the workers have waited for a batch to evaluate on"
-        yield m.Slowdown(reason, now - progress.sets.began_at, is_stuck=True)
+        yield m.Slowdown(reason, now - progress.sets.began_at, is_stuck=True, is_batch=True)
     if progress:
         reason = f"the loader has been making the batch of step {progress.batches_until + 1}"
         reason += ", restarts included," if progress.loader_restarts else ""
-        yield m.Slowdown(reason, progress.batch_delay_s(now), is_stuck=True)
+        yield m.Slowdown(reason, progress.batch_delay_s(now), is_stuck=True, is_batch=True)
         if (step := progress.awaited_save) is not None:
             what = "copied to other machines" if step in progress.copying else "saved"
             reason = f"the workers have waited for step {step} to be {what}"

@@ -62,6 +62,8 @@ class Slowdown(msgspec.Struct, frozen=True):
     lasted_s: float
     is_stuck: bool
     """Whether it makes no progress at all. Only then does the stall limit apply."""
+    is_batch: bool = False
+    """Whether it is a wait for a batch, which says nothing against the machine's disk."""
 
     def __str__(self) -> str:
         return f"{self.reason} for {self.lasted_s:.0f} s"
