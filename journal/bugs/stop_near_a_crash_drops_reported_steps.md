@@ -10,7 +10,7 @@
 
 **What failed.** Waiting the whole stall limit for workers held up a drain, which `test_drains.py` caught. Copies of commits matter more than steps that can be repeated, so a machine that hands over waits 3 s.
 
-**What remains.** With machines missing, no replay is possible. The stop then ends at once and says what is not committed. Its code stays 130 or 143, since launchers stop a run in just that state before they queue it again. A new coordinator does not know what its predecessor reported, so `test_a_stop_commits_what_an_earlier_coordinator_has_reported` is expected to fail. Asking the agents for that step has not been tried.
+**What remains.** With machines missing, no replay is possible. The stop then ends at once and says what is not committed. It exits with 1: see [the exit code](stop_that_lost_reported_steps_exits_as_if_it_had_committed.md). A new coordinator does not know what its predecessor reported, so `test_a_stop_commits_what_an_earlier_coordinator_has_reported` is expected to fail. Asking the agents for that step has not been tried.
 
 **Test.** `tests/simulation/test_stops.py`.
 

@@ -195,3 +195,15 @@ def test_a_closed_terminal_commits_unless_the_command_is_to_ignore_that(tmp_path
             run.process.terminate()
         assert run.result(exit_code=143 if is_ignored else 129)["committed_step"] == run.events("step")[-1]["step"]
         assert not run.events("abort")
+
+
+@pytest.mark.parametrize("lost", ["agent", "coordinator"])
+def test_a_stop_that_cannot_commit_a_reported_step_exits_with_1(job, lost):
+    with evaluating_step_30(job, 600) as (leader, agent):
+        agent.kill_all()
+        leader.await_event("waiting", leader.events("step")[-1]["time"])
+        if lost == "coordinator":
+            os.kill(leader.pid("coordinator_started"), signal.SIGKILL)
+            eventually(lambda: len(leader.events("leading")) == 2)
+        leader.process.send_signal(signal.SIGINT)
+        assert "it had reached step 29, and no step after 0 is committed" in leader.refusal(exit_code=1)

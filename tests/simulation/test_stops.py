@@ -44,6 +44,20 @@ def test_so_does_a_stop_that_reaches_an_agent_before_the_leader(skew_s, after_s,
         assert world.commits[-1:] == [last_step(world)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain waits only 2 s for the leader's signal.")
+@pytest.mark.parametrize("copies", [None, 2])
+def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(copies):
+    with Scripted(step_s=1.0, commit_every=500, copies=copies) as world:
+        reach(world, 60)
+        world.worker(3).kill()
+        world.run(3)
+        ENDS["drain"](world)
+        world.run(10)
+        ENDS["stop"](world)
+        world.run(120)
+        assert world.outcome(0).committed_step == last_step(world)
+
+
 def test_a_stop_with_no_machines_for_that_ends_at_once_and_says_what_is_not_committed():
     with Scripted(step_s=0.1, commit_every=50) as world:
         reach(world, 60)

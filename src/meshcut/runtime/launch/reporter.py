@@ -32,6 +32,8 @@ class Reporter:
         self.decode: Decode | None = None
         self.may_owe_evaluation = False
         """Whether the command is to evaluate a last step that it finds committed."""
+        self.furthest_step = 0
+        """The highest step that any coordinator has reported since the command started."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")
@@ -134,7 +136,7 @@ class Reporter:
             event["texts"] = texts  # Only this process has the job's `decode`, so events.jsonl lacks them.
         if event["event"] == "step":
             self._step_times.add(event["time"])
-            self._metrics = event["metrics"]
+            self._metrics, self.furthest_step = event["metrics"], max(self.furthest_step, event["step"])
         elif event["event"] == "commit":
             self.until_commit.close()
         elif event["event"] == "eval":

@@ -281,7 +281,21 @@ def conclude(launched: Launched) -> TrainResult:
         collect_the_rest(storage, log)
     if idle and not stopped_by:
         reporter.note(idle)
-    return reporter.result(bundle, _as_logged(outcome, log, stopped_by) if stopped_by else outcome, stopped_by)
+    # A coordinator that leaves the run to another has an empty outcome.
+    has_run_ended = outcome != Outcome() or not (cluster.has_standbys or signals.hands_over)
+    outcome = _as_logged(outcome, log, stopped_by) if stopped_by else outcome
+    if signals.received and has_run_ended and not training.caller_port:
+        _require_committed(min(reporter.furthest_step, training.steps), outcome.committed_step or 0)
+    return reporter.result(bundle, outcome, stopped_by)
+
+
+def _require_committed(reported: int, committed: int) -> None:
+    """Fails a stop that has not saved a step which this command has shown. Its coordinator may not know of that one."""
+    if committed < reported:
+        raise MeshcutError(
+            f"The run has stopped, but it had reached step {reported}, and no step after {committed} is committed. "
+            "A failure undid the others. Run the same command again to repeat them."
+        )
 
 
 def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> Outcome:

@@ -1,0 +1,15 @@
+# A stop that lost reported steps exited as if it had committed them
+
+**Found by** an independent test of the core, and left over from [the fix for it](stop_near_a_crash_drops_reported_steps.md).
+
+**How it showed.** A stop could not replay the steps that a failure had undone, because a machine was missing or the coordinator that had reported them was dead. `train` still exited with 130 or 143, which mean "after a commit". In the second case it said nothing.
+
+**Cause.** Only the coordinator compared the commit with the reported steps. It gave a note, and a successor did not know of those steps.
+
+**Fix.** The command has seen the steps of every coordinator. If it got the signal and the run has ended, it compares the highest of them with the commit, and exits with 1. A command that leaves the run to another still exits with 143.
+
+**What lost.** An error in the coordinator's outcome would have reached the standby, which may have had no signal. Slurm's script would then take it for a failed run, and not queue the job again. It ignores the exit code of a node that had a signal.
+
+**Test.** `test_a_stop_that_cannot_commit_a_reported_step_exits_with_1` in `tests/runtime/test_leaving.py`.
+
+**Cost.** Such a stop prints no result. Steps are unaffected.
