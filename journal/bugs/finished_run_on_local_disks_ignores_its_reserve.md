@@ -8,8 +8,6 @@
 
 **Fix.** Before a machine calls the latest commit damaged, it verifies its shards as a reader would, with the reserves.
 
-**What remains.** A reserve on local disks has one copy, and a drain does not hand it over (`test_a_reserve_gets_as_many_copies_as_the_shard_had`). No fix for that has been tried.
-
 **Test.** `test_a_shard_is_not_lost_while_its_reserve_is_intact`.
 
 **Cost.** Nothing, unless a shard has lost every copy.

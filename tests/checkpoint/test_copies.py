@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import errno
 import os
 import shutil
@@ -22,15 +23,18 @@ from meshcut.checkpoint import (
     locks,
     read_saved,
 )
+from meshcut.checkpoint.replication.hand_over import copy_reserves, held_reserves
 from meshcut.checkpoint.replication.recount import Census, recount
 from meshcut.checkpoint.replication.sites import identify_directory
 from meshcut.checkpoint.shards import peers
 from meshcut.checkpoint.shards.reserves import Label
 from meshcut.checkpoint.store import FileStore
+from meshcut.runtime.config import KeptCommit
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.events import Heal
 from meshcut.runtime.protocol.messages import Status, Timing
+from meshcut.runtime.services.hand_over import hand_over_all
 from meshcut.runtime.services.healing import Healer
 from meshcut.sharding import Mesh
 from tests.checkpoint.support import FragileDisk, assert_holds_step, blocks_of, flip_byte, leaf, start_run, state_at
@@ -361,7 +365,36 @@ def test_a_shard_is_not_lost_while_its_reserve_is_intact(tmp_path):
     assert any(each.lost for each in found)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the shards that the log lists are copied.")
 def test_a_reserve_gets_as_many_copies_as_the_shard_had(tmp_path):
     asyncio.run(heal_with_only_a_reserve(tmp_path))
     assert len(list(tmp_path.glob("m?/shards/*/reserve-*"))) == 2
+
+
+@on_machines
+async def test_a_machine_that_leaves_hands_its_reserves_over(machines, _):
+    save, commit = await machines.commit(1), machines.log.latest
+    machines.shards[1].write_reserve(save, Label(commit.digest, SCHEMA, 1), blocks_of(SCHEMA, state_at(SCHEMA, 1), 1))
+    for shards in machines.shards:
+        shards.path(save, 1).unlink(missing_ok=True)
+    first, here, *others = machines.log.placement.machines
+    leaver, kept = (machines.services[1], machines.shards[1], here), mock.AsyncMock(return_value=[KeptCommit(commit)])
+    assert not await hand_over_all(*leaver, Placement((first, *others)), kept, lambda _: False)
+    for index in 1, 2:
+        shutil.rmtree(machines.shards[index].run_dir / "shards")
+    await machines.export()
+
+
+@on_machines
+async def test_a_reserve_that_cannot_be_copied_is_reported_unless_it_is_damaged(machines, _):
+    save, shards, placement = await machines.commit(1), machines.shards[1], machines.log.placement
+    shards.write_reserve(save, Label("digest", SCHEMA, 1), blocks_of(SCHEMA, state_at(SCHEMA, 1), 1))
+    for index in 0, 2, 3:
+        machines.services[index].close()
+
+    def copy():
+        with contextlib.closing(peers.Peers(SECRET)) as others:
+            return copy_reserves(others, shards, held_reserves(shards, save, placement.machines[1]), placement)
+
+    assert "a reserve of step 1 is in 1 of 2 failure domains" in await asyncio.to_thread(copy)
+    flip_byte(next(shards.run_dir.glob("shards/*/reserve-*")), -1)
+    assert not await asyncio.to_thread(copy)

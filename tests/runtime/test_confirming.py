@@ -10,12 +10,13 @@ import safetensors.numpy
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import checkpoint, rpc
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import flip_byte
 from tests.checkpoint.test_losses import JOB, PURGE, count_in
-from tests.runtime.commands import eventually, train
+from tests.runtime.commands import Command, eventually, train
 from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -69,6 +70,25 @@ def test_a_commit_that_returns_can_be_exported_and_resumed(tmp_path, request, pl
             assert_exports(2, run_dir, tmp_path / "out")
             run.step()
         assert_exports(3, run_dir, tmp_path / "out")
+
+
+@needs_etcd
+def test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk(tmp_path):
+    address, secret = f"127.0.0.1:{free_ports(1)}", tmp_path / "secret"
+    with TrialCluster(tmp_path, size=1) as etcd, contextlib.ExitStack() as stack:
+        flags = "--coordinators", address, "--secret-file", secret, "--workers", 1, "--machine"
+        for name in "ab":
+            stack.enter_context(Command("agent", *flags, name, run_dir=tmp_path / name))
+        log = checkpoint.Etcd.of(list(etcd.members.endpoints), "run", secret)
+        cluster = meshcut.Cluster(listen=address, workers=0, etcd=log, secret_file=secret)
+        with meshcut.open(job_on(2), run_dir=tmp_path / "run", cluster=cluster) as run:
+            commit_two_steps(run)
+            for file in tmp_path.glob("?/shards/step-000000001*/rank-*"):
+                file.unlink()
+            assert run.commit() == 2
+            shutil.rmtree(tmp_path / "a/shards")
+            assert meshcut.export(tmp_path / "run", tmp_path / "out", secret=rpc.Secret.read(secret)) == 2
+            assert np.array_equal(safetensors.numpy.load_file(tmp_path / "out")["frozen"], np.arange(100_000))
 
 
 def test_a_restart_needs_no_room_for_reserves(bucket, proxy):

@@ -20,16 +20,18 @@ import xxhash
 from msgspec.structs import replace
 
 from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
-from meshcut.checkpoint.failures import DiskFull
+from meshcut.checkpoint.failures import BadCopy, DiskFull
+from meshcut.checkpoint.replication.hand_over import copy_reserves, held_reserves
 from meshcut.checkpoint.shards import digest, replicas
 from meshcut.checkpoint.shards.confirmation import Confirmation
+from meshcut.checkpoint.shards.peers import Peers
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.rpc import Secret
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport
 from meshcut.runtime.telemetry.timeline import Recorder
-from meshcut.threads import start_helper
+from meshcut.threads import in_background, start_helper
 
 _ALIGNMENT_BYTES = 64
 _POPULATE_BYTES = 1 << 24
@@ -139,13 +141,16 @@ class Snapshot:
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
         self._jobs.put(lambda: self._write(writer, save, report))
 
-    def confirm(self, confirmation: Confirmation, restarts: bool, on_done: Callable[[str], None]) -> None:
+    def confirm(
+        self, confirmation: Confirmation, restarts: bool, secret: Secret, on_done: Callable[[str], None]
+    ) -> None:
         """Starts confirming a commit, whose state the blocks should hold. `on_done` gets the error, or ""."""
         rank, save = confirmation.writer.rank, confirmation.checkpoint.commit.save
 
         def run() -> None:
             try:
                 error = confirmation.run(restarts, lambda: self.blocks if self.holds_intact(rank, save) else None)
+                error = error or self._copy_reserves(confirmation.checkpoint, rank, secret)
             except Exception as failure:  # As for a save, there must be an answer.
                 error = f"worker {rank}: {failure!r}"
             self.in_use = False
@@ -165,6 +170,20 @@ class Snapshot:
 
         self.in_use = True
         self._jobs.put(run)
+
+    def _copy_reserves(self, checkpoint: Checkpoint, rank: int, secret: Secret) -> str:
+        """On local disks, returns "" once the commit's reserves on this one have their copies, or else why not."""
+        pulls = []
+        if placement := checkpoint.current:
+            here = placement.machines[placement.position_of(rank)]
+            with contextlib.suppress(BadCopy):
+                pulls = held_reserves(self._shards, checkpoint.commit.save, here)
+        if not (placement and pulls):
+            return ""
+        with contextlib.closing(Peers(secret)) as others:
+            copying = in_background(lambda: copy_reserves(others, self._shards, pulls, placement), "copy-reserves")
+            self._watchdog.wait_until(copying.done)
+            return copying.result()
 
     def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
         parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)

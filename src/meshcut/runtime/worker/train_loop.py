@@ -158,7 +158,7 @@ class Worker(Participant):
             self._agent_link.tell(m.Confirmed(generation, request.serial, error))
             self._agent_link.wake()
 
-        self._snapshot.confirm(confirmation, request.restarts, answer)
+        self._snapshot.confirm(confirmation, request.restarts, self._setup.secret, answer)
 
     def _restore_kept_state(self) -> None:
         self._state = []  # It is freed first, so that the memory bound holds.

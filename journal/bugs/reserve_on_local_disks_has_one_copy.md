@@ -1,0 +1,19 @@
+# A reserve on local disks had one copy, and a drain did not hand it over
+
+**Found by** an independent test of the fixes to storage.
+
+**How it showed.** Both copies of a base were lost, and `commit()` wrote a reserve and returned. The loss of one more disk then took the commit, although a drain would have called that disk no longer needed.
+
+**Cause.** Copying, healing and the hand-over all go by the shards that the log lists, and it lists no reserves.
+
+**Fix.** Whoever has a reserve on its disk gets it its copies, with the request that a hand-over uses.
+
+- A worker confirms a commit only once the reserves on its disk are in `--copies` failure domains. Otherwise the confirmation fails as a save would, and is tried again. A reserve that is itself damaged holds nothing up.
+- When a generation begins, each machine does the same for all kept commits. Saves do not fail for that, since the next commit needs no reserve.
+- A machine that leaves hands its reserves over with its shards, and otherwise says that its disk must be kept.
+
+Having the machine that misses a shard fetch the reserves was rejected. They may be of another mesh, so it would have to read every label on every machine.
+
+**Test.** `test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk` in tests/runtime/test_confirming.py, with real agents. `test_a_reserve_gets_as_many_copies_as_the_shard_had` and the two tests after it in tests/checkpoint/test_copies.py.
+
+**Cost.** On local disks, one listing of a folder for each confirmation, and for each kept commit when a generation begins or a machine leaves. No step waits for it.
