@@ -11,7 +11,7 @@
 | Case | The attempt, and why it stops there | Test |
 |---|---|---|
 | A directory that is put back is not noticed on another machine | [Only the leader's cache has evidence](k21_restored_directory_goes_back_silently.md) | `test_another_machine_notices_…` |
-| Only the latest of the commits that a lab's etcd has lost can be read | [One receipt is kept](k19_labs_etcd_loses_commits_after_one_restore.md). One for each kept commit has not been tried | `test_every_commit_that_a_labs_etcd_…` |
+| Only the latest of the commits that a lab's etcd has lost can be read | Since fixed, with [a receipt for each kept commit](k19_labs_etcd_loses_commits_after_one_restore.md) | `test_every_commit_that_a_labs_etcd_…` |
 | With two failure domains, one can take the log | [One must hold a majority](all_of_etcd_is_put_in_one_declared_rack.md). A refusal would stop every run on two racks | `test_a_log_that_one_failure_domain_…` |
 | `cp -al` of a running run shares its lock and history | [Files that are in use keep their inodes](hard_linked_backup_shares_its_history.md) | `test_hard_links_to_a_running_run_…` |
 | A late machine with fewer processor features ends the run, if no spare can replace it | [The earlier batches have used those features](k34_last_bit_of_one_machines_batch_ends_the_run.md) | `test_a_machine_with_fewer_features_…` |

@@ -8,7 +8,9 @@
 
 **Fix.** The leader keeps a receipt of each commit on its disk. If the log is behind it, `export` and `--fork-from` use it there, and `train` names the fork that goes on.
 Writing the entries back lost on reading, since others may have taken their places. Refusing a lab's etcd would have stopped runs that are sound.
+At first each receipt replaced the one before, so the other lost commits could not be read. Now a receipt goes only with its commit, and a record with its last receipt.
+A receipt never overrides a sound log, since it counts only while the log is behind it.
 
-**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_and_forked` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_and_forked` and `test_every_commit_that_a_labs_etcd_has_lost_is_exported` in `tests/checkpoint/test_losses.py`.
 
-**Cost.** One more small synced file on the leader for each commit, off the steps' path.
+**Cost.** One more small synced file on the leader for each commit, off the steps' path. It stays as long as the commit.

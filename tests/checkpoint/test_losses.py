@@ -225,6 +225,23 @@ def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path)
     assert count_in(tmp_path / "fork") == 10
 
 
+@needs_etcd
+@pytest.mark.processes
+def test_every_commit_that_a_labs_etcd_has_lost_is_exported(job, tmp_path):
+    run_dir, out = tmp_path / "run", tmp_path / "out.safetensors"
+    with TrialCluster(tmp_path, size=1) as cluster:
+        flags = *cluster.settings(0).flags.split(), "--etcd-name", "run", "--secret-file", tmp_path / "secret"
+        flags += "--copies=1", "--commit-every=2", "--keep=3"
+        for steps in 8, 10:
+            with train(run_dir, *flags, steps=steps, job=job, mesh="data=1") as run:
+                run.result()
+        assert len(list(run_dir.glob("shards/.receipt*"))) <= 4
+        client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))
+        for step in 6, 8, 10:
+            with pytest.warns(UserWarning, match=f"etcd has lost the commit of step {step}"):
+                assert meshcut.export(run_dir, out, step) == step == count_in(run_dir, step)
+
+
 def test_a_save_that_is_restored_by_a_link_leaves_its_backup_alone(tmp_path):
     log, shards = start_run(tmp_path / "run", small_schema()), checkpoint.Shards(tmp_path / "run")
     folder = shards.path(save_step(log, shards, 1).save, 0).parent

@@ -7,21 +7,18 @@ import pytest
 
 import meshcut
 from meshcut.checkpoint import locks
-from meshcut.checkpoint.etcd import client
 from meshcut.errors import BadInput
 from meshcut.runtime.telemetry.events import append_lines, encode_event, read_events
-from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.test_losses import JOB
 from tests.deploy.test_placement import sites
 from tests.runtime.commands import train
-from tests.support.needs import needs_etcd
 
 pytestmark = pytest.mark.processes
 
 
-def train_until(steps, folder, *flags):
+def train_until(steps, folder):
     (job := folder / "job.py").write_text(JOB)
-    with train(folder / "run", *flags, job=job, mesh="data=1", steps=steps) as run:
+    with train(folder / "run", job=job, mesh="data=1", steps=steps) as run:
         run.result()
 
 
@@ -35,17 +32,6 @@ def test_another_machine_notices_a_directory_that_is_put_back(tmp_path, monkeypa
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "other cache"))
     with pytest.warns(UserWarning, match="has committed step 4"):
         meshcut.export(tmp_path / "run", tmp_path / "out.safetensors")
-
-
-@needs_etcd
-@pytest.mark.filterwarnings("ignore:.*etcd has lost")
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="Only the latest commit has a receipt.")
-def test_every_commit_that_a_labs_etcd_has_lost_is_exported(tmp_path):
-    with TrialCluster(tmp_path, size=1) as cluster:
-        flags = *cluster.settings(0).flags.split(), "--etcd-name", "run", "--secret-file", tmp_path / "secret"
-        train_until(8, tmp_path, *flags, "--copies", 1, "--commit-every", 2, "--keep", 0)
-        client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))
-        assert meshcut.export(tmp_path / "run", tmp_path / "out.safetensors", step=6) == 6
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is only warned of.")

@@ -120,7 +120,7 @@ class LocalDisks(_Directory):
             raise
 
     def lost_commit(self, step: int | None) -> tuple[Checkpoint, Run] | None:
-        if not (found := read_receipt(shards := self.shards())):
+        if not (found := read_receipt(shards := self.shards(), step)):
             return None
         (receipt, run), noted = found, shards.log_extent()
         is_latest = receipt.extent.committed >= noted.committed  # If not, another machine has led since.

@@ -15,8 +15,8 @@ from meshcut.checkpoint import (
     Damaged,
     Fenced,
     Identity,
-    LogExtent,
     LogUnavailable,
+    Retained,
     Run,
     Save,
     SaveFailed,
@@ -81,7 +81,7 @@ class LogKeeper:
     async def _carry_out(self, request: s.LogRequest) -> s.Event:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
         if isinstance(result, s.Committed):
-            await self._note(result.log.retained.extent)
+            await self._note(result.log.retained)
             await self._remember(result.log)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.AuditRecorded | s.RoomMade):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
@@ -197,7 +197,7 @@ class LogKeeper:
                 led_at = asked_at
         return msgspec.structs.replace(state, led_at=led_at)
 
-    async def _note(self, extent: LogExtent) -> None:
+    async def _note(self, retained: Retained) -> None:
         """Notes a commit beside the shards before it is reported, so that a log which loses its entry is found out.
 
         A run whose log is in etcd does not need this disk, and so does not wait for one that is stuck.
@@ -205,9 +205,9 @@ class LogKeeper:
         last_commit = self._last_commit
 
         def note() -> None:
-            self._shards.note_log_extent(extent)
+            self._shards.note_log_extent(retained.extent)
             if last_commit:
-                self._receipts.write(*last_commit, extent)
+                self._receipts.write(*last_commit, retained)
 
         if self._noting is None or self._noting.done():
             self._noting = asyncio.wrap_future(in_background(note, "note"))
