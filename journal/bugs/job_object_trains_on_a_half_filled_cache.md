@@ -10,7 +10,7 @@
 
 **Fix.** An error is final for the run, from its number on. The finished steps are committed, and the message says to build the job anew. Earlier batches are still made, since their hashes are known.
 
-A later `train` or `run.step()` with the same function is not refused. The caller has then seen the error, as in a loop of their own, and a notebook often mends a helper and keeps the function.
+A later `train` or `run.step()` with the same function is not refused. The caller has then seen the error, as in a loop of their own, and a notebook often mends a helper and keeps the function. An error that they have not seen [is raised by that later call](error_that_the_caller_never_saw_leaves_a_half_filled_cache.md).
 
 **Test.** `test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on`.
 

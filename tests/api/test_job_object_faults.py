@@ -1,5 +1,6 @@
 """A job object's batches are made in the caller's process, beside its observers, and that cannot be replaced."""
 
+import contextlib
 import functools
 import os
 import signal
@@ -183,6 +184,146 @@ def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_but_is_made_ag
 
     assert turns.for_a_loop(make) == 1 + wakes and thread.is_alive() != wakes
     may_leave.set()
+
+
+def test_a_loop_that_shares_a_lock_with_its_observer_can_resume(tmp_path):
+    job, lock, totals = job_of(lambda n: time.sleep(0.01) or np.int32([1])), threading.Lock(), []
+
+    def observe(event):
+        assert lock.acquire(timeout=30), "the loop hangs"
+        lock.release()
+
+    meshcut.train(job, steps=100, run_dir=tmp_path, observers=[])
+    with meshcut.open(job, run_dir=tmp_path, observers=[observe]) as run:
+        for _ in range(60):
+            with lock:
+                time.sleep(0.05)
+                totals.append(run.step()["total"])
+    assert totals == list(range(101, 161))
+
+
+class Shards:
+    """Its read of the second shard fails once, halfway."""
+
+    def __init__(self, size=1, before_failing=lambda: None):
+        self.kept, self.source, self.before_failing = {}, Examples(np.arange(999, dtype=np.int32), size), before_failing
+
+    def batch(self, n):
+        if n // 10 not in self.kept:
+            self.kept[n // 10] = [1]
+            if n // 10 == 1:
+                self.before_failing()
+                raise OSError("once")
+            self.kept[n // 10].append(1)
+        return 0 * self.source(n)[:] + sum(self.kept[n // 10])
+
+
+def test_an_error_ahead_of_a_runs_last_step_is_raised_by_the_next_run(tmp_path):
+    has_failed, shards = threading.Event(), Shards()
+    shards.before_failing = has_failed.set
+
+    def stop_early(event):
+        if has_failed.is_set():
+            raise TimeoutError
+
+    with pytest.raises(TimeoutError):
+        meshcut.train(job_of(shards.batch), steps=12, run_dir=tmp_path / "a", observers=[stop_early])
+    assert meshcut.train(job_of(shards.batch), steps=10, run_dir=tmp_path / "b").metrics["total"] == 20
+    with pytest.raises(meshcut.BadInput, match=r"batch\(10\), OSError: once"):
+        meshcut.train(job_of(shards.batch), steps=12, run_dir=tmp_path / "b")
+
+
+def test_an_error_of_a_probe_beyond_a_runs_last_step_is_raised_by_the_next_run(tmp_path):
+    meshcut.train(job_of(Shards(4).batch), steps=5, run_dir=tmp_path)
+    meshcut.train(job := job_of(Shards(8).batch), steps=7, run_dir=tmp_path, allow_changes={"program", "data"})
+    with pytest.raises(meshcut.BadInput, match="OSError: once"):
+        meshcut.train(job, steps=30, run_dir=tmp_path)
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_an_error_after_ctrl_c_is_raised_before_the_batch_is_made_again(tmp_path, is_reopened):
+    def interrupt():
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        time.sleep(0.7)
+
+    job, previous = job_of(Shards(1, interrupt).batch), signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(meshcut.BadInput, match="OSError: once"):
+            with meshcut.open(job, run_dir=tmp_path) as run:
+                with pytest.raises(KeyboardInterrupt):
+                    while True:
+                        run.step()
+                if not is_reopened:
+                    assert run.steps_done == 10
+                    run.step()
+            meshcut.open(job, run_dir=tmp_path).close()
+    finally:
+        signal.signal(signal.SIGINT, previous)
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_caller_who_has_seen_the_error_may_try_again_as_in_a_loop(tmp_path, is_open):
+    def batch(n):
+        if n == 2 and faults:
+            raise faults.pop()
+        return np.int32([n])
+
+    faults = [OSError("once")]
+    with meshcut.open(job_of(batch), run_dir=tmp_path) if is_open else contextlib.nullcontext() as run:
+
+        def finish():
+            if is_open:
+                return [run.step() for _ in range(run.steps_done, 4)][-1]
+            return meshcut.train(job_of(batch), steps=4, run_dir=tmp_path).metrics
+
+        with pytest.raises(meshcut.MeshcutError, match="OSError: once"):
+            finish()
+        assert finish()["total"] == 6
+
+
+def compute(seconds, _):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        pass
+
+
+AT_A_LOCK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It may be waiting for the loop.")
+DELAYS = {"sleep": lambda seconds, _: time.sleep(seconds), "work": compute, "lock": lambda _, event: event.wait(5)}
+
+
+@pytest.mark.parametrize("delay", ["sleep", "work", pytest.param("lock", marks=AT_A_LOCK)])
+def test_a_slow_observer_spoils_no_draw_that_a_loops_batch_caches(monkeypatch, delay):
+    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
+    turns, is_inside, has_seeded = observing.Observing(), threading.Event(), threading.Event()
+
+    def observe():
+        is_inside.set()
+        DELAYS[delay](1, has_seeded)
+        np.random.random()
+
+    @functools.cache
+    def make():
+        np.random.seed(1)
+        has_seeded.set()
+        thread.join()
+        return np.random.random()
+
+    (thread := threading.Thread(target=turns.observer()(observe))).start()
+    is_inside.wait()
+    if turns.for_a_loop(make) != np.random.RandomState(1).random():
+        pytest.fail("the batch has kept another draw")
+
+
+def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_at_a_pipe(monkeypatch):
+    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
+    monkeypatch.setattr(observing, "LONGEST_WAIT_S", 0.5)
+    turns, is_inside, (reading, writing) = observing.Observing(), threading.Event(), os.pipe()
+    (thread := threading.Thread(target=turns.observer()(lambda: is_inside.set() or os.read(reading, 1)))).start()
+    is_inside.wait()
+    assert turns.for_a_loop(thread.is_alive)
+    os.close(writing)
+    thread.join()
+    os.close(reading)
 
 
 @pytest.mark.parametrize("is_scheduled", [False, True])

@@ -27,14 +27,18 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     except MeshcutError:
         raise
     except (Exception, SystemExit) as error:
-        places = describe_frames(traceback.extract_tb(error.__traceback__))
-        if isinstance(error, SyntaxError):
-            places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
-        # The text must fit in a message, and may quote a file's name that is not UTF-8.
-        text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
-        reason = text.splitlines()[:_MOST_LINES]
-        lines = [f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]
-        raise BadInput("\n".join(filter(None, [*lines, remedy]))) from error
+        raise BadInput("\n".join(filter(None, [describe_error(error, doing), remedy]))) from error
+
+
+def describe_error(error: BaseException, doing: str) -> str:
+    """Returns an exception's kind and text, and the last frames of model code."""
+    places = describe_frames(traceback.extract_tb(error.__traceback__))
+    if isinstance(error, SyntaxError):
+        places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
+    # The text must fit in a message, and may quote a file's name that is not UTF-8.
+    text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
+    reason = text.splitlines()[:_MOST_LINES]
+    return "\n".join([f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places])
 
 
 def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:

@@ -33,6 +33,7 @@ from meshcut.places import Placing, furthest, placing
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
+from meshcut.runtime.input import unseen_errors
 from meshcut.runtime.input.job_thread import JobThread
 from meshcut.runtime.input.loader import checked_arrays
 from meshcut.runtime.input.observing import Observing, taking_turns
@@ -220,8 +221,13 @@ class Run:
             if not self._is_open:
                 raise BadInput("This run is closed. Open it again to go on from its latest commit.")
             self._driven.raise_observers_error()
-            self._take_owed_step()
-            yield
+            try:
+                self._take_owed_step()
+                unseen_errors.raise_those_before(self._job.batch, self._driven.steps_done + 1)
+                yield
+            except MeshcutError as error:
+                unseen_errors.drop_shown(self._job.batch, error)
+                raise
 
     def _ask(self, request: caller.Request) -> Answer:
         self._is_settled = False
@@ -250,8 +256,12 @@ class Run:
         """Makes, places and hashes the job's own batch, as a loader would."""
         with on_host():
             identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-            with user_code(f"running batch({step})", remedy=""), placing(block):
-                arrays = self._arrays_of(self._checked_job.batch(step))
+            try:
+                with user_code(f"running batch({step})", remedy=""), placing(block):
+                    arrays = self._arrays_of(self._checked_job.batch(step))
+            except MeshcutError as error:  # After Ctrl-C, nobody may be waiting for it.
+                unseen_errors.note(self._job.batch, step, str(error))
+                raise
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
         hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))
         return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))

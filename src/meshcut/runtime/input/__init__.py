@@ -8,5 +8,6 @@ It writes the batches of the next few steps into a ring buffer in shared memory 
 Both ends copy blocks with `block_files`. What a caller gives, and gets back, travels in `parcels` instead.
 The loader builds the job from frozen source, and hashes each batch so that it can be compared.
 For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`).
+An error there that the caller is not shown waits in `unseen_errors` for the next run.
 After a resume, an `auditor` beside it makes the earlier batches again.
 """

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from pathlib import Path
 from typing import TypeVar
 
 from meshcut.runtime.input.pauses import PATIENCE_S
@@ -18,6 +19,8 @@ T = TypeVar("T")
 
 LINGER_S = 0.005
 """Observers that had to wait keep their turn for up to this long, so that not every event waits for a batch."""
+LONGEST_WAIT_S = 60.0
+"""An observer that has taken this long may be waiting for the caller's loop by any means, such as a pipe."""
 _POLL_S = 0.05
 
 
@@ -30,6 +33,7 @@ class Observing:
         self._batch_threads: set[int] = set()
         self._ended_at = math.inf
         self._observers_clock, self._patience_s = 0, PATIENCE_S
+        self._observers_thread, self._observed_since = 0, 0.0
 
     def end(self) -> None:
         """Notes that no further step will be trained, so that a batch which is stuck holds back no more events."""
@@ -45,6 +49,7 @@ class Observing:
                 while self._batch_threads and time.monotonic() < self._ended_at + PATIENCE_S:
                     self._changed.wait(_POLL_S)
                 self._observers_clock = time.pthread_getcpuclockid(threading.get_ident())
+                self._observers_thread, self._observed_since = threading.get_native_id(), time.monotonic()
             began_at = time.monotonic()
             with taking_turns(None):  # An observer may start a run of its own, as `meshcut.evaluate` does.
                 yield
@@ -71,21 +76,44 @@ class Observing:
     def for_a_loop(self, make: Callable[[], T]) -> T:
         """Makes a batch for a caller whose observer may be waiting for it, as for a lock that it holds.
 
-        So it does not wait to the end, but makes the batch again if the observer has run at all meanwhile.
+        So it passes an observer that seems to, but makes the batch again if that has run at all meanwhile.
         """
+        asked_at = time.monotonic()
         while True:
-            until = time.monotonic() + self._patience_s
-            with self.batch(lambda: time.monotonic() < until):  # noqa: B023
+            with self.batch(self._while_it_may_return(asked_at)):
                 before, made = self._observers_time(), make()
                 if before == self._observers_time():
                     self._patience_s = _POLL_S if before else self._patience_s
                     return made
             self._patience_s = PATIENCE_S
 
+    def _while_it_may_return(self, asked_at: float) -> Callable[[], bool]:
+        """Returns a test that holds until the observer has lain still at a lock. Work, sleep and I/O are waited for."""
+        still_since, seen = time.monotonic(), self._observers_time()
+
+        def may_return() -> bool:
+            nonlocal still_since, seen
+            now, earlier, seen = time.monotonic(), seen, self._observers_time()
+            is_early = now < LONGEST_WAIT_S + min(asked_at, self._observed_since if seen else now)
+            if is_early and (not seen or seen != earlier or not _may_be_at_a_lock(self._observers_thread)):
+                still_since = now
+            return now < still_since + self._patience_s
+
+        return may_return
+
     def _observers_time(self) -> int:
         """Returns the processor time of the thread that is inside an observer, or 0 if none is."""
         with self._changed:
             return self._observers_clock and time.clock_gettime_ns(self._observers_clock)
+
+
+def _may_be_at_a_lock(thread: int) -> bool:
+    """Returns False if the kernel shows a thread to wait for anything else. Queues, events and futures are locks."""
+    try:
+        place = Path(f"/proc/self/task/{thread}/wchan").read_text()
+    except OSError:
+        return True
+    return place == "0" or "futex" in place
 
 
 of_observers: ContextVar[Observing | None] = ContextVar("observing", default=None)

@@ -27,6 +27,7 @@ from meshcut.job import Job, named_leaves
 from meshcut.job.hashing import corpora_of
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
+from meshcut.runtime.input import unseen_errors
 from meshcut.runtime.input.job_thread import JobThread
 from meshcut.runtime.input.observing import of_observers
 from meshcut.runtime.input.pauses import Pauses, of_caller
@@ -111,6 +112,7 @@ class _Maker:
     def __init__(self, job: Job, pauses: Pauses) -> None:
         self.thread = JobThread(job.batch)
         self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
+        self._batch, self._has_loop = job.batch, of_caller.get() is not None
         self._turn = asyncio.Lock()
         self._errors: dict[str, tuple[int, Reply]] = {}
         """For each function, the number at which it has raised. That may have left its caches half updated, so the
@@ -139,22 +141,25 @@ class _Maker:
             with self._pauses.attempt() as may_run:
                 if may_run:
                     self._pauses.on_pause = lambda: None
-                    return await self._unless_failed(request, is_wanted)
+                    return await asyncio.wrap_future(self.thread.submit(partial(self._in_its_turn, request, is_wanted)))
             await has_paused.wait()
 
-    async def _unless_failed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
-        def make() -> Reply:
-            with self._observing.batch(is_wanted) if self._observing else contextlib.nullcontext():
-                if not is_wanted():
-                    return Reply({})
-                return _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request)
+    def _in_its_turn(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
+        make = partial(self._unless_failed, request, is_wanted)
+        if self._observing and self._has_loop:
+            return self._observing.for_a_loop(make)
+        with self._observing.batch(is_wanted) if self._observing else contextlib.nullcontext():
+            return make()
 
+    def _unless_failed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
-        if request.step >= failed_at:
+        if request.step >= failed_at or not is_wanted():
             return failure
-        reply = await asyncio.wrap_future(self.thread.submit(make))
+        reply = _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request)
         if reply.error:
             self._errors[request.function] = request.step, reply
+            number = request.step if request.function == "batch" else 0
+            unseen_errors.note(self._batch, number, reply.error.removesuffix(f"\n{NOT_AGAIN}"))
         return reply
 
 
@@ -176,6 +181,9 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     try:
         with contextlib.nullcontext() if callers else pauses.pause(is_patient=False):
             yield address
+    except MeshcutError as error:
+        unseen_errors.drop_shown(job.batch, error)
+        raise
     finally:
         stop_serving()
         maker.thread.close()

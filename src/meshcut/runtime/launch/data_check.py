@@ -28,10 +28,10 @@ from meshcut.job import Job, hand_over, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.frozen import JobCode
 from meshcut.job.hashes import CORPUS, DataRecord, Totals, leaves_in, totals_of
-from meshcut.job.user_code import user_code
+from meshcut.job.user_code import describe_error, user_code
 from meshcut.places import Places, Record, record_of
 from meshcut.runtime.config import JobSource, Program
-from meshcut.runtime.input import cpu_features, rehash
+from meshcut.runtime.input import cpu_features, rehash, unseen_errors
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.os import orphans, processes
@@ -53,6 +53,8 @@ class DataCheck:
     def __init__(
         self, job: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog, beginning: Beginning
     ) -> None:
+        self._given_batch = getattr(training.job, "batch", None)
+        unseen_errors.raise_those_before(self._given_batch, training.steps)
         self.sample: DataSample = {}
         with recording_sources() as called:
             self.data_hash = _hash_first_batch(job, self.sample)
@@ -98,9 +100,9 @@ class DataCheck:
                 self.places = with_present_epochs(self._job.batch, self.places, self._start.commit.step, self._reach)
         finally:
             passing_errors.reset(token)
-        if errors and (number := min(errors)) < self._reach.steps:
-            with user_code(f"running batch({number})", "That may have left a cache half filled. Build the job anew."):
-                raise errors[number]
+            for number, error in errors.items():
+                unseen_errors.note(self._given_batch, number, describe_error(error, f"running batch({number})"))
+        unseen_errors.raise_those_before(self._given_batch, self._reach.steps)
         return change
 
     def _find_change(self, compared: Job, source: JobSource) -> str | None:
