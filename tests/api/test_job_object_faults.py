@@ -114,6 +114,16 @@ def test_a_brief_observer_never_runs_beside_a_batch(tmp_path, is_open):
     assert len(overlaps) > 118 and not any(overlaps)
 
 
+def test_the_time_that_a_batch_waits_for_an_observer_counts_for_no_deadline(tmp_path):
+    def observe(event):
+        if event["event"] == "step" and event["step"] == 1:
+            time.sleep(8)
+
+    job = job_of(lambda n: time.sleep(0.02) or np.int32([1]))
+    result = meshcut.train(job, steps=60, run_dir=tmp_path, step_deadline_s=4, observers=[observe])
+    assert (result.failures, result.metrics["total"]) == (0, 60)
+
+
 def test_an_observer_may_evaluate_the_job_that_waits_for_it(tmp_path):
     valid, found = meshcut.Evaluation(lambda total, x: x.sum() + total, np.ones(8, np.int32), 4), []
     job = job_of(lambda n: np.int32([1]), evaluations={"valid": valid})

@@ -35,6 +35,11 @@ class Observing:
         self._observers_clock, self._patience_s = 0, PATIENCE_S
         self._observers_thread, self._observed_since = 0, 0.0
 
+    @property
+    def holds_up_batches(self) -> bool:
+        """Whether an observer is running, and no batch is."""
+        return bool(self._observers_clock) and not self._batch_threads
+
     def end(self) -> None:
         """Notes that no further step will be trained, so that a batch which is stuck holds back no more events."""
         self._ended_at = time.monotonic()

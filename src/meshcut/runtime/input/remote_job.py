@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
@@ -36,6 +37,8 @@ PART_BYTES = 1 << 24
 """A batch may be larger than a frame, so it is sent in parts of this size."""
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
+HELD_S = 0.25
+"""A loader is told this often that its batch waits for an observer."""
 NOT_AGAIN = (
     "A meshcut.Job gets no second try, since the error may have left its caches half filled. Build it anew before you "
     "resume, or name its file, which is tried again in a new process."
@@ -61,6 +64,8 @@ class Reply(msgspec.Struct):
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
     reached: tuple[places.Place, ...] = ()
+    is_held: bool = False
+    """Whether it only says that the request waits for an observer. The true reply follows."""
 
 
 class RemoteJob:
@@ -68,6 +73,12 @@ class RemoteJob:
 
     def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
         self._channel = rpc.connect_blocking(address, secret, Reply | bytes, BATCH_TIMEOUT_S)
+        self._held_at = -math.inf
+
+    @property
+    def is_held(self) -> bool:
+        """Whether its batch is waiting for one of the caller's observers."""
+        return time.monotonic() < self._held_at + 2 * HELD_S
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches a training batch."""
@@ -100,7 +111,8 @@ class RemoteJob:
 
     def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
-        reply = self._channel.receive()
+        while (reply := self._channel.receive()).is_held:
+            self._held_at = time.monotonic()
         if reply.error:
             raise BadInput(reply.error)
         return cast(Reply, reply)
@@ -123,10 +135,18 @@ class _Maker:
         following = asyncio.ensure_future(anext(channel, None))
         while request := await following:
             following = asyncio.ensure_future(anext(channel, None))
+            telling = asyncio.ensure_future(self._tell_while_held(channel))
             async with self._turn:
                 reply = await self._in_a_pause(request, lambda: not channel.closed)
+            telling.cancel()
             with contextlib.suppress(rpc.ChannelClosed):
                 await _send(channel, reply)
+
+    async def _tell_while_held(self, channel: rpc.Channel) -> None:
+        while self._observing and not channel.closed:
+            await asyncio.sleep(HELD_S)
+            if self._observing.holds_up_batches:
+                channel.send(Reply({}, is_held=True))
 
     async def _in_a_pause(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         loop, has_paused = asyncio.get_running_loop(), asyncio.Event()

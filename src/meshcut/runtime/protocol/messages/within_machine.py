@@ -108,6 +108,8 @@ class Heartbeat(Message, frozen=True):
     may_overrun: bool = False
     """Whether it may only seem stuck, because its device cannot report from inside an operation that takes long."""
     traffic: Traffic = Traffic()
+    is_held: bool = False
+    """Whether a loader's batch is waiting for an observer, which may take as long as it likes."""
 
 
 class Ready(Message, frozen=True):
