@@ -2,6 +2,7 @@
 
 import cProfile
 import functools
+import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -199,10 +200,42 @@ def test_labels_for_an_uneven_mixture_are_found(change):
         change(batch(1), 5, batch(2), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="A cached draw must keep its seed.")
-def test_noise_that_the_job_caches_is_no_obstacle():
-    noise = functools.lru_cache(2)(lambda n, size: default_rng(n).random(size))
-    fork(beside(noise, corpus(0, 2)), 5, beside(noise, corpus(0, 4)), 1)
+def in_a_dictionary(function):
+    kept = {}
+    return lambda *key: kept[key] if key in kept else kept.setdefault(key, function(*key))
+
+
+KEEPS_ITS_SEED = pytest.mark.xfail(strict=True, raises=BadInput, reason="Only functools' caches can be emptied.")
+
+
+@pytest.mark.parametrize(
+    "cached",
+    [functools.lru_cache(2), functools.cache, pytest.param(in_a_dictionary, marks=KEEPS_ITS_SEED)],
+    ids=["lru_cache", "cache", "dictionary"],
+)
+@pytest.mark.parametrize("kind", ["numpy", "annealed"])
+def test_noise_that_the_job_caches_is_no_obstacle(cached, kind):
+    noise = cached(COMPUTED[kind])
+    made = fork(beside(noise, corpus(0, 2)), 5, beside(noise, corpus(0, 4)), 1)
+    assert made == [[10, 11, 12, 13], COMPUTED[kind](5, 4).tolist()]
+    assert all((noise(n, 4) == COMPUTED[kind](n, 4)).all() for n in range(30_000, -1, -1) if n < 99 or n > 20_000)
+
+
+@pytest.mark.parametrize("kind", [kind for kind in STORED if "jax" not in kind])
+def test_stored_rows_that_the_job_caches_are_not_taken_for_noise(tmp_path, kind):
+    np.save(path := tmp_path / "labels.npy", default_rng(0).integers(0, 2, 100))
+    other = functools.cache(lambda n, size: STORED[kind](lambda: np.load(path), n, size))
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        fork(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1)
+
+
+def test_a_cache_that_hides_a_reader_is_not_emptied_into_noise():
+    def batch(size):
+        rows = itertools.count()
+        return beside(functools.cache(lambda n, _: default_rng(n).random(size) + next(rows)), corpus(0, size))
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        fork(batch(2), 5, batch(4), 1)
 
 
 @pytest.mark.parametrize("kind", COMPUTED)

@@ -11,16 +11,20 @@ A build of the job that is trained on gets no false seeds. If it draws, it is re
 """
 
 import contextlib
+import functools
 import itertools
 import math
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 import numpy as np
 
 from meshcut import seeds
+from meshcut.holdings import held_by
 from meshcut.nests import leaves_in
+from meshcut.own_code import is_users_function
 from meshcut.places import HandOver, Streams
 from meshcut.rows import Rows
 from meshcut.turns import LEAST_PROBED, MOST_PROBED, Placed, probe
@@ -34,6 +38,7 @@ _BEYOND = (0, 1, 2, 3, 1709, 3122, 5857, 9376, 14_083)
 _TURNS = 12
 """After this many passes, the calls of a mixture by turns have come round too."""
 _MOST_AHEAD = 10**6
+_CACHE = type(functools.cache(id))
 
 Leaf = tuple[int, tuple[int, ...]]
 Leaves = dict[Leaf, np.ndarray]
@@ -47,6 +52,7 @@ class Experiments:
         """`near` is the number of a batch that calls the source."""
         self._batch, self._source, self._near = batch, source, near
         self._lazy: set[int] = set()
+        self._emptied: list[Any] = []
         self._samples: dict[object, Any] = {}
         called = probe(batch, [near], HandOver()).values()
         self._all_rows = sum((each.stop - each.first) * each.turn.source.batch_size for each in called)
@@ -58,6 +64,27 @@ class Experiments:
             made |= self._rare_change(made)
         if not (columns := self._apart_from_sources(made, has_table)):
             return False
+        if not self._may_be_stored(made, columns, has_table, is_new):
+            return False
+        return not self._draws_without_caches(made) or self._may_be_stored(made, columns, has_table, is_new)
+
+    def _draws_without_caches(self, made: dict[int, Leaves]) -> bool:
+        """Has each later batch begin with the job's `functools` caches empty, and returns whether it then draws.
+
+        A cached draw gets no false seed, and so looks like stored data. A cache that has missed less often than there
+        are batches keeps something else, such as a corpus. The true batches must not change.
+        """
+        caches = (each for each in held_by(self._batch, Placed) if type(each) is _CACHE and seeds.is_a_copy.get())
+        own = (
+            each for each in caches if type(each.__wrapped__) is FunctionType and is_users_function(each.__wrapped__)
+        )
+        self._emptied = [each for each in own if each.cache_info().misses >= len(made)]
+        if not (self._emptied and seeds.are_given_by(lambda: self._made(self._near))):
+            return False
+        pairs = ((leaves, self._made(number)) for number, leaves in made.items())
+        return all(a.keys() == b.keys() and not any(_changing([a[x], b[x]]).any() for x in a) for a, b in pairs)
+
+    def _may_be_stored(self, made: dict[int, Leaves], columns: Leaves, has_table: bool, is_new: bool) -> bool:
         if seeds.are_given_by(lambda: self._made(self._near)):
             if any(self._is_tied_despite_noise(made, leaf, own, is_new) for leaf, own in columns.items()):
                 return True
@@ -161,6 +188,8 @@ class Experiments:
     def _made(self, number: int, call: int = 0) -> Leaves:
         """Returns a batch to which each source gives the rows of this call, or nothing if that fails."""
         leaves = Leaves()
+        for cache in self._emptied:
+            cache.cache_clear()
 
         def make(number: int) -> None:
             for at, leaf in enumerate(leaves_in(self._batch(number))):
