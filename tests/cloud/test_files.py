@@ -129,6 +129,16 @@ def test_tokens_are_the_same_in_a_bucket(corpus, bucket, pattern):
     assert batches(TokenFiles(f"{bucket}/{pattern}", 64, 100, dtype=dtype)) == expected
 
 
+def test_the_lengths_of_documents_are_told_from_the_tokens_in_a_bucket(bucket, tmp_path):
+    draws, folder = np.random.default_rng(0), tmp_path / "lengths"
+    folder.mkdir()
+    np.save(folder / "doclen", counts := draws.integers(20, 80, 200))
+    np.save(folder / "train", draws.zipf(1.3, counts.sum()) % 50_000)
+    upload(folder, f"{bucket}/lengths")
+    with pytest.raises(BadInput, match=r"doclen\.npy looks like the lengths of documents"):
+        TokenFiles(f"{bucket}/lengths", 2, 8)
+
+
 def test_files_of_several_kinds_are_refused_in_a_bucket(corpus, bucket):
     with pytest.raises(BadInput, match="more than one kind"):
         TokenFiles(f"{bucket}/*.npy", 64, 100)

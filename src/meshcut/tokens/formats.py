@@ -54,6 +54,17 @@ class TokenFile(NamedTuple):
     """The object, if the path is a URL."""
     likeness: str = ""
     """What its first numbers look like, if not like the tokens of a text."""
+    first_mean: float = 0.0
+    """The mean of its first numbers, if it is raw or NumPy's."""
+
+    def total(self) -> int:
+        """Returns the sum of all its numbers, which it reads at once."""
+        try:
+            with (self.remote or any_path(self.path)).open("rb") as stream:
+                stream.seek(self.offset)
+                return int(np.frombuffer(stream.read(), self.dtype).sum())
+        except (OSError, ValueError) as error:
+            raise BadInput(f"Cannot read tokens from {self.path}: {error}.") from None
 
     def count_sequences(self, length: int) -> int:
         """Returns how many sequences of `length` inputs the file holds."""
@@ -122,15 +133,16 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
 def _with_likeness(file: TokenFile, head: bytes, source: "AnyPath") -> TokenFile:
     """The head may be all padding, so a file that looks like no text is judged by much more of it."""
 
-    def likeness(data: bytes) -> str:
+    def numbers(data: bytes) -> np.ndarray:
         data = data[file.offset :]
-        first = np.frombuffer(data, file.dtype, len(data) // file.dtype.itemsize)
-        return sniffing.likeness(first, math.prod(file.shape))
+        return np.frombuffer(data, file.dtype, len(data) // file.dtype.itemsize)
 
-    if file.order != "C" or not likeness(head):
+    first, count = numbers(head), math.prod(file.shape)
+    file = file._replace(first_mean=float(first.mean()) if first.size else 0.0)
+    if file.order != "C" or not sniffing.likeness(first, count):
         return file
     with source.open("rb") as stream:
-        return file._replace(likeness=likeness(stream.read(256 * _HEAD_BYTES)))
+        return file._replace(likeness=sniffing.likeness(numbers(stream.read(256 * _HEAD_BYTES)), count))
 
 
 def _numpy(path: str, file: BinaryIO, size: int) -> TokenFile:

@@ -53,12 +53,12 @@ def _refuse_lookalikes(pattern: str, files: Sequence[TokenFile]) -> None:
 
 
 def _adds_up_to(file: TokenFile, totals: np.ndarray) -> bool:
-    """Returns whether the sum of a small local file is the number of tokens in some of the others, or in all."""
+    """Returns whether the sum of a small file is the number of tokens in some of the others, or in all."""
     count = math.prod(file.shape)
-    if file.remote or not 4 < count <= min(totals[-1] // 8, _MOST_LENGTHS):
+    if not 4 < count <= min(totals[-1] // 8, _MOST_LENGTHS):
         return False
-    wanted, numbers = np.append(totals, totals[-1] - count), np.memmap(file.path, file.dtype, "r", file.offset, count)
-    return bool((abs(wanted - count * numbers[:1024].mean()) < wanted / 3).any() and numbers.sum() in wanted)
+    wanted = np.append(totals, totals[-1] - count)
+    return bool((abs(wanted - count * file.first_mean) < wanted / 3).any() and file.total() in wanted)
 
 
 def _kind(file: TokenFile) -> Hashable:
