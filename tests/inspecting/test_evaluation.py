@@ -86,7 +86,27 @@ def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):
         ([(4, 8), (8,)], [(3, 2), (8,)], [4, 3]),
         ([(8, 4), ()], [(8, 3), ()], [4, 3]),
         ([(4, 8), (4,)], [(4, 2), (4,)], [1, 1]),
+        ([(6,), (30,)], [(2,), (6,)], [30, 6]),
+        ([(6,), (5, 3), (20, 7)], [(2,), (1, 3), (4, 7)], [5, 1]),
     ],
 )
 def test_a_last_batch_weighs_as_its_examples_and_not_as_its_padding(first, last, weights):
     assert [count_examples(batch, [first, last]) for batch in (first, last)] == weights
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Six padded rows beside their labels have these shapes.")
+def test_examples_that_come_second_are_counted_beside_an_array_that_keeps_its_shape():
+    first, last = ([(6,), (6, examples)] for examples in (5, 1))
+    assert [count_examples(batch, [first, last]) for batch in (first, last)] == [5, 1]
+
+
+@pytest.mark.parametrize("mark", [lambda x: x, lambda x: meshcut.Mean(x, 3), meshcut.Sum, meshcut.Histogram])
+def test_a_plain_metric_is_refused_if_the_arrays_disagree_on_the_last_batchs_share(mark):
+    graphs = [{"edges": np.ones(edges), "labels": np.ones(labels)} for edges, labels in [(100, 4), (10, 3)]]
+    evaluations = {"valid": meshcut.Evaluation(lambda state, batch: {"loss": mark(batch["labels"].mean())}, graphs)}
+    job = meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations)
+    if isinstance(mark(jax.numpy.ones(())), dict):
+        assert "evaluate/valid/last" in trace_job(job)
+    else:
+        with pytest.raises(meshcut.BadInput, match=r"edges.*labels.*`loss` as meshcut.Mean"):
+            trace_job(job)

@@ -71,4 +71,4 @@ def _examples(bundle: Bundle, batch: SetBatch) -> int:
     """Returns the weight of a batch's plain metrics among those of its set."""
     functions = [each for each in bundle.evaluations if (each + "/").startswith(f"{SET_PREFIX}{batch.name}/")]
     shapes = {function: [leaf.shape for leaf in bundle.batch_of(function)] for function in functions}
-    return count_examples(shapes[batch.function], list(shapes.values()))
+    return count_examples(shapes[batch.function], list(shapes.values())) or 1
