@@ -6,8 +6,10 @@
 
 **Cause.** The batch ran on the thread that gets signals, and the step is owed all the same.
 
-**Fix.** It has a thread of its own, as in 1bebcaf0, and the owed step takes its result.
+**Fix.** Ctrl-C waits for the batch, and the owed step takes its result. After 2 s, or at a second Ctrl-C, the batch is interrupted as in any loop, and no step is owed.
+
+**Failed attempts.** A thread of its own for the batch [lacked the caller's settings and locks](open_run_makes_its_batches_on_another_thread.md).
 
 **Test.** `test_a_batch_that_ctrl_c_interrupts_is_finished_and_not_made_again`.
 
-**Cost.** Two switches of thread for each `run.step()`.
+**Cost.** Two changes of a signal's handler for each `run.step()`.

@@ -8,6 +8,7 @@ import sqlite3
 import threading
 import time
 
+import jax
 import numpy as np
 import pytest
 
@@ -177,6 +178,37 @@ def test_a_batch_that_ctrl_c_interrupts_is_finished_and_not_made_again(tmp_path)
             assert run.step()["total"] == 303
     finally:
         signal.signal(signal.SIGINT, previous)
+
+
+def test_ctrl_c_ends_a_stuck_batch_of_a_loop_and_its_step_is_not_taken(tmp_path):
+    def batch(n):
+        if n == 1:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            time.sleep(60)
+        return np.int32([1])
+
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with meshcut.open(job_of(batch), run_dir=tmp_path) as run:
+            run.step()
+            with pytest.raises(KeyboardInterrupt):
+                run.step()
+            assert run.steps_done == 1 and signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    finally:
+        signal.signal(signal.SIGINT, previous)
+
+
+def test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread(tmp_path):
+    def batch(n):
+        assert lock.acquire(timeout=2)
+        lock.release()
+        return np.int32([jax.random.randint(jax.random.key(n), (), 0, 10**6)])
+
+    lock = threading.RLock()
+    with jax.default_prng_impl("rbg"), meshcut.open(job_of(batch), run_dir=tmp_path) as run:
+        assert run.step()["total"] == batch(0)
+        with lock:
+            assert run.step()["total"] == batch(0) + batch(1)
 
 
 @pytest.mark.parametrize("wakes", [False, True])

@@ -2,14 +2,11 @@
 
 import atexit
 import contextlib
-import contextvars
 import functools
 import os
-import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import Any, Self
 
@@ -18,6 +15,7 @@ import numpy as np
 
 from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree, title_of
+from meshcut.api.opening.interrupts import deferring_ctrl_c, leaving_on_sigterm
 from meshcut.api.opening.jax_dialect import JaxDialect
 from meshcut.api.opening.job_files import as_this_process_sees_it
 from meshcut.api.training import Request
@@ -34,12 +32,10 @@ from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.input import unseen_errors
-from meshcut.runtime.input.job_thread import JobThread
 from meshcut.runtime.input.loader import checked_arrays
 from meshcut.runtime.input.observing import Observing, taking_turns
 from meshcut.runtime.input.parcels import Answer
-from meshcut.runtime.input.pauses import PATIENCE_S
-from meshcut.runtime.launch.driven import LOOK_EVERY_S, DrivenRun
+from meshcut.runtime.launch.driven import DrivenRun
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.caller import HashedBatch
@@ -91,7 +87,8 @@ def open(
 class Run:
     """An open run. A failure of any worker or machine is recovered inside the method that it interrupts.
 
-    Any thread may use it, and they take turns. A method that Ctrl-C interrupts still takes effect.
+    Any thread may use it, and they take turns. A method that Ctrl-C interrupts still takes effect, unless
+    it is a step whose batch is stuck.
     """
 
     def __init__(
@@ -109,11 +106,9 @@ class Run:
         self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
         self._program = ""
-        self._owed: Future[caller.Step] | None = None
+        self._owed: caller.Step | None = None
         self._has_loaders = bool(training.job_file)
-        """A job that has no file makes its batches here, when it is asked for the step."""
-        self._thread = JobThread(self._job.batch)
-        stack.callback(self._thread.close)
+        """A job that has no file makes its batches here, on the thread that asks for the step."""
         self._checked_job = self._job if self._has_loaders else with_checked_batches(self._job)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
@@ -148,12 +143,12 @@ class Run:
             step = self.steps_done
             if batch is not _OWN_BATCH:
                 arrays = self._arrays_of(self._dialect.batch(batch, step))
-                request = caller.Step(arrays, sum(array.nbytes for array in arrays))
+                answer = self._ask(caller.Step(arrays, sum(array.nbytes for array in arrays)))
             elif self._has_loaders:
-                request = caller.Step(None)
+                answer = self._ask(caller.Step(None))
             else:
-                request = self._own_step(step)
-            return as_pytree(self._metric_shapes, self._ask(request).arrays)
+                answer = self._take_own_step(step)
+            return as_pytree(self._metric_shapes, answer.arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         """Returns `function(state, *args, **kwargs)`, computed on the workers. The state stays as it is.
@@ -186,7 +181,7 @@ class Run:
         return self.result
 
     def __enter__(self) -> Self:
-        self._stack.enter_context(_leaving_on_sigterm())
+        self._stack.enter_context(leaving_on_sigterm())
         return self
 
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
@@ -239,38 +234,34 @@ class Run:
     def _identity(self) -> Parts:
         return hashing.identify(self._checked_job, ())
 
-    def _own_step(self, step: int, made: Future[caller.Step] | None = None) -> caller.Step:
-        """Waits for the job's own batch. That has a thread of its own, so that no signal leaves it half done."""
-        make = functools.partial(self._observing.for_a_loop, functools.partial(self._make_step, step))
-        made = made or self._thread.submit(functools.partial(contextvars.copy_context().run, make))
-        try:
-            while not wait([made], LOOK_EVERY_S).done:  # A signal that the kernel gives to another thread ends no wait.
-                pass
-        except KeyboardInterrupt:
-            self._owed, self._is_settled = made, False
-            wait([made], PATIENCE_S)
-            raise
-        return made.result()
+    def _take_own_step(self, step: int) -> Answer:
+        """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""
+        with deferring_ctrl_c():
+            self._owed = self._observing.for_a_loop(functools.partial(self._make_step, step))
+            self._is_settled = False
+        request, self._owed = self._owed, None
+        return self._ask(request)
 
     def _make_step(self, step: int) -> caller.Step:
         """Makes, places and hashes the job's own batch, as a loader would."""
-        with on_host():
+        try:
             identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-            try:
-                with user_code(f"running batch({step})", remedy=""), placing(block):
-                    arrays = self._arrays_of(self._checked_job.batch(step))
-            except MeshcutError as error:  # After Ctrl-C, nobody may be waiting for it.
-                unseen_errors.note(self._job.batch, step, str(error))
-                raise
+            with user_code(f"running batch({step})", remedy=""), placing(block):
+                arrays = self._arrays_of(self._checked_job.batch(step))
+        except MeshcutError as error:
+            if isinstance(error.__cause__, SystemExit):  # SIGTERM has come, and the job is not at fault.
+                raise error.__cause__ from None
+            unseen_errors.note(self._job.batch, step, str(error))  # Ctrl-C may take its place.
+            raise
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
         hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))
         return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))
 
     def _take_owed_step(self) -> None:
-        """Takes a step that Ctrl-C has interrupted while its batch was being made."""
-        if made := self._owed:
-            self._owed, self._is_settled = None, True
-            self._ask(self._own_step(self._driven.steps_done, made))
+        """Takes a step for which Ctrl-C came while its batch was being made."""
+        if request := self._owed:
+            self._owed = None
+            self._ask(request)
 
     def _arrays_of(self, batch: Any) -> list[np.ndarray]:
         """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""
@@ -283,32 +274,3 @@ class Run:
 
 def _copied(array: Any, leaf: Leaf) -> np.ndarray:
     return np.array(to_stored(array), leaf.dtype)
-
-
-@contextlib.contextmanager
-def _leaving_on_sigterm() -> Iterator[None]:
-    """Makes SIGTERM and SIGHUP raise SystemExit, so that the run commits, unless the program deals with them."""
-    if threading.current_thread() is not threading.main_thread():
-        yield
-        return
-    pid, has_left = os.getpid(), False
-
-    def leave(number: int, _: object) -> None:
-        nonlocal has_left
-        if os.getpid() != pid:  # A forked child, such as one of a pool that computes rewards, dies as it would have.
-            signal.signal(number, signal.SIG_DFL)
-            signal.raise_signal(number)
-        if not has_left:
-            has_left = True
-            sys.exit(128 + number)
-
-    numbers = [number for number in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(number) is signal.SIG_DFL]
-    for number in numbers:
-        signal.signal(number, leave)
-    try:
-        yield
-    finally:
-        for number in numbers:
-            if signal.getsignal(number) is leave:
-                with contextlib.suppress(ValueError):  # Another thread has closed the run.
-                    signal.signal(number, signal.SIG_DFL)

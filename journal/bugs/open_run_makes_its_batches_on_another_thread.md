@@ -1,0 +1,13 @@
+# An open run made its batches without the caller's settings and locks
+
+**Found by** an independent test of the earlier fixes.
+
+**How it showed.** Under `jax.default_prng_impl` or `torch.autocast`, `run.step()` trained other data than `batch(n)` gave there. It hung if the loop held an `RLock` that `batch` takes.
+
+**Cause.** [The fix for Ctrl-C](interrupted_batch_of_an_open_run_is_made_again.md) had moved the batch to a thread of its own.
+
+**Fix.** It is made on the caller's thread again, and Ctrl-C is deferred instead (`api/opening/interrupts.py`). The audit after a resume still has its own thread, as in 1bebcaf0.
+
+**Test.** `test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread`.
+
+**Cost.** A batch that takes over 2 s more after Ctrl-C is interrupted, and its step is not taken.
