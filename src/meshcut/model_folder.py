@@ -45,6 +45,12 @@ class ModelFolder(msgspec.Struct, frozen=True):
         """The leaves of the state that the folder holds."""
         return {array.leaf for file in self.weights.values() for array in file.arrays.values()}
 
+    @property
+    def names_a_base(self) -> bool:
+        """Whether it has an adapter whose base is not in the folder."""
+        adapters = (Path(name).parent for name in self.files if Path(name).name == ADAPTER_CONFIG)
+        return any(not any(Path(name).is_relative_to(top / "base") for name in self.weights) for top in adapters)
+
 
 def is_in_base(base: str, file: str) -> bool:
     """Returns whether a file belongs to the base that an adapter names. One with no name is for its user to load."""

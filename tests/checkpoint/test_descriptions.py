@@ -11,7 +11,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint import descriptions
 from meshcut.checkpoint.records import InitialArray
 from meshcut.errors import BadInput
-from meshcut.job.saved_leaves import ORIGINS
+from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.describing import describe_model
 from meshcut.weights import Weights
@@ -64,3 +64,11 @@ def test_a_released_runs_adapter_is_not_exported_onto_a_base_that_it_was_not_tra
     with pytest.raises(BadInput, match="--fork-from"):
         descriptions.describe_commit(storage, log, tuned, 2)
     assert "frozen" in taken_for_changed(tuned, storage)
+
+
+def test_no_base_is_left_out_on_the_word_of_a_released_runs_description(tmp_path):
+    (storage := checkpoint.storage_of(tmp_path)).write_file("model.msgpack", msgspec.msgpack.encode(ADAPTER))
+    told = []
+    job = mock.Mock(model_folder=lambda: told.append(UNPROVED.get()) or ADAPTER)
+    describe_model(job, None, Beginning(mock.Mock(schema=SCHEMA), record("model.msgpack")), storage)
+    assert told[-1] == SCHEMA.by_name.keys() - ADAPTER.leaves

@@ -2,6 +2,7 @@
 
 import contextlib
 import warnings
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -10,6 +11,7 @@ from meshcut.checkpoint.descriptions import describe_commit
 from meshcut.checkpoint.failures import Retired
 from meshcut.checkpoint.formats.export import export_destination, export_safetensors
 from meshcut.checkpoint.formats.huggingface import export_huggingface
+from meshcut.checkpoint.formats.old_adapters import find_change_of_base
 from meshcut.checkpoint.formats.orbax import export_orbax
 from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
 from meshcut.deploy.ssh.services import HostedRun
@@ -72,9 +74,9 @@ def export(
                 warnings.warn(doubt, stacklevel=2)
             if huggingface:
                 storage = checkpoint.find_storage(run_dir, reach.get("etcd"))
-                destination.huggingface(
-                    reader, describe_commit(storage, reader.log, reader.run, reader.commit.step), dtype
-                )
+                find_change = partial(find_change_of_base, reader, reader.run)
+                folder = describe_commit(storage, reader.log, reader.run, reader.commit.step, find_change)
+                destination.huggingface(reader, folder, dtype)
             else:
                 (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
         return reader.commit.step

@@ -7,6 +7,7 @@ the run's record has that name. No command can then change what an earlier commi
 import hashlib
 import json
 import re
+from collections.abc import Callable
 from pathlib import PurePosixPath
 
 import msgspec
@@ -31,19 +32,27 @@ def keep(storage: Storage, folder: ModelFolder) -> None:
     storage.write_file(_name(data := msgspec.msgpack.encode(folder)), data)
 
 
-def describe_commit(storage: Storage, log: LogReader, run: Run, step: int) -> ModelFolder:
+def describe_commit(
+    storage: Storage, log: LogReader, run: Run, step: int, find_change: Callable[[ModelFolder], str] = lambda _: ""
+) -> ModelFolder:
     """Returns the description for the commit of a step, which was made under the record `run`.
 
     If that record has none that can be used, a later command's serves, provided that it ran the same program.
+    `find_change` says how the commit differs from the base that an earlier release's adapter names.
     """
     try:
         folder = read(storage, run.invocation.model)
         if run.invocation.model == upgrade.SHARED_DESCRIPTION:
             _require_last_writer(storage, log, run, step)
-            if lacking := left_out(run, folder):
+            lacking = left_out(run, folder)
+            if (
+                change := f"the weights of its base came from {min(lacking.values())}"
+                if lacking
+                else find_change(folder)
+            ):
                 raise BadInput(
-                    f"The release that committed step {step} described only the adapter, but the weights of its base "
-                    f"came from {min(lacking.values())}. {_describe_again(storage, step)}"
+                    f"The release that committed step {step} described only the adapter, but {change}. "
+                    f"{_describe_again(storage, step)}"
                 )
         return folder
     except MeshcutError:

@@ -17,6 +17,8 @@ STEPS = "steps"
 """The leaf by which a front end knows its first step."""
 ORIGINS: ContextVar[dict[str, str]] = ContextVar("origins")
 """While a job describes its export: the file that each leaf was loaded from, or "" if the run may have trained it."""
+UNPROVED: ContextVar[frozenset[str]] = ContextVar("unproved", default=frozenset())
+"""While a job describes its export: the leaves that may hold other values than the job's own code loads into them."""
 _names = jax.make_user_context(frozenset())
 """This thread's saved leaves. JAX keys its caches of traces on them."""
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import json
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from functools import cache
 from pathlib import PurePosixPath
 from typing import Any
@@ -37,8 +37,10 @@ def bare_base(adapted: Any) -> Iterator[torch.nn.Module]:
         yield base
 
 
-def altered_in_bases(model: torch.nn.Module, files_of: Callable[[torch.Tensor], list[str] | None]) -> Iterator[int]:
-    """Yields the `id` of each weight of an adapter's base that is not as the base's own folder has it.
+def altered_in_bases(
+    model: torch.nn.Module, files_of: Callable[[torch.Tensor], list[str] | None], unproved: Container[int]
+) -> Iterator[int]:
+    """Yields the `id` of each weight of an adapter's base that is `unproved`, or not as its own folder has it.
 
     `files_of` returns the files that `make` has copied a weight from, or None if it has computed the weight.
     """
@@ -49,7 +51,7 @@ def altered_in_bases(model: torch.nn.Module, files_of: Callable[[torch.Tensor], 
                 source = str(getattr(base, "name_or_path", None) or "")
                 for tensor in base.state_dict(keep_vars=True).values():
                     files = files_of(tensor)
-                    if (
+                    if id(tensor) in unproved or (
                         id(tensor) not in redone
                         if files is None
                         else not all(is_in_base(source, each) for each in files)

@@ -31,7 +31,7 @@ from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation, Pass
-from meshcut.job.saved_leaves import ORIGINS, STEPS, saved_leaves
+from meshcut.job.saved_leaves import ORIGINS, STEPS, UNPROVED, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 
@@ -233,7 +233,10 @@ class _Translation:
                 weights = map(id, session.model.state_dict(keep_vars=True).values())
                 needed = [each for each in weights if leaves.get(each) in written]
                 needed += [each for each in tensors_in(session.model) if leaves.get(each) in drawn - written]
-                needed += altered_in_bases(session.model, lambda x: program.copied_from(leaves.get(id(x), "")))
+                unproved = {each for each, leaf in leaves.items() if leaf in UNPROVED.get()}
+                needed += altered_in_bases(
+                    session.model, lambda x: program.copied_from(leaves.get(id(x), "")), unproved
+                )
                 return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, preprocessing)
         except BadInput as error:
             return ModelFolder({}, {}, f"{error}\n{remedy}")

@@ -1,18 +1,41 @@
 """Has a job describe the folder that its model exports to, given where the run's weights have come from."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from meshcut import checkpoint
 from meshcut.checkpoint import descriptions
+from meshcut.checkpoint.log import upgrade
 from meshcut.checkpoint.storages import Storage
 from meshcut.errors import MeshcutError
 from meshcut.job import Job
-from meshcut.job.saved_leaves import ORIGINS
+from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.model_folder import ModelFolder
 from meshcut.runtime.launch.beginning import Beginning
 
 
 def describe_model(
+    job: Job,
+    weights: checkpoint.InitialWeights | None,
+    beginning: Beginning,
+    storage: Storage,
+    find_unproved: Callable[[], Iterable[str]] = set,
+) -> ModelFolder | None:
+    """An adapter goes without its base only if the checksums show that the base which it names has the run's values."""
+    folder = _describe(job, weights, beginning, storage)
+    if not (folder and folder.names_a_base):
+        return folder
+    earlier = beginning.run.invocation.model if beginning.checkpoint and beginning.run else ""
+    is_untold = earlier == upgrade.SHARED_DESCRIPTION  # Those releases did not note what they had trained of a base.
+    if not (unproved := frozenset(beginning.leaves if is_untold else find_unproved()) - folder.leaves):
+        return folder
+    token = UNPROVED.set(unproved)
+    try:
+        return _describe(job, weights, beginning, storage)
+    finally:
+        UNPROVED.reset(token)
+
+
+def _describe(
     job: Job, weights: checkpoint.InitialWeights | None, beginning: Beginning, storage: Storage
 ) -> ModelFolder | None:
     """A folder leaves out a frozen weight only if the job's own file has it, and no earlier job has trained it."""

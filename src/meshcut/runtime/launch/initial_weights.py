@@ -160,6 +160,32 @@ def initial_weights(
     ]
 
 
+def unproved_leaves(
+    job: Job, options: compiler.Options, weights: checkpoint.InitialWeights | None, beginning: Beginning
+) -> set[str]:
+    """Returns the leaves that began with other arrays than those which the job's own code would load into them now.
+
+    A leaf of the commit began with the earlier record's array, and any other begins with that in `weights`.
+    """
+    if not (beginning.checkpoint or job.init_from or (weights and weights.sources)):
+        return set()
+    graph, committed = _init_of(job, options), set(beginning.leaves if beginning.checkpoint else ())
+    try:
+        own = choose_start(replace(job, init_from=()), (), options, (), graph.leaves)
+    except BadInput:
+        return set(graph.leaves)
+    choice, records = own.choice if own else WeightChoice({}), [(weights, graph.values.keys() - committed)]
+    if beginning.checkpoint and beginning.run:
+        records.append((beginning.run.invocation.weights, committed | graph.reads.keys()))
+    differing = {
+        name
+        for record, names in records
+        for name in names & {*choice.arrays, *(record.absent | record.arrays if record else ())}
+        if not choice.has_values_of(record, name)
+    }
+    return differing and {*differing, *Derivation(graph, differing).sources}
+
+
 def _gives_the_same(
     start: Start,
     found: checkpoint.InitialWeights,

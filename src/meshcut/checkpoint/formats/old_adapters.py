@@ -1,0 +1,51 @@
+"""Compares an adapter's base with what was loaded, for a release that described no base even if it had trained one."""
+
+import warnings
+
+import numpy as np
+import xxhash
+
+from meshcut.checkpoint.formats.selection import Selection
+from meshcut.checkpoint.records import InitialArray, Run
+from meshcut.checkpoint.schema import SavedLeaf
+from meshcut.checkpoint.shards.reader import Reader
+from meshcut.model_folder import ModelFolder
+from meshcut.sharding import boxes
+
+_PEFTS_PREFIX = "base_model."
+
+
+def find_change_of_base(reader: Reader, run: Run, folder: ModelFolder) -> str:
+    """Returns how the commit's base is known to differ from the loaded one, or "". It warns if it cannot tell."""
+    if not folder.names_a_base:
+        return ""
+    if not ((weights := run.invocation.weights) and (loaded := weights.absent | weights.arrays)):
+        return "its base was loaded from no file"
+    paths = (name.partition("/")[2] for name in folder.leaves if _PEFTS_PREFIX in name)
+    models = {path.partition(_PEFTS_PREFIX)[0] + _PEFTS_PREFIX for path in paths} or {""}
+    prefixes = tuple(kind + model for kind in ("params/", "buffers/") for model in models)
+    state, described, unknown = Selection(reader), folder.leaves, []
+    for leaf in (leaf for leaf in state.leaves if leaf.name.startswith(prefixes) and leaf.name not in described):
+        if (array := loaded.get(leaf.name)) and np.can_cast(np.dtype(array.dtype), np.dtype(leaf.dtype)):
+            if not _is_as_loaded(state, leaf, array):
+                return f"the run has changed {leaf.name} of its base"
+        elif leaf.name.startswith("params/") and ".original_module." not in leaf.name:  # PEFT does not use those.
+            unknown.append(leaf.name)
+    if unknown:
+        warnings.warn(
+            f"The release that committed step {state.step} described only the adapter, and did not note whether "
+            f"{unknown[0]} is as in its base. If the run has trained or drawn that, export a fork, which has the base.",
+            stacklevel=2,
+        )
+    return ""
+
+
+def _is_as_loaded(state: Selection, leaf: SavedLeaf, array: InitialArray) -> bool:
+    checksum = xxhash.xxh3_128()
+    for _, window in state.windows(leaf):
+        with np.errstate(all="ignore"):
+            stored = window.astype(array.dtype)
+        if boxes.raw_bytes(stored.astype(leaf.dtype)) != boxes.raw_bytes(window):
+            return False
+        checksum.update(boxes.raw_bytes(stored))
+    return checksum.hexdigest() == array.checksum
