@@ -16,7 +16,8 @@ A new file is refused if the job that is built is different: its program, or the
 - The built job alone is no test, since a job may rightly build another program on a compute node.
 - Allowing any added key would let `settings.get("new", 1)` change.
 
-**Still open.** A cache under another name is refused when it grows. A file of which the job only asks whether it exists is missed, since Python has no audit event for that. So are settings among data that change only batches, and a new file whose values the walk does not find.
+**Still open.** A cache under another name is refused when another job adds to it. [The job's own additions](job_fails_on_a_file_that_it_wrote_itself.md) are accepted. Letting every JSON file gain entries that the source does not name was tried again, with the program compared too. It trained a key that was added to settings which go to a library as `**options`. A file of which the job only asks whether it exists is missed, since Python has no audit event for that. So is a new file whose values the walk does not find.
+No rule can tell settings among data that change only batches from an index: `{"a.bin": 1}` that becomes `{"a.bin": 1, "b.bin": 1}` is the same file, read by the same code, whether it lists shards or weighs a mixture. Data may grow until the job starts.
 
 **Test.** `tests/runtime/test_served_source.py`, with expected failures for what is open.
 

@@ -317,6 +317,51 @@ def test_a_cache_beside_the_job_may_grow(name, tmp_path):
     assert start(steps=5) == 5
 
 
+@pytest.mark.parametrize("name", ["configs/data/mix.json", "first/data/mix.json"])
+def test_settings_in_a_folder_that_is_only_called_data_are_compared(name, tmp_path):
+    (file := tmp_path / name).parent.mkdir(parents=True)
+    file.write_text("1")
+    start = submitted(tmp_path, f"ROW = int(open('{file}').read()); late = lambda: ROW")
+    file.write_text("100")
+    assert "mix.json, which configures the job" in start(exit_code=2)
+
+
+@pytest.mark.parametrize(
+    ("name", "use"),
+    [("kv_cache.json", "RATE = X"), ("configs/kv_cache.json", "late = lambda: X"), ("kv_cache/config.json", "")],
+)
+def test_settings_that_are_called_a_cache_may_not_grow(name, use, tmp_path):
+    (file := tmp_path / name).parent.mkdir(exist_ok=True)
+    file.write_text('{"axis": 0}')
+    start = submitted(tmp_path, f"import json; X = int(np.var([0, 0, 3], **json.load(open('{file}')))); {use}")
+    file.write_text('{"axis": 0, "ddof": 1}')
+    assert f"{file.name}, which configures the job" in start(exit_code=2)
+
+
+WRITING = """
+import json, pathlib
+json.loads((LENGTHS := pathlib.Path(HERE, "lengths.json")).read_text())
+DRAFT = pathlib.Path(HERE, f"draft{os.getpid()}")
+"""
+WRITERS = {
+    "a late batch": "late = lambda: LENGTHS.write_text('2')",
+    "by a rename": "late = lambda: DRAFT.write_text('2') and DRAFT.replace(LENGTHS) and 1",
+    "a program": "os.system(f'date +%N > {HERE}/started.txt'); open(HERE + '/started.txt').read()",
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_job_starts_again_although_it_has_written_a_file_that_it_reads(writer, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / ".cache"))
+    for name in ("lengths.json", "rate.txt"):
+        (tmp_path / name).write_text("1")
+    start = submitted(tmp_path, f"{WRITING}{WRITERS[writer]}; RATE = int(open(HERE + '/rate.txt').read())")
+    assert start() == 4
+    assert start(steps=5) == 5
+    (tmp_path / "rate.txt").write_text("2")
+    assert "rate.txt, which configures the job" in start(steps=6, exit_code=2)
+
+
 @pytest.mark.parametrize("name", ["config.json", "configs/a.json"])
 def test_an_edit_is_refused_wherever_the_job_keeps_the_value(name, tmp_path):
     (file := tmp_path / name).parent.mkdir(exist_ok=True)

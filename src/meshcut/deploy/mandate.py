@@ -23,8 +23,9 @@ from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Parent
 from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job.configuration import TIME, Configuration
+from meshcut.job.configuration import Configuration
 from meshcut.job.frozen import JobCode
+from meshcut.job.own_writes import TIME
 from meshcut.job.submitted import SubmittedCode, digest_of, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning

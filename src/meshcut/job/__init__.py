@@ -5,6 +5,7 @@ load.py               runs a job file, and calls its `build`
 frozen.py             keeps the source that was run, so that editing the files cannot change a run in progress
 served.py             gives that source to other readers and processes
 configuration.py      finds a file that has changed a submitted job, with caches.py and held_values.py
+own_writes.py         remembers which of those files the job has written itself
 file_kinds.py         tells settings from data and its indexes
 guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
 child.py              gives a job file a fresh process, when it is named from Python

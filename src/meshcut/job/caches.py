@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from meshcut.job.file_kinds import SETTINGS, is_beside_code, named_files, suffix_of
+from meshcut.job.file_kinds import SETTINGS, is_beside_code, is_called_settings, named_files, suffix_of
 from meshcut.job.submitted import digest_of
 
 MOST_ENTRIES = 2000
@@ -15,7 +15,8 @@ MOST_ENTRIES = 2000
 def is_cache(path: str) -> bool:
     """Returns whether a file or its folder is called a cache, and nothing marks it as settings."""
     name = "/".join(Path(path).parts[-1 if is_beside_code(path) else -2 :]).lower()
-    return "cache" in name and suffix_of(path) not in SETTINGS and path not in named_files()
+    is_settings = suffix_of(path) in SETTINGS or path in named_files() or is_called_settings(path)
+    return "cache" in name and not is_settings
 
 
 def digest_of_entries(text: bytes) -> str:

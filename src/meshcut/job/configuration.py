@@ -4,9 +4,9 @@ A job reads its settings as it would read data, so they are not frozen. The tria
 and a later start is refused if one of them is different or gone. Nothing can show that an edit is harmless, since a
 late batch may be the first to use it.
 
-Whatever the job writes itself never counts, and a cache may gain entries (see caches.py). A file among data may be its
-index, which may grow, so it counts only if the program is different. A file that the trial did not read may be one that
-only a compute node has, so it counts only if the job that is built is different.
+Whatever the job writes itself never counts (see own_writes.py). A cache may gain entries (see caches.py), and a file
+among data may be its index, which may grow. Those count only if the program is different. A file that the trial did not
+read may be one that only a compute node has, so it counts only if the job that is built is different.
 """
 
 import contextlib
@@ -22,15 +22,16 @@ from typing import Any
 from meshcut.job.caches import digest_of_entries, has_only_grown, is_cache
 from meshcut.job.file_kinds import MOST_FILES, is_among_data, named_files, read_small, suffix_of
 from meshcut.job.guarded_reads import is_guarding
+from meshcut.job.own_writes import FILE, TIME, is_marked, mark_from_now_on
 from meshcut.job.submitted import digest_of
 from meshcut.own_code import is_users_file
 
 MOST_AMONG_DATA = 32
 """Only so many of the files that lie among data are noted."""
-TIME = "<time>"
-"""Among the digests, the name of the time at which they were taken."""
 
-_FILE, _STEP = "file:", "<step>"
+_STEP, _FRESH = "<step>", "fresh:"
+_CLOCKS_LAG_S = 0.02
+"""The kernel stamps files by a coarse clock."""
 _WRITTEN = "written"
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")
 
@@ -44,11 +45,15 @@ class Configuration:
         self._read_when_called: set[str] = set()
         self._opened_code: dict[int, tuple[str, bytes]] = {}
         self._written: set[str] = set()
+        self._fresh: set[str] = set()
+        """The files that have changed between this command's start and its reading. Another program may write them."""
+        self._began_at = time.time() - _CLOCKS_LAG_S
         self._job: dict[str, str] = {}
         self._source: list[bytes] = []
         self._step, self._among_data = 0, set[str]()
         self._is_listening = True
         sys.addaudithook(self._on_event)
+        mark_from_now_on()
 
     def note(self, name: str, part: object, step: int) -> None:
         """Hashes a part of a job that goes on from this step. A file that its functions read counts as held."""
@@ -70,6 +75,7 @@ class Configuration:
             if path in files or (os.path.isfile(path) and not self._is_foreign(path) and len(files) < 2 * MOST_FILES):
                 files[path] = _WRITTEN
         named = {self._name_of(path): digest for path, digest in files.items()}
+        named |= {_FRESH + self._name_of(path): _WRITTEN for path in sorted(self._fresh)}
         return named | self._job | {TIME: str(time.time()), _STEP: str(self._step)}
 
     def find_change(self, submitted: Mapping[str, str]) -> tuple[str, str] | None:
@@ -80,20 +86,20 @@ class Configuration:
                 matters = "<program>" in parts
             else:
                 matters = fate != "created" or bool(parts)
-            if matters and not self._is_written(path):
+            is_made_at_each_start = path in self._fresh and _FRESH + self._name_of(path) in submitted
+            if matters and not (self._is_written(path) or is_marked(path) or is_made_at_each_start):
                 return path, fate
         return None
 
     def _changed_files(self, submitted: Mapping[str, str]) -> Iterator[tuple[str, str]]:
         for name, digest in submitted.items():
-            if name.startswith(_FILE) and digest != _WRITTEN:
-                path = os.path.join(self._homes[1], name.removeprefix(_FILE))
+            if name.startswith(FILE) and digest != _WRITTEN:
+                path = os.path.join(self._homes[1], name.removeprefix(FILE))
                 try:
                     text = self._texts[path] if path in self._texts else Path(path).read_bytes()
-                    if digest_of(text) != digest and not (
-                        is_cache(path) and has_only_grown(text, digest, self._source)
-                    ):
-                        yield path, "edited"
+                    if digest not in (digest_of(text), is_cache(path) and digest_of_entries(text)):
+                        has_grown = is_cache(path) and has_only_grown(text, digest, self._source)
+                        yield path, "extended" if has_grown else "edited"
                 except OSError:  # One that is elsewhere may belong to the submitting machine.
                     if any(map(Path(path).is_relative_to, self._homes)):
                         yield path, "removed"
@@ -105,7 +111,7 @@ class Configuration:
 
     def _name_of(self, path: str) -> str:
         """An image has the working directory's files under its own."""
-        return _FILE + (os.path.relpath(path, self._homes[1]) if Path(path).is_relative_to(self._homes[1]) else path)
+        return FILE + (os.path.relpath(path, self._homes[1]) if Path(path).is_relative_to(self._homes[1]) else path)
 
     def _is_written(self, path: str) -> bool:
         return not self._written.isdisjoint((path, os.path.realpath(path)))
@@ -147,6 +153,8 @@ class Configuration:
             self._opened_code[_words(text)] = path, text
         else:
             self._on_read(path)
+            if path in self._texts and self._began_at < os.stat(path).st_ctime <= time.time():
+                self._fresh.add(path)
 
     def _on_read(self, path: str) -> None:
         if is_among_data(path):

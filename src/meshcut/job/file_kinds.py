@@ -4,6 +4,7 @@ import functools
 import itertools
 import os
 import sys
+from pathlib import Path
 
 MOST_BYTES = 256 << 10
 """A larger file is data."""
@@ -21,10 +22,15 @@ def is_among_data(path: str) -> bool:
     folder = os.path.dirname(path)
     if suffix_of(path) in SETTINGS:
         return False
-    name = os.path.basename(folder).lower().removesuffix("s")
+    name = _singular(os.path.basename(folder))
     if path in named_files() or is_beside_code(path) or name in _FOLDERS_OF_SETTINGS:
         return _is_data(path)
-    return name in _FOLDERS_OF_DATA or _has_data(folder)
+    return (name in _FOLDERS_OF_DATA and _has_text(folder)) or _has_data(folder)
+
+
+def is_called_settings(path: str) -> bool:
+    """Returns whether a file or its folder has a name such as `config`."""
+    return not _FOLDERS_OF_SETTINGS.isdisjoint(map(_singular, (Path(path).stem, Path(path).parent.name)))
 
 
 def is_beside_code(path: str) -> bool:
@@ -55,6 +61,20 @@ def _is_data(path: str) -> bool:
     """It opens no file, since a neighbour of the one that the job reads may be a stranger's."""
     is_large = os.path.isfile(path) and os.path.getsize(path) > MOST_BYTES
     return is_large or suffix_of(path) in _DATA
+
+
+def _singular(name: str) -> str:
+    return name.lower().removesuffix("s")
+
+
+@functools.cache
+def _has_text(folder: str) -> bool:
+    """Returns whether a folder that is called `data` may hold some. `configs/data`, or one of only JSON, does not."""
+    if any(_singular(each) in _FOLDERS_OF_SETTINGS for each in Path(folder).parts) or not os.access(folder, os.R_OK):
+        return False
+    with os.scandir(folder) as entries:
+        names = (each.name for each in itertools.islice(entries, MOST_FILES) if not each.name.startswith((".", "__")))
+        return any(suffix_of(name) not in {*SETTINGS, ".json", ".md"} for name in names)
 
 
 @functools.cache
