@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, TypedDict
 
 from meshcut.errors import BadInput
 from meshcut.hardware import find_target, with_workers_per_machine
+from meshcut.plain_numbers import as_annotated
 from meshcut.target import Target
 from meshcut.units import parse_cap
 
@@ -66,16 +67,20 @@ def option_fields(given: PlanOptions) -> dict[str, Any]:
     return {
         "memory": parse_cap(given.get("memory", "job")),
         "target": _target(given),
-        "as_written": given.get("as_written", False),
-        "microbatches": given.get("microbatches"),
-        "stages": given.get("stages"),
-        "ignore_constraints": given.get("ignore_constraints", False),
+        "as_written": _plain(given, "as_written"),
+        "microbatches": _plain(given, "microbatches"),
+        "stages": _plain(given, "stages"),
+        "ignore_constraints": _plain(given, "ignore_constraints"),
         "xla_options": tuple(sorted((given.get("compiler_options") or {}).items())),
         "replay": given.get("replay"),
     }
 
 
+def _plain(given: PlanOptions, name: str) -> Any:
+    return as_annotated(name, given.get(name), PlanOptions.__annotations__[name])
+
+
 def _target(given: PlanOptions) -> Target:
-    named, per_machine = given.get("target"), given.get("workers_per_machine")
+    named, per_machine = given.get("target"), _plain(given, "workers_per_machine")
     target = None if named is None or named == "cpu" else find_target(named)
     return (target or Target()) if per_machine is None else with_workers_per_machine(target, per_machine)

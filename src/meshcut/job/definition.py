@@ -1,5 +1,6 @@
 """Defines a training job, and the names by which the leaves of its pytrees are known."""
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, fields, replace
 from numbers import Integral, Real
@@ -109,6 +110,8 @@ class Job:
         for name, wanted in (("memory_per_device", "a number of bytes"), ("rtol", "a number such as 1e-4")):
             if (value := getattr(self, name)) is not None and not (isinstance(value, Real) and float(value) >= 0):
                 raise BadInput(f"The job's `{name}` is {value!r}. Give {wanted}, or None.")
+        if (cap := self.memory_per_device) is not None:
+            object.__setattr__(self, "memory_per_device", int(cap) if math.isfinite(cap) else None)
         if not isinstance(self.logical_axis_rules, Mapping) and not all(map(_is_pair, self.logical_axis_rules)):
             raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
         require_evaluations(self.evaluations)

@@ -76,6 +76,18 @@ def _name_the_description(run: Record) -> None:
     run["invocation"]["model"] = SHARED_DESCRIPTION
 
 
+def _type_the_arguments(run: Record) -> None:
+    """A record held arguments as the caller gave them, such as a cap of 32e9, although no reader took those."""
+    invocation, counts = (
+        run["invocation"],
+        ("commit_every", "keep", "keep_every", "eval_every", "min_workers", "copies"),
+    )
+    invocation["settings"] = {name: str(value) for name, value in invocation["settings"].items()}
+    flags = run.get("plan_flags") or {}
+    for record, names in (invocation, ["cap_bytes"]), (invocation["policy"], counts), (flags, list(flags)):
+        record |= {name: int(record[name]) for name in names if isinstance(record.get(name), float)}
+
+
 _ENTRY_STEPS: Steps = {
     1: [
         _type_the_data,
@@ -92,6 +104,7 @@ _RUN_STEPS: Steps = {
     ],
     2: [
         _name_the_description,
+        _type_the_arguments,
     ],
 }
 
@@ -112,6 +125,6 @@ def _apply(steps: Steps, record: Record, stored_format: int) -> Record:
         for each_format in range(stored_format, max(steps) + 1):
             for edit in steps[each_format]:
                 edit(record)
-    except (LookupError, TypeError, AttributeError) as error:
+    except (LookupError, TypeError, AttributeError, OverflowError) as error:
         raise ValueError(f"it is not a record of format {stored_format}") from error
     return record

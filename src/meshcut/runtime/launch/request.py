@@ -20,6 +20,7 @@ from meshcut.errors import BadInput
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import JaxSettings, callers_settings
 from meshcut.job.submitted import read_source
+from meshcut.plain_numbers import convert_fields
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.findings import Inspection
@@ -205,6 +206,13 @@ class Training:
             raise BadInput("A job that exists only here runs on one machine, and cannot shrink. Put it in a file.")
 
     def __post_init__(self) -> None:
+        convert_fields(self)
+        for name, setting in self.settings.items():
+            if type(setting) is not str:
+                raise BadInput(
+                    f"The setting `{name}` is {setting!r}. A run records its settings as --set gives them. "
+                    "Give a plain string, and convert it in build()."
+                )
         storage.bucket_url(self.run_dir)  # It refuses any other URL.
         least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in (least | {"min_workers": 1}).items():
@@ -295,6 +303,7 @@ class Cluster:
         self.storage(run_dir).check(self.rehearsal)
 
     def __post_init__(self) -> None:
+        convert_fields(self)
         listen, *others = (
             Address.parse(x) if isinstance(x, str) else Address(*x) for x in (self.listen, *self.coordinators)
         )
