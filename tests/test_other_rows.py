@@ -191,6 +191,27 @@ def test_held_labels_that_seldom_change_are_found(change, labels):
 
 
 @both
+def test_a_warm_up_goes_on_beside_a_table_that_the_sources_rows_index(change):
+    def batch(size):
+        source, weights = corpus(0, size), np.arange(100) * 2
+        return lambda n: [weights[np.asarray(source(n))], np.full(size, min(n, 50))]
+
+    assert change(batch(2), 5, batch(4), 1) == [[20, 22, 24, 26], [5] * 4]
+
+
+@pytest.mark.parametrize("cut", ["wrapped", "sliced", "clamped"])
+def test_sorted_labels_with_one_class_a_batch_are_no_warm_up(cut):
+    labels = jax.numpy.arange(100) // 4 if cut == "clamped" else np.arange(100) // 4
+
+    def other(n, size):
+        rows = positions(n, size) if cut == "wrapped" else n * size + np.arange(size)
+        return labels[n * size :][:size] if cut == "sliced" else labels[rows]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        fork(beside(other, corpus(0, 2)), 5, beside(other, corpus(0, 4)), 1)
+
+
+@both
 def test_labels_for_an_uneven_mixture_are_found(change):
     def batch(scale):
         sources = corpus(0, 3 * scale), corpus(1000, 2 * scale, 70)

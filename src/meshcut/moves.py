@@ -55,13 +55,13 @@ def going_back(batch: Batch, last: int, hand_over: HandOver | None = None) -> se
 def is_tied(batch: Batch, source: Placed, near: int, is_new: bool) -> bool:
     """Returns whether moving a source, which batch `near` calls, may part it from stored rows (see other_rows.py)."""
 
-    def holds_a_table() -> bool:
+    def find_tables() -> list[object]:
         """Such rows may not be seen to run out, since JAX takes the last for any index beyond it."""
         held = (each for each in held_by(batch, Placed) if each is not getattr(source, "_dataset", None))
         tables = (x for x in held if type(x) in (list, tuple) or (isinstance(x, np.ndarray | jax.Array) and x.ndim))
-        return any(0 < len(each) == source.order.length for each in tables)
+        return [each for each in tables if 0 < len(each) == source.order.length]
 
-    return not isinstance(batch, Placed) and Experiments(batch, source, near).find_stored_rows(is_new, holds_a_table)
+    return not isinstance(batch, Placed) and Experiments(batch, source, near).find_stored_rows(is_new, find_tables)
 
 
 def sources_in(batch: Batch) -> list[Placed]:

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any
 
+import jax
 import numpy as np
 
 from meshcut import seeds
@@ -27,7 +28,7 @@ from meshcut.nests import leaves_in
 from meshcut.own_code import is_users_function
 from meshcut.places import HandOver, Streams
 from meshcut.rows import Rows
-from meshcut.turns import LEAST_PROBED, MOST_PROBED, Placed, probe
+from meshcut.turns import FIRST_BATCHES, LEAST_PROBED, MOST_PROBED, Placed, probe
 
 _LAZY_ROWS, _LEAST_ROWS = 4, 32
 """So many rows of a lazy leaf are loaded. Batches are compared until the second number makes chance unlikely."""
@@ -53,14 +54,16 @@ class Experiments:
         self._batch, self._source, self._near = batch, source, near
         self._lazy: set[int] = set()
         self._emptied: list[Any] = []
+        self._tables: list[object] = []
         self._samples: dict[object, Any] = {}
         called = probe(batch, [near], HandOver()).values()
         self._all_rows = sum((each.stop - each.first) * each.turn.source.batch_size for each in called)
 
-    def find_stored_rows(self, is_new: bool, holds_a_table: Callable[[], bool]) -> bool:
+    def find_stored_rows(self, is_new: bool, find_tables: Callable[[], list[object]]) -> bool:
         """Returns whether any rows may be stored. Beside a new corpus, or in a lazy leaf, row numbers count too."""
         made = {number: leaves for number in self._near_numbers() if (leaves := self._made(number))}
-        if has_table := bool(made) and holds_a_table():
+        self._tables = find_tables() if made else []
+        if has_table := bool(self._tables):
             made |= self._rare_change(made)
         if not (columns := self._apart_from_sources(made, has_table)):
             return False
@@ -101,7 +104,7 @@ class Experiments:
             is_drawn = any(_changing(pair).any() for pair in zip(true, near, strict=True))
             if is_drawn and not has_table and _differ_only_in_scale(near):
                 continue
-            if has_table or not (is_drawn or _keep_direction(near)):
+            if (has_table and not self._is_a_ramp(leaf, own)) or not (is_drawn or _keep_direction(near)):
                 return True
             far = far or list(self._far_batches())
             if len(beyond := [each[leaf][:, own] for each in far if leaf in each]) < len(far):
@@ -111,6 +114,17 @@ class Experiments:
             if (is_new or leaf[0] in self._lazy) and not is_drawn and _changing(beyond).any():
                 return True
         return False
+
+    def _is_a_ramp(self, leaf: Leaf, own: np.ndarray) -> bool:
+        """Returns whether the first batches each have a value of their own in all rows, and far ones can vouch for it.
+
+        They cannot beside a table of JAX's, which gives its last row for any index beyond it.
+        """
+        if any(isinstance(each, jax.Array) for each in self._tables):
+            return False
+        first = [leaves[leaf][:, own] for leaves in map(self._made, self._calling(FIRST_BATCHES)) if leaf in leaves]
+        is_flat = len(first) == len(FIRST_BATCHES) and all(len(x) > 1 and not _changing(x).any() for x in first)
+        return is_flat and all(_changing(pair).all() for pair in itertools.pairwise(first))
 
     def _is_tied_despite_noise(self, made: dict[int, Leaves], leaf: Leaf, own: np.ndarray, is_new: bool) -> bool:
         """Judges by true batches alone. Stored rows run out or come again with their examples, and row numbers rise."""
