@@ -237,3 +237,10 @@ def test_only_a_pods_own_volumes_may_be_open_and_only_in_a_pod(prepare, check, i
         command = ["unshare", "--mount", "sh", "-ec", f'{script} env {variable} "$@"', "-", sys.executable, "-c", code]
         errors = subprocess.run(command, capture_output=True, text=True).stderr
         assert errors == "" if expected else "BadInput" in errors
+
+
+@pytest.mark.parametrize(("first", "code"), [("", 1), ("kill -TERM $PPID; sleep 1;", 143)])
+def test_a_pod_that_is_taken_away_and_cannot_commit_does_not_fail_the_job(first, code):
+    start = f"subprocess.Popen(['sh', '-c', 'trap \"exit 1\" TERM; sleep 0.5; {first} exit 1'])"
+    program = f"import subprocess; from meshcut.deploy.kubernetes import pod; exit(pod._wait_for({start}))"
+    assert subprocess.run([sys.executable, "-c", program]).returncode == code

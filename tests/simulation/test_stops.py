@@ -6,6 +6,7 @@ from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.set_batches import MeshSets
 from tests.simulation.children import LoaderProcess
+from tests.simulation.kernel import sleep
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_scripted_faults import Scripted
 
@@ -164,3 +165,87 @@ def test_a_standby_that_is_about_to_lead_does_not_leave_its_agents_to_audit_alon
         run_until(world, lambda: not standby.hears_of_leader)
         assert not standby.generation and standby.may_end_as_logged(Outcome(20))
         assert standby.may_end_as_logged(unaudited) != are_agents_left
+
+
+def test_a_stop_commits_nothing_to_a_disk_that_is_no_longer_needed():
+    with Scripted(hosts=3, copies=2, step_s=0.1, commit_every=50) as world:
+        spare = world.machines["host2"]
+        spare.power_off()
+        reach(world, 1)
+        spare.power_on()
+        reach(world, 60)
+        world.machines["host1"].power_off()
+        ENDS["stop all"](world)
+        run_until(world, lambda: world.outcome(0))
+        last_word = [event for event in world.events("left") if event["host"] == "host2"][-1]
+        assert last_word["keep_disk"] or world.open_log().latest.save not in spare.open_shards().saves()
+        assert world.commits[-1] == last_step(world)
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+@pytest.mark.parametrize("trouble", ["full disk", "log"])
+def test_a_hand_over_that_cannot_commit_ends_with_an_error(trouble, coordinators):
+    copies = 2 if trouble == "log" else None
+    with Scripted(step_s=0.1, commit_every=50, num_coordinators=coordinators, copies=copies) as world:
+        reach(world, 60)
+        if trouble == "log":
+            world.etcd.down += 1
+        else:
+            world.shared_disk.full = 1
+        ENDS["hand-over"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert f"Could not commit step {last_step(world)}" in (world.outcome(0).error or "")
+
+
+def test_a_hand_over_with_no_machines_for_a_replay_says_what_is_not_committed():
+    with Scripted(step_s=0.1, commit_every=50) as world:
+        reach(world, 60)
+        world.machines["host1"].power_off()
+        world.run(10)
+        ENDS["hand-over"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert "after step 50, up to step 60" in (world.outcome(0).note or "")
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_a_stop_to_a_leader_that_has_given_way_ends_the_run_unless_another_leads(has_successor):
+    with Scripted(step_s=0.1, commit_every=50, num_coordinators=2, copies=2) as world:
+        reach(world, 60)
+        world.etcd.down += 1
+        run_until(world, lambda: world.events("stepped_down"))
+        if has_successor:
+            world.etcd.down = 0
+            (former := world.coordinator_hosts[0].coordinator).pause()
+            world.run(30)
+            former.wake()
+            world.run(1)
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert bool(world.outcome(0).error) != has_successor
+        world.etcd.down, reported = 0, last_step(world)
+        world.run(60)
+        assert (last_step(world) > reported) == has_successor
+
+
+def test_a_replay_gives_no_ranks_to_an_agent_that_has_been_let_go():
+    with Scripted(hosts=4, step_s=0.1, commit_every=500, copies=2, drain_s=5, load_s=1) as world:
+        reach(world, 12)
+        ENDS["drain"](world)
+        world.run(0.01)
+        world.worker(0).kill()
+        for name in ("host3", "host0", "host2"):
+            world.run(0.01)
+            world.machines[name].agent.feed(Stop())
+        world.run(0.01)
+        ENDS["hand-over"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert "was told to stop" not in str(world.events("failure"))
+
+
+def test_a_leader_that_is_stopping_does_not_give_way_for_a_log_that_hangs(monkeypatch):
+    with Scripted(step_s=0.1, commit_every=500, num_coordinators=2, copies=2, stall_limit_s=8) as world:
+        reach(world, 60)
+        monkeypatch.setattr(world.etcd, "create", lambda *_, **__: sleep(1000))
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert "Could not commit" in (world.outcome(0).error or "") and not world.events("stepped_down")

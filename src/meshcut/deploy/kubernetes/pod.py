@@ -85,16 +85,21 @@ def _mark(args: argparse.Namespace) -> str:
 
 
 def _wait_for(process: subprocess.Popen[bytes]) -> int:
-    signal.signal(signal.SIGTERM, lambda number, _: _pass_on(number, process.pid))
+    """Returns the command's exit code. If a pod that is taken away could not commit, the Job has not failed."""
+    was_stopped = False
+
+    def pass_on(number: int, _: object) -> None:
+        nonlocal was_stopped
+        was_stopped = True
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process.pid, number)
+
+    signal.signal(signal.SIGTERM, pass_on)
     while (ended := os.wait())[0] != process.pid:  # A container's first process inherits every orphan.
         pass
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    return os.waitstatus_to_exitcode(ended[1])
-
-
-def _pass_on(number: int, pid: int) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(pid, number)
+    code = os.waitstatus_to_exitcode(ended[1])
+    return 128 + signal.SIGTERM if was_stopped and code == 1 else code
 
 
 def _own_address(args: argparse.Namespace) -> str | None:

@@ -156,6 +156,7 @@ def _supervise_until_outcome(
         if coordinator.done:
             outcome = coordinator.done.outcome or Outcome(error=coordinator.done.error)
             # A standby that was stopped has an empty outcome, and its workers may be needed for a last commit.
-            if outcome != Outcome() or agent is None or agent.done:
+            # After a hand-over the agent is drained, however the coordinator has ended.
+            if agent is None or agent.done or (outcome != Outcome() and not signals.hands_over):
                 return outcome
     raise Interrupted

@@ -281,8 +281,8 @@ def conclude(launched: Launched) -> TrainResult:
         collect_the_rest(storage, log)
     if idle and not stopped_by:
         reporter.note(idle)
-    # A coordinator that leaves the run to another has an empty outcome.
-    has_run_ended = outcome != Outcome() or not (cluster.has_standbys or signals.hands_over)
+    # A standby that leaves has an empty outcome.
+    has_run_ended = not signals.hands_over and (outcome != Outcome() or not cluster.has_standbys)
     outcome = _as_logged(outcome, log, stopped_by) if stopped_by else outcome
     if signals.received and has_run_ended and not training.caller_port:
         _require_committed(min(reporter.furthest_step, training.steps), outcome.committed_step or 0)

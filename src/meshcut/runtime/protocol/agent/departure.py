@@ -36,6 +36,11 @@ class Departure:
         self._problem = "the leader has named no machine to take its copies"
         self._said: set[str] = set()
 
+    @property
+    def has_begun(self) -> bool:
+        """Whether it counts on getting no new copies, and so may say at any time that its disk is not needed."""
+        return self._began_at is not None
+
     def advance(self, now: float, leader: int | None, wait_s: float, is_disk_stuck: bool) -> None:
         """Starts an attempt if one is due, or gives up. Call it once no commit can put new copies on this machine."""
         if self.is_over:

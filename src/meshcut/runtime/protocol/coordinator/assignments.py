@@ -126,7 +126,9 @@ class Assignments:
         lacks_spare = self._stragglers.lacks_spare and lead.now - since >= limit_s
         waits_in_vain = lacks_spare or self._stalls.has_lasted(limit_s, since)
         is_ending = lead.is_stopping or (lead.has_last_commit and self._departures.is_awaited)
-        may_hand_over = lead.phase is not Phase.CLAIMING
+        # Until a stop has its last commit, a failure may make it need the spares for a replay.
+        may_be_needed = lead.is_stopping and lead.running and not lead.has_last_commit
+        may_hand_over = lead.phase is not Phase.CLAIMING and not may_be_needed
         return msgspec.structs.replace(
             assignment,
             may_leave=(not running or bool(saved) or waits_in_vain) and not is_ending,

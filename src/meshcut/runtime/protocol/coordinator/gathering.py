@@ -63,7 +63,7 @@ class Gathering:
 
     def keep_for_replay(self, status: Status) -> Status:
         """Returns an agent's status without its wish to leave, for as long as that replay is owed or soon may be."""
-        if not status.leaving:
+        if not status.leaving or status.is_released:
             return status
         if self.owes_replay:
             self._holds_up_drain = bool(self._lead.config.copies)

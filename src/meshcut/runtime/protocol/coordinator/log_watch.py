@@ -4,10 +4,9 @@ from collections.abc import Iterator
 
 from meshcut.checkpoint import LogExtent
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Decision, End, StepDown
 from meshcut.runtime.protocol.coordinator.election import LOG_HEARTBEAT_S
-from meshcut.runtime.protocol.coordinator.leadership import Leadership
+from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause
@@ -62,19 +61,23 @@ class LogWatch:
             return
         has_refused_a_save = not config.copies and last_fault is not None and last_fault.cause is Cause.STORAGE
         is_limited = failure.is_wrong_directory or has_refused_a_save
-        if config.num_coordinators > 1 and (has_lost_race or failing_s > 2 * silence_s):
+        if _may_give_way(lead) and (has_lost_race or failing_s > 2 * silence_s):
             yield StepDown("this coordinator cannot reach the log, and another might")
         elif (is_limited and failing_s > LOG_PATIENCE_S) or (lead.is_stopping and failing_s > silence_s):
             yield End(f"Cannot write to the commit log: {failure.reason}\nRun the same command again to resume.")
 
-    def watch(
-        self, now: float, config: CoordinatorConfig, is_standby: bool, stragglers: Stragglers
-    ) -> Iterator[Decision]:
+    def watch(self, lead: Leadership, stragglers: Stragglers) -> Iterator[Decision]:
         """Reports a commit log that does not answer, and lets a standby try once that has lasted the stall limit."""
-        waited_s = 0.0 if is_standby else self._log_queue.unanswered_s(now)
+        config = lead.config
+        waited_s = 0.0 if lead.phase is Phase.STANDBY else self._log_queue.unanswered_s(lead.now)
         reason = f"the coordinator has waited for the commit log for {waited_s:.0f} s"
         was_slow, self._is_slow = self._is_slow, waited_s >= config.timing.slow_s
         if self._is_slow and not was_slow:
             self._effects.append(s.Record("slow", {"host": config.machine, "reason": reason}))
-        if self._is_slow and stragglers.is_past_limit(waited_s) and config.num_coordinators > 1:
+        if self._is_slow and stragglers.is_past_limit(waited_s) and _may_give_way(lead):
             yield StepDown(reason)
+
+
+def _may_give_way(lead: Leadership) -> bool:
+    """A leader that was told to stop does not, since its successor would know nothing of that and train on."""
+    return lead.config.num_coordinators > 1 and not (lead.is_stopping and lead.generation)

@@ -40,6 +40,8 @@ class Transitions:
         self.is_first_generation = False
         self.ending: Ending | None = None
         """The last request to the log, while the coordinator waits for it."""
+        self._gave_way_in = -1
+        """The generation that it gave up for want of the log, with steps that it had reported and not committed."""
         self._lead, self._membership, self._training, self._failures = lead, membership, training, failures
         self._gathering, self._assignments, self._election = gathering, assignments, election
         self._log_watch, self._log_queue, self._effects = log_watch, log_queue, effects
@@ -84,18 +86,39 @@ class Transitions:
         outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=bounds)
         if owes_audit:
             outcome = msgspec.structs.replace(outcome, unaudited="stopped" if lead.is_stopping else "no machines")
-        if lead.is_stopping and not (error or outcome.note) and lead.start_step < self._gathering.last_reported:
-            note = (
-                f"The work after step {lead.start_step}, up to step {self._gathering.last_reported}, was lost in a "
-                "failure and could not be done again before stopping. A resume repeats it."
-            )
-            outcome = msgspec.structs.replace(outcome, note=note)
+        if lead.is_stopping and not (error or outcome.note):
+            outcome = msgspec.structs.replace(outcome, note=self._describe_lost_work())
         finish = m.Finish(lead.config.program, outcome, log.retained if log else None, lead.generation)
         self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         if lead.config.num_coordinators > 1 and lead.generation and (error or lead.is_stopping):
             lead.phase, self.ending = Phase.DONE, Ending(lead.now, outcome, self._log_queue)
         else:
             self.conclude(outcome)
+
+    def leave(self) -> None:
+        """Ends a coordinator that hands over or stands by. Its outcome is empty, unless it leaves steps unsaved."""
+        lead, error = self._lead, None
+        if (state := lead.running) and state.reported > lead.start_step:
+            why = state.save_error or "the storage or a machine made no progress"
+            error = (
+                f"Could not commit step {state.reported} before handing over: {why.rstrip('.')}. "
+                "The next leader goes on from the latest commit."
+            )
+        elif lead.is_stopping and self._election.known_generation <= self._gave_way_in:
+            error = "Could not commit before stopping: the commit log has failed. Run the same command again to resume."
+            # It is still the last leader that the agents know, so they end the run for it, standbys included.
+            finish = m.Finish(lead.config.program, m.Outcome(error=error), None, self._gave_way_in)
+            self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
+        self.conclude(m.Outcome(error=error, note=None if error else self._describe_lost_work()))
+
+    def _describe_lost_work(self) -> str | None:
+        committed, reported = self._lead.start_step, self._gathering.last_reported
+        if not self._lead.generation or committed >= reported:
+            return None
+        return (
+            f"The work after step {committed}, up to step {reported}, was lost in a failure and could not be done "
+            "again before stopping. A resume repeats it."
+        )
 
     def conclude(self, outcome: m.Outcome) -> None:
         """Ends this coordinator, and tells no agent."""
@@ -113,6 +136,8 @@ class Transitions:
             return
         if lead.generation:
             self._record("stepped_down", generation=lead.generation, reason=reason)
+            has_unsaved_steps = max(lead.lost_until, lead.state.reported if lead.state else 0) > lead.start_step
+            self._gave_way_in = lead.generation if has_unsaved_steps and rival_generation is None else -1
         replaced_generation = 0 if rival_generation is None else lead.generation
         self._election.give_way(lead.now, rival_generation or 0, replaced_generation, log_length)
         self._log_queue.give_up()

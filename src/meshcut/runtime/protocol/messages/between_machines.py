@@ -77,6 +77,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     """Those of its latest Assignment."""
     leaving: bool = False
     """Whether the agent was told to stop, and is waiting for a commit before it exits."""
+    is_released: bool = False
+    """Whether it has been let go, or has begun to hand its copies over. It must then never get ranks again."""
     is_handing_over: bool = False
     """Whether it is leaving, and has neither handed over the copies on its local disk nor given up on that."""
     heirs_serial: tuple[int, int] | None = None
