@@ -1,7 +1,10 @@
 """No run writes, deletes or believes anything in a directory that is not its own."""
 
 import asyncio
+import contextlib
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -22,6 +25,7 @@ from meshcut.checkpoint import (
     ownership,
 )
 from meshcut.checkpoint.formats.export import draft_of
+from meshcut.checkpoint.shards.peers import Peers, ShowCopies
 from meshcut.runtime.telemetry.events import EventTail, append_lines, encode_event
 from tests.checkpoint.support import save_step, small_schema, start_run, write_step
 from tests.runtime.commands import files_of
@@ -159,3 +163,34 @@ def test_a_label_that_the_run_itself_adds_during_the_check_is_not_another_runs(t
     monkeypatch.setattr(ownership.Ownership, "_has_label", looks_just_too_early)
     assert not ownership.is_another_runs(tmp_path, "abc")
     assert ownership.is_another_runs(tmp_path, "def")
+
+
+def save_around_an_unmount(mount_point: str) -> None:
+    def mount(*command: str) -> None:
+        subprocess.run([*command, mount_point], check=True)
+
+    async def shown() -> object:
+        service = await CopyService.start(shards, secret := rpc.Secret.generate(), "m", rpc.Address())
+        with contextlib.closing(service), contextlib.closing(Peers(secret)) as others:
+            return await asyncio.to_thread(others.show, Machine("m", service.address, ()), ShowCopies(Save(1, 2), "aa"))
+
+    mount("mount", "-t", "tmpfs", "none")
+    shards = owned(Path(mount_point, "run"), Identity("aa", 0, "", etcd_name="ours"))
+    write_step(shards, SCHEMA, Save(1, 1))
+    shutil.rmtree(shards.run_dir)
+    write_step(shards, SCHEMA, Save(1, 2))
+    assert asyncio.run(shown())
+    mount("umount", "-l")
+    with pytest.raises(SaveFailed, match="no longer mounted"):
+        write_step(shards, SCHEMA, Save(1, 2))
+    assert not list(Path(mount_point).iterdir())
+    write_step(Shards(shards.run_dir), SCHEMA, Save(1, 2))  # As a new worker might, before its agent has noticed.
+    assert not asyncio.run(shown())
+    mount("mount", "-t", "tmpfs", "none")
+    write_step(shards, SCHEMA, Save(1, 3))
+
+
+@pytest.mark.needs("mount", "unshare", "mounts")
+def test_a_local_disk_may_be_emptied_or_replaced_but_its_bare_mount_point_is_not_used(tmp_path):
+    code = f"from {__name__} import save_around_an_unmount as run; run('{tmp_path}')"
+    subprocess.run(["unshare", "--mount", sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)

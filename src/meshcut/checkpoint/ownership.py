@@ -11,9 +11,11 @@ random writer. A copy lacks that entry, and a copy that was resumed has another 
     another run     04d7
 
 With local disks the label is enough. A copy of one machine's directory is only an old disk, which is never trusted.
+A directory with no label is an emptied disk, and is used again, unless the disk that it was on has been unmounted.
 """
 
 import contextlib
+import os
 import re
 from pathlib import Path
 
@@ -24,6 +26,9 @@ from meshcut.checkpoint.log import entries
 from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Identity
 from meshcut.checkpoint.store import FileStore, ShardStore
+
+_mount_points: dict[tuple[str, str], Path] = {}
+"""Where the local disk was mounted when this process first looked at a directory, by that and its run."""
 
 
 class Ownership:
@@ -103,6 +108,18 @@ class DirectoryOwnership(Ownership):
         super().__init__(run_dir, FileStore(run_dir / "shards", disk), FileLog(run_dir / "log", disk))
         self._disk = disk
 
+    def check(self, identity: Identity) -> None:
+        self._require_mounted(identity)
+        super().check(identity)
+
+    def claim(self, identity: Identity) -> None:
+        self._require_mounted(identity)
+        super().claim(identity)
+
+    def _require_mounted(self, identity: Identity) -> None:
+        if identity.has_local_disks and (at := self._disk.read_through(lambda: unmounted(self._run_dir, identity.run))):
+            raise WrongDirectory(f"{self._run_dir} was on the disk at {at}, which is no longer mounted")
+
     def _read_entry(self, index: int) -> bytes | None:
         if (data := self.entries.read(index)) is not None:
             return data
@@ -122,3 +139,19 @@ def is_another_runs(run_dir: str | Path, run_id: str) -> bool:
     with contextlib.suppress(OSError):
         return bool(run_id and DirectoryOwnership(Path(run_dir), Disk()).others(run_id))
     return False
+
+
+def unmounted(run_dir: str | Path, run_id: str) -> Path | None:
+    """Returns the mount point of a run's local disk, if it is bare now. Another disk may take that one's place."""
+    if (key := (str(run_dir), run_id)) not in _mount_points:
+        shards = Path(os.path.realpath(Path(run_dir, "shards")))
+        _mount_points[key] = next(filter(_is_mount_point, (shards, *shards.parents)))
+    return None if _is_mount_point(at := _mount_points[key]) else at
+
+
+def _is_mount_point(path: Path) -> bool:
+    """Unlike `os.path.ismount`, it raises the error of a disk that fails."""
+    try:
+        return path == path.parent or path.stat().st_dev != path.parent.stat().st_dev
+    except (FileNotFoundError, NotADirectoryError):
+        return False
