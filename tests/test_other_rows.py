@@ -161,6 +161,54 @@ def test_stored_rows_that_are_added_to_a_sources_own_are_an_obstacle():
         fork(batch(2), 5, batch(4), 1)
 
 
+@both
+@pytest.mark.parametrize("kind", ["cut", "wrapped", "by epochs"])
+def test_held_rows_that_are_mixed_with_a_sources_own_are_an_obstacle(change, kind):
+    def batch(size):
+        source, table = corpus(0, size), default_rng(0).integers(1, 3, 100)
+        if kind == "by epochs":
+            return lambda n: [(np.asarray(source(n)) + 1) * table[n % (100 // size) * size :][:size]]
+        return lambda n: [(np.asarray(source(n)) + 1) * STORED[kind](lambda: table, n, size)]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(batch(2), 5, batch(6), 1)
+
+
+AUGMENTED = {
+    "flipped": lambda x, n: x[:: (-1) ** n],
+    "rolled": lambda x, n: np.roll(x, n),
+    "in a cycle": lambda x, n: x + n % 5,
+    "by a coin": lambda x, n: x * default_rng(n).choice([-1, 1]),
+    "rarely": lambda x, n: x * (n != 5 and default_rng(n).random() < 0.95),
+    "fading": lambda x, n: x + default_rng(n).normal(0, 1 - n / 20, len(x)),
+}
+
+
+@both
+@pytest.mark.parametrize("size", [4, 5, 6])
+@pytest.mark.parametrize("kind", AUGMENTED)
+def test_an_augmentation_goes_on_beside_a_table(change, kind, size):
+    def batch(size):
+        source, table = corpus(0, size), np.arange(1, 101.0)
+        return lambda n: [AUGMENTED[kind](table[np.asarray(source(n))], n)]
+
+    assert change(batch(2), 5, batch(size), 1) == [AUGMENTED[kind](np.arange(11.0, 11 + size), 5).tolist()]
+
+
+def test_an_error_in_a_batch_of_the_next_pass_is_raised_when_that_is_due():
+    source, table, faults = corpus(0, 1, 2000), np.arange(2000), [OSError("once")]
+
+    def stage(n):
+        if n == 2001 and faults:
+            raise faults.pop()
+        return table[np.asarray(source(n))] + n % 3
+
+    (batch := Schedule({0: corpus(0, 2, 2000), 5: stage}))(5)
+    assert not faults
+    with pytest.raises(OSError, match="once"):
+        batch(2001)
+
+
 def test_the_experiment_reaches_no_cache_and_no_thread_of_the_users():
     def noise(n, size):
         (thread := threading.Thread(target=lambda: drawn.add((default_rng(5).random(), RandomState(5).rand())))).start()

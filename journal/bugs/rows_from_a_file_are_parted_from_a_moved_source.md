@@ -10,8 +10,10 @@
 
 **Fix.** Such rows count as stored unless an experiment shows otherwise, for every source that is away from its calls.
 
-**Still open.** Stored rows that are added to or multiplied with a source's own. Giving those leaves the same experiments was considered, but `np.roll(x, n)` and a flip in odd batches fail them just as `x + table[n]` does, and both are right to move. Nor is a `batch` that caches its results examined, since it must not be given false rows.
+Rows that are added to or multiplied with a source's own need another test, since `np.roll(x, n)` and a flip in odd batches fail those experiments just as `x + table[n]` does. Beside an array of the dataset's length, they are refused if they run out with the pass, or if their shortest period is the pass. Running out does not count if `batch` draws: the first version refused noise that fades out over one pass.
+
+**Still open.** Such mixed rows are missed if they come from a file, are shuffled in each pass, or have noise on them. The test makes batches a whole pass ahead. Without the array as a reason, every job with an augmentation would get those, and one whose far batches wait for their data would hang. Nor is a `batch` that caches its results examined, since it must not be given false rows.
 
 **Test.** `tests/test_other_rows.py`, and `test_stored_rows_are_an_obstacle_beside_noise_too`.
 
-**Cost.** About ten whole batches where a source is moved, and a few dozen beside noise. Rows from a hash or a cycle of the job's own are now refused.
+**Cost.** About ten whole batches where a source is moved, about fifteen more beside such an array, and a few dozen beside noise. Rows from a hash or a cycle of the job's own are now refused.

@@ -39,6 +39,8 @@ _BEYOND = (0, 1, 2, 3, 1709, 3122, 5857, 9376, 14_083)
 _TURNS = 12
 """After this many passes, the calls of a mixture by turns have come round too."""
 _MOST_AHEAD = 10**6
+_REPEATED, _AT_THE_END = 16, 4
+"""So many batches must come again in the next pass, or be made on either side of its end."""
 _CACHE = type(functools.cache(id))
 
 Leaf = tuple[int, tuple[int, ...]]
@@ -65,6 +67,8 @@ class Experiments:
         self._tables = find_tables() if made else []
         if has_table := bool(self._tables):
             made |= self._rare_change(made)
+        if has_table and self._goes_by_the_pass(made):
+            return True
         if not (columns := self._apart_from_sources(made, has_table)):
             return False
         if not self._may_be_stored(made, columns, has_table, is_new):
@@ -115,6 +119,38 @@ class Experiments:
                 return True
         return False
 
+    def _goes_by_the_pass(self, made: dict[int, Leaves]) -> bool:
+        """Returns whether rows that change with the batch's number end with the pass, or begin again just then.
+
+        That finds stored rows that are mixed with the source's own, as in `x * mask[rows]`. An augmentation does
+        neither, except for noise that fades out over one pass.
+        """
+        first, size = next(iter(made.values())), self._source.batch_size
+        leaves = {leaf for leaf in first if _changing([each[leaf] for each in made.values() if leaf in each]).any()}
+        length = self._source.order.length // self._source.example_size
+        if not (leaves and _AT_THE_END <= (whole := length // size) < _MOST_AHEAD):
+            return False
+        if not any(map(self._ahead, range(whole + 1, whole + 1 + _AT_THE_END))):
+            ends_here = all(map(self._ahead, range(whole - _AT_THE_END, whole)))
+            return ends_here and not seeds.are_given_by(lambda: self._made(self._near))
+        for period in {whole, -(-length // size), length // math.gcd(length, size)}:
+            again = self._repeating(leaves, period) if period < _MOST_AHEAD else set()
+            if again and again.difference(*(self._repeating(again, period // x) for x in _prime_factors(period))):
+                return True
+        return False
+
+    def _repeating(self, leaves: set[Leaf], period: int) -> set[Leaf]:
+        """Returns those that come again after so many batches, and that change too often for chance to explain it."""
+        seen: dict[Leaf, list[np.ndarray]] = {leaf: [] for leaf in leaves}
+        for number in range(_REPEATED):
+            if not seen:
+                break
+            one, later = self._ahead(number), self._ahead(number + period)
+            same = (x for x in seen.keys() & one.keys() & later.keys() if not _changing([one[x], later[x]]).any())
+            seen = {leaf: [*seen[leaf], one[leaf]] for leaf in same}
+        changes = {leaf: sum(_changing(pair).any() for pair in itertools.pairwise(seen[leaf])) for leaf in seen}
+        return {leaf for leaf, count in changes.items() if count >= _REPEATED // 2}
+
     def _is_a_ramp(self, leaf: Leaf, own: np.ndarray) -> bool:
         """Returns whether the first batches each have a value of their own in all rows, and far ones can vouch for it.
 
@@ -134,7 +170,7 @@ class Experiments:
             return True
         length, numbers = self._source.order.length // self._source.example_size, list(values)[:_LEAST_ROWS]
         passes = _TURNS * length // math.gcd(length, self._source.batch_size)
-        later = ((values[number], self._made(number + passes)) for number in numbers)
+        later = ((values[number], self._ahead(number + passes)) for number in numbers)
         return 0 < passes < _MOST_AHEAD and all(
             x and (leaf not in x or np.array_equal(rows, x[leaf][:, own])) for rows, x in later
         )
@@ -199,6 +235,11 @@ class Experiments:
         true = self._made(number)
         return seeds.ignoring(lambda: self._made(number)) if true and seeds.is_a_copy.get() else true
 
+    def _ahead(self, number: int) -> Leaves:
+        """Is like `_made`, for a batch that no probe has made yet. Only a true one has its passing error noted."""
+        probe(self._batch, [number], HandOver())
+        return self._made(number)
+
     def _made(self, number: int, call: int = 0) -> Leaves:
         """Returns a batch to which each source gives the rows of this call, or nothing if that fails."""
         leaves = Leaves()
@@ -230,6 +271,14 @@ def _rows_of(leaf: Any, batch_size: int) -> np.ndarray | None:
     rows = np.array(leaf[:_LAZY_ROWS] if isinstance(leaf, Rows) and is_first else np.asarray(leaf))
     rows = rows.swapaxes(0, 1) if not is_first and shape[1] == batch_size else rows
     return rows.reshape(len(rows) if is_first else batch_size, -1)
+
+
+def _prime_factors(number: int) -> Iterator[int]:
+    for factor in range(2, number + 1):
+        if number % factor == 0:
+            yield factor
+        while number % factor == 0:
+            number //= factor
 
 
 def _changing(values: Any) -> np.ndarray:
