@@ -83,12 +83,6 @@ def test_a_compiled_variable_is_watched_at_every_step(monkeypatch):
             job.batch(number)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python lets nothing intercept `is`.")
-def test_a_batchs_flag_may_be_tested_with_is():
-    flagged = lambda n: {"flag": n % 2 == 0}
-    assert_as_eager(sharing_jobs.reading(lambda given: 1 + (given["flag"] is True), flagged))
-
-
 def test_a_refused_batch_is_refused_again():
     made, epochs = [], {0}
     resets = lambda n: n // 5 not in epochs and (epochs.add(n // 5), made[0].bias.data.zero_())

@@ -6,9 +6,10 @@ arrays by leaf name, and is put together again, with tensors, for the step.
 
 import copy
 import dataclasses
+import enum
 import operator
 from collections.abc import Callable, Iterable, Mapping, MutableMapping
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import jax
@@ -16,14 +17,16 @@ import numpy as np
 import torch
 
 from meshcut.data import Rows
-from meshcut.errors import BadInput
-from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.callers import is_only_shown
+from meshcut.errors import BadInput, BrokenRule
+from meshcut.frontend.torch import identity, wide
+from meshcut.frontend.torch.callers import is_model_code, is_only_shown
+from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.refusals import lines_of_the_job
 from meshcut.frontend.torch.settings import keeping_settings
 from meshcut.frontend.torch.strides import Strides
 from meshcut.job.user_code import user_code
+from meshcut.objects import slots_of
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
 NUMBER = "_number"
@@ -33,8 +36,14 @@ NUMBER = "_number"
 class Unsent:
     """Stands in the step for a part of each batch that is no array, and so cannot travel. Any use is refused."""
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, value: Any = None) -> None:
+        self._name, self.kind = name, type(value) if type(value) in (bool, int, float) else Unsent
+        if self.kind is not Unsent:
+            identity.stand_ins[id(self)] = self
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return self.kind if is_model_code() else Unsent
 
     def _refuse(self, *_: Any) -> Any:
         reason = f'This uses the batch\'s "{self._name}", but only arrays and numbers reach a compiled step.'
@@ -58,7 +67,11 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
             return _rebuilt(tree, dict(tree.items()), operator.setitem, inside)
         return {key: inside(key, child) for key, child in tree.items()}
     if isinstance(tree, tuple) and hasattr(tree, "_fields"):
-        return type(tree)(*map(inside, tree._fields, tree))
+        return _rebuilt(tree, dict(zip(tree._fields, tree, strict=True)), None, inside, lambda new: type(tree)(*new))
+    if isinstance(tree, tuple) and hasattr(tree, "__dict__"):
+        return _rebuilt(tree, dict(enumerate(tree)), None, inside, partial(tuple.__new__, type(tree)))
+    if isinstance(tree, list) and (hasattr(tree, "__dict__") or slots_of(type(tree))):
+        return _rebuilt(tree, dict(enumerate(tree)), list.__setitem__, inside)
     if isinstance(tree, tuple | list):
         return (list if isinstance(tree, list) else tuple)(inside(*item) for item in enumerate(tree))
     if dataclasses.is_dataclass(tree) and not isinstance(tree, type):
@@ -67,29 +80,54 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -
     return function(name, tree)
 
 
-def _rebuilt(container: Any, old: dict[Any, Any], put: Callable[..., None], inside: Callable[[Any, Any], Any]) -> Any:
-    """Maps a container whose items are `old`. Each attribute is mapped too or is `Unsent`, so none stays batch 0's."""
-    result, new = copy.copy(container), {key: inside(key, child) for key, child in old.items()}
+def _rebuilt(
+    container: Any,
+    old: dict[Any, Any],
+    put: Callable[..., None] | None,
+    inside: Callable[[Any, Any], Any],
+    create: Callable[[Iterable[Any]], Any] | None = None,
+) -> Any:
+    """Maps a container whose items are `old`. Each attribute is mapped too or is `Unsent`, so none stays batch 0's.
+
+    The new items are `put` into a copy, or else given to `create`.
+    """
+    new = {key: inside(key, child) for key, child in old.items()}
+    result = create(new.values()) if create else copy.copy(container)
     if (attributes := getattr(container, "__dict__", {})) is container:
         object.__setattr__(result, "__dict__", result)
         attributes = {}
-    mapped = {}
-    for key, value in attributes.items():
+    slots = {name: getattr(container, name) for name in slots_of(type(container)) if hasattr(container, name)}
+
+    def assign(key: str, value: Any) -> None:
+        if key in slots:
+            object.__setattr__(result, key, value)
+        else:
+            vars(result)[key] = value
+
+    mapped, is_keyed = {}, not isinstance(container, list | tuple)
+    for key, value in (attributes | slots).items():
         if key in old and value is old[key]:
             mapped[key] = new[key]
         elif isinstance(value, dict) and value.keys() == old.keys() and all(value[x] is old[x] for x in old):
-            vars(result)[key] = copy.copy(value)  # It keeps its items there.
-            vars(result)[key].update(new)
-        elif value is None or (isinstance(value, list) and [*map(id, value)] == [*map(id, old)]):
-            continue
+            assign(key, items := copy.copy(value))  # It keeps its items there.
+            items.update(new)
+        elif value is None or (is_keyed and isinstance(value, list) and [*map(id, value)] == [*map(id, old)]):
+            assign(key, value)
         elif not key.startswith("_") or isinstance(value, np.ndarray | torch.Tensor | Rows):
             mapped[key] = inside(f".{key}" if key in old else key, value)
         else:
-            mapped[key] = Unsent(key)  # A `BatchEncoding` has each row's words in such an attribute.
-    for key, child in new.items():
-        put(result, key, child)
-    getattr(result, "__dict__", {}).update(mapped)
+            mapped[key] = Unsent(key, value)  # A `BatchEncoding` has each row's words in such an attribute.
+    if put:
+        for key, child in new.items():
+            put(result, key, child)
+    for key, value in mapped.items():
+        assign(key, value)
     return result
+
+
+def is_array(leaf: Any) -> bool:
+    """Tells whether a leaf of a batch travels to the step. A member of an `IntEnum` does not, as of any other enum."""
+    return isinstance(leaf, ARRAYS) and not isinstance(leaf, enum.Enum)
 
 
 def leaves_of(tree: Any) -> dict[str, Any]:
@@ -181,7 +219,7 @@ class Batches:
     @cached_property
     def arrays(self) -> dict[str, Any]:
         """The leaves of batch 0 that are arrays or numbers."""
-        return {name: leaf for name, leaf in leaves_of(self.first).items() if isinstance(leaf, ARRAYS)}
+        return {name: leaf for name, leaf in leaves_of(self.first).items() if is_array(leaf)}
 
     @cached_property
     def _form(self) -> dict[str, Any]:
@@ -212,10 +250,9 @@ class Batches:
         form, leaves = self._form, leaves_of(batch)
         if (found := _form_of(leaves)) != form:
             name = next(name for name in form | found if form.get(name, Rows) != found.get(name, Rows))
-            raise BadInput(
-                f'{label} has {found.get(name)!r:.60} at "{name}", and {self.name}(0) has '
-                f"{form.get(name)!r:.60}. The step is compiled once, so only the values of arrays may differ."
-            )
+            reason = f'{label} has {found.get(name)!r:.60} at "{name}", and {self.name}(0) has {form.get(name)!r:.60}.'
+            remedy = "The step is compiled once, so only the values of arrays may differ. Make a choice a number."
+            raise BrokenRule("\n".join([reason, *definition_of(self.function), remedy]))
         if list(found) != list(form):
             raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
         for name, strides in self.strides.items():
@@ -251,7 +288,14 @@ class Batches:
 
     def assemble(self, convert: Callable[[str, Any], Any]) -> Any:
         """Returns a batch of the user's form, with `convert(name, leaf of batch 0)` for each array."""
-        return map_leaves(lambda name, leaf: convert(name, leaf) if name in self.arrays else leaf, self.first)
+
+        def converted(name: str, leaf: Any) -> Any:
+            result = convert(name, leaf) if name in self.arrays else leaf
+            for key, value in _attributes_of_tensor(leaf).items():
+                vars(result)[key] = Unsent(f"{name}.{key}", value)
+            return result
+
+        return map_leaves(converted, self.first)
 
 
 Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]
@@ -263,8 +307,15 @@ def shapes_of(arrays: Mapping[str, Any]) -> dict[str, tuple[int, ...]]:
     return {name: tuple(getattr(array, "shape", ())) for name, array in arrays.items() if name != NUMBER}
 
 
+def _attributes_of_tensor(leaf: Any) -> dict[str, Any]:
+    """Returns what the user has set on a tensor. Names that begin with `_` are left to PyTorch."""
+    attributes = vars(leaf) if isinstance(leaf, torch.Tensor) else {}
+    return {key: value for key, value in attributes.items() if not key.startswith("_") and value is not None}
+
+
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
     """Returns what the program depends on: each array's dtype and need of a gradient, and all else as it is."""
-    form = {name: dtype_in_step(leaf) if isinstance(leaf, ARRAYS) else leaf for name, leaf in leaves.items()}
+    form = {name: dtype_in_step(leaf) if is_array(leaf) else leaf for name, leaf in leaves.items()}
     form |= {name: Unsent for name, leaf in leaves.items() if isinstance(leaf, Unsent)}
+    form |= {f"{name}.{key}": "an attribute" for name, leaf in leaves.items() for key in _attributes_of_tensor(leaf)}
     return form | {f"{name}.requires_grad": True for name, leaf in leaves.items() if requires_grad(leaf)}

@@ -25,14 +25,16 @@ def noticing_callbacks(
     note: Callable[[Any, Snapshot], object],
     note_data: Callable[[str, Any], object],
     on_users_call: Callable[[FrameType], object],
+    tracer_for: Callable[[FrameType, Any], Any],
 ) -> Iterator[None]:
     """Returns a context that calls `note` with each such function, and with a snapshot from before it has run.
 
     `note_data` gets whatever a function names in a package (registries.py), before that function runs.
+    `tracer_for` gets each frame with a debugger's trace function for it, and returns the one to use.
     """
     known, passed = {function.__code__ for function in reached.instances(FunctionType)}, dict[int, CodeType]()
 
-    def on_call(frame: FrameType, *_: Any) -> None:
+    def on_call(frame: FrameType) -> None:
         if not _is_watched((code := frame.f_code).co_filename):
             return
         if is_users := is_users_file(code.co_filename):
@@ -51,12 +53,12 @@ def noticing_callbacks(
                     known.update(each.__code__ for each in snapshot.instances(FunctionType))
                     note(callback, snapshot)
 
-    def with_debugger(frame: FrameType, *rest: Any) -> Any:
+    def trace(frame: FrameType, *rest: Any) -> Any:
         on_call(frame)
-        return previous and previous(frame, *rest)
+        return tracer_for(frame, previous and previous(frame, *rest))
 
     previous = sys.gettrace()
-    sys.settrace(with_debugger if previous else on_call)
+    sys.settrace(trace)
     try:
         yield
     finally:

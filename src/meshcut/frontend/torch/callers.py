@@ -21,6 +21,8 @@ from meshcut.own_code import installed_path, is_model_file, is_users_file
 _PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
 _LIBRARIES = ("transformers", "transformers_modules", "diffusers", "peft", "accelerate", "timm", "torchvision")
 """These count as libraries even if they are run from a checkout or from the Hub's cache."""
+_ASKING = ("__instancecheck__", "isscalar")
+"""These look at a class for their caller, as `functools.singledispatch` does."""
 _SHOWING = (
     "print",
     "pprint",
@@ -138,7 +140,7 @@ def _is_pythons(frame: FrameType) -> bool:
 def is_model_code() -> bool:
     """Tells whether it is model code that is looking at a value's class, and not PyTorch or Meshcut."""
     frame: FrameType | None = sys._getframe(2)
-    while frame and frame.f_code.co_name == "__instancecheck__":
+    while frame and (frame.f_code.co_name in _ASKING or frame.f_globals.get("__name__") == "functools"):
         frame = frame.f_back
     return frame is not None and _is_model_frame(frame)
 

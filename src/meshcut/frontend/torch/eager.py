@@ -17,10 +17,10 @@ import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
 from meshcut.frontend.torch.batches import (
-    ARRAYS,
     Batches,
     Evaluations,
     dtype_in_step,
+    is_array,
     leaves_of,
     map_leaves,
     requires_grad,
@@ -154,7 +154,7 @@ class _Loop:
 
 def _as_in_step(_: str, leaf: Any) -> Any:
     """Makes a tensor of an array. Tensors and Python's numbers stay as they are."""
-    if isinstance(leaf, torch.Tensor) or type(leaf) in (bool, int, float) or not isinstance(leaf, ARRAYS):
+    if isinstance(leaf, torch.Tensor) or type(leaf) in (bool, int, float) or not is_array(leaf):
         return leaf
     tensor = tensor_of(np.asarray(leaf)).to(dtype_in_step(leaf))
     return tensor.requires_grad_().clone() if requires_grad(leaf) else tensor

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.frontend.torch import callers, private
+from meshcut.frontend.torch import callers, identity, private
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64, complex: torch.complex128}
 _UFUNCS = {name: name for name in "add sqrt exp log log1p log2 log10 sin cos tanh floor ceil minimum maximum".split()}  # noqa: SIM905
@@ -34,6 +34,7 @@ class Number:
             complex if dtype.is_complex else float if dtype.is_floating_point else bool if dtype == torch.bool else int
         )
         self.tensor = tensor if is_own else tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
+        identity.stand_ins[id(self)] = self
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:

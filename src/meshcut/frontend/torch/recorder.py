@@ -20,7 +20,7 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import changes, private, refusals, tensors, values
+from meshcut.frontend.torch import changes, identity, private, refusals, tensors, values
 from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of, requires_grad
@@ -235,13 +235,17 @@ class Recorder:
         changed_array, self._met = memory.watch(reached), {}
         with recording_prints(self._replay.value) as (prints, printed), tracing_python_math(reached):
             with self._without_unknowns(reached), self.seal.closed(namespaces):
-                returned = noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow)(call)(
-                    batch
-                )
+                tracer = partial(identity.tracer_for, refuse=self._refuse_identity)
+                with noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow, tracer):
+                    returned = call(batch)
             self.clues.update(self._met)
             if place := changed_array():
                 raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
             return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+
+    def _refuse_identity(self) -> None:
+        self._replay.origin = values.Origin()
+        raise self._replay.refuse(refusals.tests_identity())
 
     def _add_callback(self, function: Callable[..., Any], untouched: Snapshot) -> None:
         self.session.callbacks.append(function)

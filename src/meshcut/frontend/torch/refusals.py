@@ -75,6 +75,13 @@ def python_reads_data() -> Untraceable:
     )
 
 
+def tests_identity() -> Untraceable:
+    return Untraceable(
+        "This tests a number with `is`, `match` or `type`, but the step is traced once, with a stand-in for it.",
+        "Use the number as a factor, or choose with torch.where. To ask for its class, use isinstance.",
+    )
+
+
 def writes_to_real_tensor() -> Untraceable:
     return Untraceable(
         "This writes to a tensor that was made outside make() and the step, so the change would not be saved.",

@@ -1,0 +1,174 @@
+"""What a step asks about a batch's scalars and attributes gets eager PyTorch's answer, or is refused with the line."""
+
+import collections
+import dataclasses
+import enum
+import functools
+import numbers
+import sys
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+from meshcut import BadInput  # noqa: E402
+from meshcut.errors import BrokenRule  # noqa: E402
+from tests.torch.eager_loop import initial_state, translated  # noqa: E402
+from tests.torch.sharing_jobs import reading, with_attributes  # noqa: E402
+from tests.torch.stateful_jobs import batch  # noqa: E402
+from tests.torch.test_python_state import assert_as_eager, built  # noqa: E402
+
+YES, MISSING = True, object()
+LINE = r"test_batch_parts.py:\d+"
+
+
+def scalars(n):
+    return {"flag": n % 2 == 0, "other": n % 3 == 0, "count": n, "rate": 1 / (n + 1), "always": True}
+
+
+def by_value(given):
+    match given["flag"]:
+        case True:
+            return 1
+    return 0
+
+
+def by_class(given):
+    match given["rate"], given["flag"]:
+        case float(rate), bool():
+            return rate
+    return 0
+
+
+def catches(given):
+    try:
+        return given["flag"] is True
+    except Exception:
+        return 0
+
+
+@functools.singledispatch
+def dispatched(_):
+    return 0
+
+
+dispatched.register(float, lambda rate: rate)
+
+
+def defined(source, file):
+    exec(compile(source, file, "exec"), variables := {})
+    return variables["f"]
+
+
+def of_a_library(test):
+    return defined(f"f = lambda it: {test}", "/site-packages/a_library.py")
+
+
+REFUSED = {
+    "is_true": lambda it: it["flag"] is True,
+    "is_not_false": lambda it: 1 if it.get("flag") is not False else 0,
+    "reversed": lambda it: True is it["flag"],
+    "by_name": lambda it: it["flag"] is YES,
+    "two_flags": lambda it: it["flag"] is it["other"],
+    "in_a_generator": lambda it: sum(each is True for each in it.values()),
+    "computed": lambda it: (it["count"] > 3) is True,
+    "from_a_tensor": lambda it: (torch.ones(()) * it["rate"] > 0.3).item() is True,
+    "match": by_value,
+    "caught": catches,
+    "in_a_library": of_a_library("it['flag'] is True"),
+    "type_in_a_library": of_a_library("type(it['rate']) is float"),
+    "type_beside_a_use_as_a_class": defined("f = lambda it: isinstance(it, type) or type(it['rate']) is float", "a.py"),
+}
+MATCHING = {
+    "as_numbers": lambda it: it["flag"] * it["count"] * it["rate"],
+    "other_tests": lambda it: (it["flag"] is not None) + (it["flag"] is MISSING) + 2 * (it["count"] is True),
+    "itself": lambda it: it["flag"] is it["flag"],
+    "beside_another_flag": lambda it: it["flag"] + it["flag"] * (YES is True),
+    "isinstance": lambda it: sum(isinstance(x, kind) for x in it.values() for kind in (bool, int, numbers.Real)) / 9,
+    "type": lambda it: (type(it["flag"]) is bool) + (type(it["count"]) is int) + (type(it["rate"]) is float),
+    "match": by_class,
+    "isscalar": lambda it: np.isscalar(it["rate"]),
+    "singledispatch": lambda it: dispatched(it["rate"]),
+    "constant_in_a_library": of_a_library("it['always'] is False"),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_test_that_a_stand_in_would_answer_wrongly_is_refused(name):
+    with pytest.raises(BadInput, match=f"(?s)(tests a number|needs a tensor's value).*{LINE}"):
+        initial_state(built(**reading(lambda it: 1 + REFUSED[name](it), scalars)()))
+
+
+@pytest.mark.parametrize("name", MATCHING)
+def test_any_other_use_of_a_scalar_matches_eager(name):
+    ask = MATCHING[name]
+    assert_as_eager(reading(lambda it: 1 + ask(it), scalars))
+
+
+def test_a_private_flag_is_not_taken_for_false():
+    flagged = with_attributes(lambda x: {"_flag": True})
+    assert_as_eager(reading(lambda it: 1 + isinstance(it._flag, bool), flagged))
+    with pytest.raises(BadInput, match=LINE):
+        initial_state(built(**reading(lambda it: 1 + (it._flag is True), flagged)()))
+
+
+def test_a_debugger_still_sees_the_lines_of_a_watched_function():
+    ask, events, previous = MATCHING["other_tests"], [], sys.gettrace()
+
+    def debugger(frame, event, _):
+        return debugger if frame.f_code is ask.__code__ and not debugger.see(event) else None
+
+    debugger.see = events.append
+    sys.settrace(debugger)
+    try:
+        initial_state(built(**reading(ask, scalars)()))
+    finally:
+        sys.settrace(previous)
+    assert {*events} == {"call", "line", "return"}
+
+
+@pytest.mark.parametrize("kind", [enum.Enum, enum.IntEnum])
+def test_an_enum_that_changes_ends_the_run_at_once(kind):
+    warm, main = kind("Phase", "WARM MAIN")
+    case = reading(lambda phase: 1 + (phase is warm), lambda n: warm if n < 30 else main)
+    assert_as_eager(case)
+    with pytest.raises(BrokenRule, match=f"(?s)MAIN.*{LINE}"):
+        built(**case()).batch(30)
+
+
+@dataclasses.dataclass
+class Slotted:
+    __slots__ = ("weight", "x")
+    x: torch.Tensor
+
+
+CONTAINERS = {
+    "tuple": lambda x: type("Pair", (tuple,), {})([x]),
+    "namedtuple": type("Pair", (collections.namedtuple("Pair", "x"),), {}),
+    "list": lambda x: type("Rows", (list,), {})([x]),
+    "list_with_slots": lambda x: type("Rows", (list,), {"__slots__": ("weight",)})([x]),
+    "dict_with_slots": lambda x: type("Items", (dict,), {"__slots__": ("weight", "unset")})(x=x),
+    "dataclass_with_slots": Slotted,
+}
+
+
+def weighted(container):
+    def make_batch(n):
+        given = container(batch(n))
+        given.weight = batch(n).abs().mean()
+        return given
+
+    return {"batch": make_batch, "step": lambda _, __, given: {"weight": 1 * getattr(given, "weight", 1)}}
+
+
+@pytest.mark.parametrize("name", CONTAINERS)
+def test_the_attributes_of_any_container_travel(name):
+    metrics = translated(job := built(**weighted(CONTAINERS[name])), initial_state(job), 3).metrics
+    assert [each["weight"] for each in metrics] == pytest.approx([batch(n).abs().mean().item() for n in range(3)])
+
+
+def test_the_attribute_of_a_tensor_cannot_be_used():
+    case = weighted(torch.clone)
+    assert_as_eager(reading(torch.mean, case["batch"]))
+    with pytest.raises(BadInput, match=f"(?s)weight.*{LINE}"):
+        initial_state(built(**case))
