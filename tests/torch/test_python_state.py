@@ -480,7 +480,6 @@ def test_a_job_file_that_breaks_a_rule_late_is_not_tried_again(tmp_path):
     assert f"step {load_file(kept)['steps'] + 1}:" in str(error.value)
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="Two kept tensors share memory only after the first step.")
 def test_a_step_may_keep_its_last_two_outputs():
     def case():
         def keeps(model, optimizer, x):
@@ -492,3 +491,16 @@ def test_a_step_may_keep_its_last_two_outputs():
         return stateful_jobs.job(step=keeps)
 
     assert_as_eager(case)
+
+
+@pytest.mark.parametrize("written, read", [("old", "new"), ("new", "old")])
+def test_two_kept_tensors_that_share_memory_at_first_may_not_be_written_to(written, read):
+    def keeps(model, optimizer, x):
+        seen = (kept[written].add_(1).sum() + kept[read].sum()) if kept else x.sum()
+        kept["old"] = kept.get("new", output := model(x).detach()).detach()
+        kept["new"] = output
+        return {"seen": seen}
+
+    kept = {}
+    with pytest.raises(BadInput, match=r"(?s)share memory.*test_python_state.py:\d+"):
+        initial_state(built(step=keeps))

@@ -96,7 +96,8 @@ def _rebuilt(
     if (attributes := getattr(container, "__dict__", {})) is container:
         object.__setattr__(result, "__dict__", result)
         attributes = {}
-    slots = {name: getattr(container, name) for name in slots_of(type(container)) if hasattr(container, name)}
+    kind: Any = type(container)
+    slots = {name: getattr(container, name) for name in slots_of(kind) if hasattr(container, name)}
 
     def assign(key: str, value: Any) -> None:
         if key in slots:

@@ -25,8 +25,12 @@ stand_ins: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 _UNKNOWN = object()
 _Test = Callable[[FrameType], Callable[[Any], bool]]
 """Is called before an instruction, and returns what tells whether its answer for a stand-in may have been wrong."""
-_found: dict[int, tuple[dict[int, _Test], CodeType]] = {}
+_Tests = dict[int, tuple[_Test, list[str]]]
+"""The instructions to watch by their offsets, each with the local variables that it reads without a reference."""
+_found: dict[int, tuple[_Tests, CodeType]] = {}
 """The tests of each code object that has run, by `id`. Hashing one at every call would be slow."""
+
+sys._getframe().f_trace_opcodes = True  # Python 3.12 reports no instruction unless some frame has asked beforehand.
 
 
 def tracer_for(frame: FrameType, debugger: Any, refuse: Callable[[], object]) -> Any:
@@ -43,7 +47,7 @@ def tracer_for(frame: FrameType, debugger: Any, refuse: Callable[[], object]) ->
 class _Watch:
     """Counts the references to the stand-ins around each of a frame's tests."""
 
-    def __init__(self, tests: dict[int, _Test], debugger: Any, refuse: Callable[[], object]) -> None:
+    def __init__(self, tests: _Tests, debugger: Any, refuse: Callable[[], object]) -> None:
         self._tests, self._debugger, self._refuse = tests, debugger, refuse
         self._held, self._counts = list[Any](), list[int]()
 
@@ -52,8 +56,12 @@ class _Watch:
             self._look_back()
         if event != "opcode":
             self._debugger = self._debugger and (self._debugger(frame, event, given) or self._debugger)
-        elif test := self._tests.get(frame.f_lasti):
-            self._is_wrong, self._held = test(frame), [*stand_ins.values()]
+        elif stand_ins and frame.f_lasti in self._tests:
+            test, borrowed = self._tests[frame.f_lasti]
+            self._is_wrong = test(frame)
+            if any(id(x) in stand_ins and self._is_wrong(x) for x in (frame.f_locals.get(name) for name in borrowed)):
+                self._refuse()
+            self._held = [x for x in (each() for each in stand_ins.valuerefs()) if x is not None]
             self._counts = [*map(sys.getrefcount, self._held)]
         return self
 
@@ -65,31 +73,45 @@ class _Watch:
             self._refuse()
 
 
-def _tests_in(code: CodeType) -> dict[int, _Test]:
-    """Finds the instructions to watch, by their offsets.
+def _tests_in(code: CodeType) -> _Tests:
+    """Finds the instructions to watch.
 
-    A library passes any object through tests of its own, so there only those count that spell out a scalar or its class.
+    A library passes any object through tests of its own, so only those count that name a scalar or its class.
     """
     is_users, has_literal = is_users_file(code.co_filename), any(type(each) is bool for each in code.co_consts)
     asks_type = "type" in code.co_names and is_model_file(code.co_filename)
     if not (is_users or asks_type or (has_literal and dis.opmap["IS_OP"] in code.co_code[::2])):
         return {}
     steps = [each for each in dis.get_instructions(code) if each.opname not in ("EXTENDED_ARG", "PRECALL")]
-    tests, starts = dict[int, _Test](), set[tuple[int | None, int | None]]()
+    tests, starts = _Tests(), set[tuple[int | None, int | None]]()
     for at, step in enumerate(steps):
         start = (step.positions.lineno, step.positions.col_offset) if step.positions else (None, None)
         if step.opname == "IS_OP":
             last = steps[at - 1]
             is_literal = last.opname == "LOAD_CONST"
             if (is_literal and type(last.argval) is bool) or (is_users and not (is_literal and last.argval is None)):
-                tests[step.offset] = _identity_test(steps[:at])
+                tests[step.offset] = _identity_test(steps[:at]), _borrowed(steps[:at])
         elif step.opname == "LOAD_GLOBAL" and step.argval == "type":
             starts.add(start)
         elif step.opname == "CALL" and asks_type and start in starts:
             starts.remove(start)
             if step.arg == 1 and (is_users or steps[at + 1].argval in ("bool", "int", "float")):
-                tests[step.offset] = _type_test
+                tests[step.offset] = _type_test, _borrowed(steps[:at])
     return tests
+
+
+def _borrowed(before: list[dis.Instruction]) -> list[str]:
+    """Returns the operands that are local variables. From Python 3.14 on, those may be loaded with no reference."""
+    last, *earlier = [each for each in before if each.opname not in ("COPY", "LOAD_ATTR")][:-3:-1]
+    names = _names(last) if "BORROW" in last.opname else []
+    if last.opname.startswith("LOAD_") and len(names) < 2:
+        names += [_names(each)[-1] for each in earlier if "BORROW" in each.opname]
+    return names
+
+
+def _names(step: dis.Instruction) -> list[str]:
+    """From Python 3.13 on, one instruction may load two variables."""
+    return [*step.argval] if isinstance(step.argval, tuple) else [step.argval]
 
 
 def _identity_test(before: list[dis.Instruction]) -> _Test:
@@ -121,7 +143,7 @@ def _last_operand(before: list[dis.Instruction], frame: FrameType) -> Any:
     if step.opname == "LOAD_ATTR":
         found = inspect.getattr_static(_last_operand(before[:-1], frame), step.argval, _UNKNOWN)
         return _UNKNOWN if hasattr(type(found), "__get__") else found
-    if step.opname in ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST"):
+    if step.opname.startswith(("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")):
         variables = frame.f_builtins | frame.f_globals if step.opname == "LOAD_GLOBAL" else frame.f_locals
-        return variables.get(step.argval, _UNKNOWN)
+        return variables.get(_names(step)[-1], _UNKNOWN)
     return _UNKNOWN

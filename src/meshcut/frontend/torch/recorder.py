@@ -65,6 +65,8 @@ class Changing:
     """How many of the numbers each recording could not find again."""
     real: set[str] = field(default_factory=set)
     """The paths of the tensors from outside `make` that a step writes to."""
+    apart: set[str] = field(default_factory=set)
+    """The paths of the tensors that share memory with another after the first step, but not after the second."""
     is_state_read: bool = False
     """Whether a step could tell an optimizer that has no state from one with zeros."""
 
@@ -313,6 +315,8 @@ class Recorder:
         self._changing.is_state_read, self._has_zeroed = scaling.is_state_read, self._has_zeroed or scaling.has_zeroed
         recorded.forks = {call: self._replay.value(each) for call, each in scaling.forks.items()}
         self._snapshot = self.session.snapshot()
+        if self._changing.apart and self._latest is self.made:
+            self._set_apart()
         for place, kind in self._changing.numbers.values():
             if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
                 now.put(as_number(now.was, kind))
@@ -328,6 +332,16 @@ class Recorder:
                 self._latest.keeps.add(name)
         self._lacked_strides |= self._note_writes(batches)
         return self._latest
+
+    def _set_apart(self) -> None:
+        """Gives tensors the memory of their own that they have after later steps, so that each can be a leaf."""
+        for path in sorted(self._changing.apart):
+            if twins := _twins(self._snapshot, path):
+                tensor = self._snapshot.tensors[path]
+                tensor.data = tensor.detach().clone()
+                for twin in twins:
+                    tensors.entangle(tensor, twin, refusals.shares_memory_at_first())
+        self._snapshot = self.session.snapshot()
 
     def _note_writes(self, batches: Batches) -> bool:
         """Tells whether the latest recording has written to a tensor of its batch that lacked its true strides."""
@@ -346,6 +360,10 @@ class Recorder:
         if self.seal.file_read:
             raise self.seal.file_read
         if found := changes_between(before.snapshot, self._snapshot):
+            shared = {x.after.path for x in found if _twins(before.snapshot, x.after.path)} - self._changing.apart
+            if parted := {path for path in shared if not _twins(self._snapshot, path)}:
+                self._changing.apart |= parted
+                return None
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
         if odd := before.slots.keys() ^ self._slots.keys():
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
@@ -481,6 +499,14 @@ class Recorder:
 def _conjunction(count: int) -> Routine:
     types = [jax.ShapeDtypeStruct((), bool)] * count
     return Routine(lambda *conditions: [reduce(jax.numpy.logical_and, conditions, jax.numpy.array(True))], types)
+
+
+def _twins(snapshot: Snapshot, path: str) -> list[torch.Tensor]:
+    """Returns the other tensors on the storage of the one at a path, if that one fills it."""
+    tensor = snapshot.tensors.get(path)
+    if type(tensor) is not TracedTensor or not Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
+        return []
+    return [x for x in snapshot.instances(TracedTensor) if x is not tensor and storage_id(x) == storage_id(tensor)]
 
 
 def _is_numeric(change: Change) -> bool:

@@ -125,6 +125,13 @@ def shares_a_written_array() -> Untraceable:
     )
 
 
+def shares_memory_at_first() -> Untraceable:
+    return Untraceable(
+        "This uses one of two kept tensors that share memory only after the first step, and the other is written to.",
+        "Give each its own memory from the start, with clone().",
+    )
+
+
 def move_to_an_unsure_device() -> Untraceable:
     return Untraceable(
         'A tensor was moved to a computed "cpu", which may be the host or what a tensor on the mesh calls its device. '
