@@ -16,7 +16,7 @@ from meshcut.errors import BrokenRule  # noqa: E402
 from tests.torch.eager_loop import initial_state, translated  # noqa: E402
 from tests.torch.sharing_jobs import reading, with_attributes  # noqa: E402
 from tests.torch.stateful_jobs import batch  # noqa: E402
-from tests.torch.test_python_state import assert_as_eager, built  # noqa: E402
+from tests.torch.test_python_state import assert_as_eager, built, caller  # noqa: E402
 
 YES, MISSING = True, object()
 LINE = r"test_batch_parts.py:\d+"
@@ -105,11 +105,64 @@ def test_any_other_use_of_a_scalar_matches_eager(name):
     assert_as_eager(reading(lambda it: 1 + ask(it), scalars))
 
 
-def test_a_private_flag_is_not_taken_for_false():
-    flagged = with_attributes(lambda x: {"_flag": True})
-    assert_as_eager(reading(lambda it: 1 + isinstance(it._flag, bool), flagged))
-    with pytest.raises(BadInput, match=LINE):
-        initial_state(built(**reading(lambda it: 1 + (it._flag is True), flagged)()))
+def test_private_settings_are_the_real_ones():
+    mode = enum.Enum("Mode", "MEAN SUM")
+    private = lambda x: {"_flag": True, "_mode": mode.SUM, "_options": {"pad": [0, MISSING]}, "_unread": x.tolist()}
+    ask = lambda it: (it._flag is True) + (it._mode is mode.SUM) + (it._options["pad"][1] is MISSING)
+    assert_as_eager(reading(ask, with_attributes(private)))
+
+
+@pytest.mark.parametrize("early, late", [(None, 1), (True, False), (1, True), (["a"], ["b"])])
+def test_a_private_setting_that_the_step_reads_may_not_change(early, late):
+    def make_batch(n):
+        return with_attributes(lambda _: {"_mode": early if n < 30 else late})(n)
+
+    built(**reading(lambda _: 1, make_batch)()).batch(30)
+    with pytest.raises(BrokenRule, match=f"(?s)_mode.*{LINE}"):
+        built(**reading(lambda it: 1 + (it._mode is None), make_batch)()).batch(30)
+
+
+@pytest.mark.parametrize("name", ["_count", "_task"])
+def test_a_private_attribute_that_is_not_compared_cannot_be_used(name):
+    task = type("Task", (), {})()
+    make_batch = with_attributes(lambda _: {"_count": 1, "_task": task})
+    ask = lambda it: (it._task is task) if name == "_task" else 1 + vars(it)[name]
+    for given in reading(ask, make_batch)(), {"evaluate": lambda _, it: {"it": ask(it)}, "eval_batch": make_batch}:
+        with pytest.raises(BadInput, match=LINE):
+            initial_state(built(**given))
+
+
+def test_a_step_may_keep_a_batch_that_has_private_attributes():
+    def case():
+        kept = {}
+        return reading(lambda it: kept.update(last=it) or 1, with_attributes(lambda x: {"_rows": x.tolist()}))()
+
+    assert_as_eager(case)
+
+
+def test_a_called_function_sees_each_arguments_private_settings():
+    call, read = caller(built())[0], lambda _, it: torch.ones(()) * it._factor
+    assert [call(read, with_attributes(lambda _, x=x: {"_factor": x})(0)) for x in (1, 2)] == [1, 2]
+
+
+def padded_or_cut(n):
+    return batch(n)[:, :3].contiguous() if n % 4 < 3 else batch(n)[:, :3]
+
+
+@pytest.mark.parametrize("offset", [0, 3])
+def test_strides_may_differ_if_nothing_is_reshaped_before_the_write(offset):
+    def masks(x):
+        x[x < 0] = 0
+        return x.reshape(-1).mean()
+
+    assert_as_eager(reading(masks, lambda n: padded_or_cut(n + offset)))
+
+
+@pytest.mark.parametrize("reshape", [torch.flatten, torch.Tensor.contiguous, lambda x: x.reshape(-1)])
+def test_strides_may_not_differ_otherwise(reshape):
+    job = built(**reading(lambda x: reshape(x).abs_().mean() + x.mean(), padded_or_cut)())
+    with pytest.raises(BadInput, match="other strides"):
+        job.batch(3)
 
 
 def test_a_debugger_still_sees_the_lines_of_a_watched_function():

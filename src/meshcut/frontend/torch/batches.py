@@ -8,7 +8,7 @@ import copy
 import dataclasses
 import enum
 import operator
-from collections.abc import Callable, Iterable, Mapping, MutableMapping
+from collections.abc import Callable, Container, Iterable, Mapping, MutableMapping
 from functools import cached_property, partial
 from typing import Any
 
@@ -18,11 +18,11 @@ import torch
 
 from meshcut.data import Rows
 from meshcut.errors import BadInput, BrokenRule
-from meshcut.frontend.torch import identity, wide
-from meshcut.frontend.torch.callers import is_model_code, is_only_shown
+from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.dtypes import array_of
-from meshcut.frontend.torch.refusals import lines_of_the_job
+from meshcut.frontend.torch.private_attributes import PrivateAttributes, Unsent, frozen, kept
+from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.settings import keeping_settings
 from meshcut.frontend.torch.strides import Strides
 from meshcut.job.user_code import user_code
@@ -33,61 +33,45 @@ NUMBER = "_number"
 """The leaf with the number of an evaluation's batch, so that each batch draws other random numbers."""
 
 
-class Unsent:
-    """Stands in the step for a part of each batch that is no array, and so cannot travel. Any use is refused."""
-
-    def __init__(self, name: str, value: Any = None) -> None:
-        self._name, self.kind = name, type(value) if type(value) in (bool, int, float) else Unsent
-        if self.kind is not Unsent:
-            identity.stand_ins[id(self)] = self
-
-    @property  # type: ignore[misc]
-    def __class__(self) -> type:
-        return self.kind if is_model_code() else Unsent
-
-    def _refuse(self, *_: Any) -> Any:
-        reason = f'This uses the batch\'s "{self._name}", but only arrays and numbers reach a compiled step.'
-        raise BadInput("\n".join([reason, *lines_of_the_job(), "Turn it into numbers where the batch is made."]))
-
-    __eq__ = __hash__ = __bool__ = __len__ = __iter__ = __getitem__ = __contains__ = _refuse
-    __int__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
-
-    def __repr__(self) -> str:
-        return f"<{self._name}>" if is_only_shown() else str(self._refuse())
+Private = Callable[[str, str, Any], Any]
+"""Takes the path of a container, and the name and value of a private attribute. Returns what its copy gets."""
 
 
-def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "") -> Any:
+def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", private: Private = kept) -> Any:
     """Returns a copy of a nest of containers, with `function(name, leaf)` for each thing that is not a container."""
 
     def inside(key: Any, child: Any) -> Any:
-        return map_leaves(function, child, f"{name}/{key}" if name else str(key))
+        return map_leaves(function, child, f"{name}/{key}" if name else str(key), private)
+
+    rebuilt = partial(_rebuilt, tree, inside, partial(private, name))
 
     if isinstance(tree, Mapping):
         if isinstance(tree, MutableMapping):
-            return _rebuilt(tree, dict(tree.items()), operator.setitem, inside)
+            return rebuilt(dict(tree.items()), operator.setitem)
         return {key: inside(key, child) for key, child in tree.items()}
     if isinstance(tree, tuple) and hasattr(tree, "_fields"):
-        return _rebuilt(tree, dict(zip(tree._fields, tree, strict=True)), None, inside, lambda new: type(tree)(*new))
+        return rebuilt(dict(zip(tree._fields, tree, strict=True)), create=lambda new: type(tree)(*new))
     if isinstance(tree, tuple) and hasattr(tree, "__dict__"):
-        return _rebuilt(tree, dict(enumerate(tree)), None, inside, partial(tuple.__new__, type(tree)))
+        return rebuilt(dict(enumerate(tree)), create=partial(tuple.__new__, type(tree)))
     if isinstance(tree, list) and (hasattr(tree, "__dict__") or slots_of(type(tree))):
-        return _rebuilt(tree, dict(enumerate(tree)), list.__setitem__, inside)
+        return rebuilt(dict(enumerate(tree)), list.__setitem__)
     if isinstance(tree, tuple | list):
         return (list if isinstance(tree, list) else tuple)(inside(*item) for item in enumerate(tree))
     if dataclasses.is_dataclass(tree) and not isinstance(tree, type):
         fields = {field.name: getattr(tree, field.name) for field in dataclasses.fields(tree)}
-        return _rebuilt(tree, fields, object.__setattr__, inside)
+        return rebuilt(fields, object.__setattr__)
     return function(name, tree)
 
 
 def _rebuilt(
     container: Any,
-    old: dict[Any, Any],
-    put: Callable[..., None] | None,
     inside: Callable[[Any, Any], Any],
+    private: Callable[[str, Any], Any],
+    old: dict[Any, Any],
+    put: Callable[..., None] | None = None,
     create: Callable[[Iterable[Any]], Any] | None = None,
 ) -> Any:
-    """Maps a container whose items are `old`. Each attribute is mapped too or is `Unsent`, so none stays batch 0's.
+    """Maps a container whose items are `old`. Each attribute is mapped too or is `private`, so none stays batch 0's.
 
     The new items are `put` into a copy, or else given to `create`.
     """
@@ -112,18 +96,33 @@ def _rebuilt(
         elif isinstance(value, dict) and value.keys() == old.keys() and all(value[x] is old[x] for x in old):
             assign(key, items := copy.copy(value))  # It keeps its items there.
             items.update(new)
-        elif value is None or (is_keyed and isinstance(value, list) and [*map(id, value)] == [*map(id, old)]):
+        elif is_keyed and isinstance(value, list) and [*map(id, value)] == [*map(id, old)]:
             assign(key, value)
+        elif value is None:
+            assign(key, private(key, None) if key.startswith("_") else None)
         elif not key.startswith("_") or isinstance(value, np.ndarray | torch.Tensor | Rows):
             mapped[key] = inside(f".{key}" if key in old else key, value)
         else:
-            mapped[key] = Unsent(key, value)  # A `BatchEncoding` has each row's words in such an attribute.
+            mapped[key] = private(key, value)  # A `BatchEncoding` has each row's words in such an attribute.
     if put:
         for key, child in new.items():
             put(result, key, child)
     for key, value in mapped.items():
         assign(key, value)
     return result
+
+
+def private_data_of(tree: Any, names: Container[str] | None = None) -> dict[str, Any]:
+    """Returns the private attributes of a nest of containers as they are compared, by path. `names` selects some."""
+    found = {}
+
+    def add(path: str, name: str, value: Any) -> Any:
+        if names is None or name in names:
+            found[f"{path}.{name}"] = frozen(value)
+        return value
+
+    map_leaves(lambda _, leaf: leaf, tree, private=add)
+    return found
 
 
 def is_array(leaf: Any) -> bool:
@@ -199,7 +198,8 @@ class Batches:
         """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
         self.strides: dict[str, Strides] = {}
-        """Those of the tensors that the recorded code writes to."""
+        """Those of the tensors that the recorded code writes to after it has reshaped them."""
+        self.private = PrivateAttributes()
 
     @property
     def number(self) -> int:
@@ -227,6 +227,10 @@ class Batches:
         return _form_of(leaves_of(self.first))
 
     @cached_property
+    def _private_data(self) -> dict[str, Any]:
+        return private_data_of(self.first)
+
+    @cached_property
     def shapes(self) -> dict[str, tuple[int, ...]]:
         """Those of the arrays that the step is recorded for."""
         return shapes_of(self.flatten(self.first, self.name))
@@ -239,7 +243,7 @@ class Batches:
 
     def prepare(self) -> None:
         """Makes batch 0 now, since its tensors must be real ones."""
-        _ = self._form
+        _ = self._form, self._private_data
 
     def __call__(self, step: int) -> dict[str, Any]:
         self.prepare()  # This comes first, because the user's function may reuse its buffers.
@@ -256,12 +260,14 @@ class Batches:
             raise BrokenRule("\n".join([reason, *definition_of(self.function), remedy]))
         if list(found) != list(form):
             raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
+        if self.private.named:
+            self._require_same_private_data(batch, label)
         for name, strides in self.strides.items():
             is_alike = isinstance(leaf := leaves[name], torch.Tensor) and leaf.shape == self.arrays[name].shape
             if is_alike and Strides.of(leaf) != strides:
                 raise BadInput(
-                    f'The step writes to "{name}", which has other strides in {label} than in {self.name}(0). '
-                    "Make it contiguous() in every batch."
+                    f'The step reshapes "{name}" and then writes to it, but it has other strides in {label} than in '
+                    f"{self.name}(0). Make it contiguous() in every batch."
                 )
         arrays = {name: self._array(name, leaves[name], label) for name in self.arrays}
         for name in self.arrays:
@@ -272,6 +278,14 @@ class Batches:
                         leaf.bits if isinstance(leaf, WideRows) else wide.bits_of(array_of(leaf))
                     )
         return arrays
+
+    def _require_same_private_data(self, batch: Any, label: str) -> None:
+        now = private_data_of(batch, names := self.private.named)
+        for path in now | self._private_data:
+            if path.rpartition(".")[2] in names and now.get(path) != self._private_data.get(path):
+                reason = f'The step reads the private attribute "{path}", which differs in {label} and {self.name}(0).'
+                remedy = "Only public ones travel, so make it an array or a number, with a name that has no leading _."
+                raise Crossing("\n".join([reason, *definition_of(self.function), remedy]))
 
     def _array(self, name: str, leaf: Any, label: str) -> Any:
         if isinstance(leaf, WideRows):
@@ -296,7 +310,7 @@ class Batches:
                 vars(result)[key] = Unsent(f"{name}.{key}", value)
             return result
 
-        return map_leaves(converted, self.first)
+        return map_leaves(converted, self.first, private=self.private.in_step)
 
 
 Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]

@@ -25,18 +25,19 @@ def noticing_callbacks(
     note: Callable[[Any, Snapshot], object],
     note_data: Callable[[str, Any], object],
     on_users_call: Callable[[FrameType], object],
+    note_code: Callable[[CodeType], object],
     tracer_for: Callable[[FrameType, Any], Any],
 ) -> Iterator[None]:
     """Returns a context that calls `note` with each such function, and with a snapshot from before it has run.
 
     `note_data` gets whatever a function names in a package (registries.py), before that function runs.
-    `tracer_for` gets each frame with a debugger's trace function for it, and returns the one to use.
+    `note_code` gets all model code that runs. `tracer_for` gets each frame of that and of PyTorch's layers, with a
+    debugger's trace function for it, and returns the one to use.
     """
     known, passed = {function.__code__ for function in reached.instances(FunctionType)}, dict[int, CodeType]()
 
     def on_call(frame: FrameType) -> None:
-        if not _is_watched((code := frame.f_code).co_filename):
-            return
+        note_code(code := frame.f_code)
         if is_users := is_users_file(code.co_filename):
             on_users_call(frame)
         if id(code) in passed or _is_importing(frame) or only_serves_output(frame):
@@ -54,8 +55,10 @@ def noticing_callbacks(
                     note(callback, snapshot)
 
     def trace(frame: FrameType, *rest: Any) -> Any:
-        on_call(frame)
-        return tracer_for(frame, previous and previous(frame, *rest))
+        if is_watched := _is_watched(file := frame.f_code.co_filename):
+            on_call(frame)
+        debugger = previous and previous(frame, *rest)
+        return tracer_for(frame, debugger) if is_watched or "/torch/nn/" in file else debugger
 
     previous = sys.gettrace()
     sys.settrace(trace)

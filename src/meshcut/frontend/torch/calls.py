@@ -16,8 +16,9 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
+from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves, private_data_of
 from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
+from meshcut.frontend.torch.private_attributes import hidden
 from meshcut.frontend.torch.program import Program, evaluation_key
 from meshcut.frontend.torch.recorded import Phase, Recorded
 from meshcut.frontend.torch.recorded_run import RecordedRun
@@ -42,7 +43,7 @@ class _Recording:
 
         def run(model: Any, given: Any) -> Any:
             result = function(model, *given[0], **given[1])
-            returned.kinds = map_leaves(lambda _, leaf: _kind(leaf), result)
+            returned.kinds = map_leaves(lambda _, leaf: _kind(leaf), result, private=hidden)
             return result
 
         def record() -> Recorded:
@@ -84,7 +85,7 @@ class TorchDialect:
 
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.after(step)
-        signature = repr(map_leaves(_describe, given.first))
+        signature = repr((map_leaves(_describe, given.first), private_data_of(given.first)))
         draw = self._next_draw(title, arrays := given(0), step)
         recording = partial(self._recording, phase, given, (signature, phase))
         return Arguments((arrays, *draw), signature, lambda function: self._translate(recording(function)), recording)

@@ -17,8 +17,9 @@ from meshcut.corpus import Source, hash_dataset
 from meshcut.data import Examples, Rows, Schedule, shuffled
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import ARRAYS, Unsent, WideRows, leaves_of, map_leaves, requires_grad
+from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves, requires_grad
 from meshcut.frontend.torch.dtypes import array_of
+from meshcut.frontend.torch.private_attributes import Unsent, hidden
 from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.user_code import user_code
 
@@ -116,7 +117,7 @@ class _Batches(Examples):
             rows.requires_grad = requires_grad(leaf)
             return rows
 
-        return map_leaves(column, form)
+        return map_leaves(column, form, private=hidden)
 
     def of_first_pass(self, number: int) -> Any:
         """Returns a batch without the examples of the second pass. Its containers need not be JAX's."""

@@ -12,7 +12,7 @@ from jax.extend import source_info_util
 from torch import is_autocast_enabled
 from torch.overrides import handle_torch_function
 
-from meshcut.frontend.torch import private, refusals
+from meshcut.frontend.torch import private, refusals, strides
 from meshcut.frontend.torch.devices import OnCpu
 from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.functions import Functions
@@ -51,6 +51,7 @@ class GuardedFunctions(Unpatched, Functions):
         sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
         if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
             args = args[0], self._as_real(*args)
+        strides.note_call(name, args, kwargs)
         return super().call(function, name, args, kwargs)
 
     def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:

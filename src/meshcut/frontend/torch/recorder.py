@@ -20,7 +20,7 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import changes, identity, private, refusals, tensors, values
+from meshcut.frontend.torch import changes, identity, private, refusals, strides, tensors, values
 from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of, requires_grad
@@ -102,7 +102,7 @@ class Recorder:
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
         self._counters, self._guards, self._has_zeroed = Counters(), list[Guard](), False
-        self._lacked_strides = False
+        self._had_wrong_batch = False
 
     def begin(self) -> None:
         """Takes things as they are now for the start of the run."""
@@ -238,7 +238,8 @@ class Recorder:
         with recording_prints(self._replay.value) as (prints, printed), tracing_python_math(reached):
             with self._without_unknowns(reached), self.seal.closed(namespaces):
                 tracer = partial(identity.tracer_for, refuse=self._refuse_identity)
-                with noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow, tracer):
+                notes = self._add_callback, self._add_data, self.seal.follow, batches.private.note_call
+                with noticing_callbacks(reached, *notes, tracer):
                     returned = call(batch)
             self.clues.update(self._met)
             if place := changed_array():
@@ -312,6 +313,7 @@ class Recorder:
         self._replay.scaling = scaling = Scaling(skipped, self._changing.is_state_read)
         with scaling.noticing_reads():
             recorded = self._run_step(batches)
+        self._had_wrong_batch |= self._note_writes(batches)
         self._changing.is_state_read, self._has_zeroed = scaling.is_state_read, self._has_zeroed or scaling.has_zeroed
         recorded.forks = {call: self._replay.value(each) for call, each in scaling.forks.items()}
         self._snapshot = self.session.snapshot()
@@ -330,7 +332,7 @@ class Recorder:
                 self._latest.writes[name] = self._replay.elements(written, Geometry.of(tensor))
             if storage_id(tensor) in held:
                 self._latest.keeps.add(name)
-        self._lacked_strides |= self._note_writes(batches)
+        self._had_wrong_batch |= batches.private.finish_recording() and bool(self._latest.keeps)
         return self._latest
 
     def _set_apart(self) -> None:
@@ -344,8 +346,8 @@ class Recorder:
         self._snapshot = self.session.snapshot()
 
     def _note_writes(self, batches: Batches) -> bool:
-        """Tells whether the latest recording has written to a tensor of its batch that lacked its true strides."""
-        written = [name for name, (tensor, was) in self._given.items() if tensors.contents_of(tensor) is not was]
+        """Tells whether the latest recording has depended on strides that a tensor of its batch lacked."""
+        written = [name for name, (tensor, was) in self._given.items() if strides.have_mattered(tensor, was)]
         with private.without_function_modes():
             return batches.note_writes(written)
 
@@ -353,7 +355,7 @@ class Recorder:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
         before = self.moment()
         recorded = self.step(batches)
-        was_wrong = self._lacked_strides or (self._has_zeroed and self._changing.is_state_read)
+        was_wrong = self._had_wrong_batch or (self._has_zeroed and self._changing.is_state_read)
         if self.needs_more_state(before, batches) or was_wrong:
             return None
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
@@ -398,8 +400,8 @@ class Recorder:
             self.noted.extend(each.before for each in found if _notes_a_result(each))
             if self.seal.file_read or any(each.after.key != "training" for each in found):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
-            lacked_strides = self._note_writes(batches)
-        return self.evaluate(function, batches, moment) if lacked_strides else recorded
+            had_wrong_batch = self._note_writes(batches) | batches.private.finish_recording()
+        return self.evaluate(function, batches, moment) if had_wrong_batch else recorded
 
     def _require_repeatable(
         self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str

@@ -1,13 +1,18 @@
 """Gives a batch's traced tensor the layout of the real one.
 
 `reshape` and `contiguous` return a view of some layouts, and a copy of others. That shows only if a step writes to the
-tensor, so only then does it get its layout, which costs a copy.
+tensor afterwards, so only then does it get its layout, which costs a copy.
 """
 
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
+
+from meshcut.frontend.torch.tensors import Contents, TracedTensor, contents_of
+
+_MAY_COPY = ("reshape", "flatten", "ravel", "contiguous")
+_READ_STRIDES = ("stride", "is_contiguous", "as_strided", "resize")
 
 
 class Strides(NamedTuple):
@@ -39,3 +44,18 @@ class Strides(NamedTuple):
         padded = tensor.new_zeros([*(tensor.shape[dim] + (dim in self.gaps) for dim in order), 1 + self.is_sparse])
         view = padded[..., 0].permute([order.index(dim) for dim in range(tensor.ndim)])
         return view[tuple(map(slice, tensor.shape))].copy_(tensor).detach()
+
+
+def note_call(name: str, args: Any, kwargs: dict[str, Any]) -> None:
+    """Notes what a storage holds when a function first acts on its layout."""
+    if name.startswith((*_MAY_COPY, *_READ_STRIDES)) or "memory_format" in kwargs:
+        tensor = args[0] if args else kwargs.get("input")
+        if isinstance(tensor, TracedTensor):
+            notes = vars(tensor.untyped_storage())
+            notes["reshaped"] = None if name.startswith(_READ_STRIDES) else notes.get("reshaped", contents_of(tensor))
+
+
+def have_mattered(tensor: torch.Tensor, first: Contents | None) -> bool:
+    """Tells whether a tensor that held `first` has been written to in a way that may depend on its strides."""
+    now = contents_of(tensor)
+    return now is not first and vars(tensor.untyped_storage()).get("reshaped", now) is not now

@@ -1,0 +1,95 @@
+"""Decides what a step gets for those attributes of a batch's containers that begin with `_`, and are no arrays.
+
+They do not travel. Some are a library's settings, which the step needs, and others differ in each batch and are never
+read. So plain data that the recorded code names is compiled in, and each batch must have the same. The rest is
+`Unsent`.
+"""
+
+import enum
+from types import BuiltinFunctionType, CodeType, FunctionType
+from typing import Any
+
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import identity
+from meshcut.frontend.torch.callers import is_model_code, is_only_shown
+from meshcut.frontend.torch.refusals import lines_of_the_job
+
+_ATOMS = (type(None), int, float, str, bytes, enum.Enum, torch.dtype, torch.device, type, BuiltinFunctionType)
+
+
+class Unsent:
+    """Stands in the step for a part of each batch that is no array, and so cannot travel. Any use is refused."""
+
+    def __init__(self, name: str, value: Any = None) -> None:
+        self._name, self.kind = name, Unsent if type(value) in (type(None), list, tuple, dict) else type(value)
+        if self.kind is not Unsent:
+            identity.stand_ins[id(self)] = self
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return self.kind if is_model_code() else Unsent
+
+    def _refuse(self, *_: Any) -> Any:
+        reason = f'This uses the batch\'s "{self._name}", but only arrays and numbers reach a compiled step.'
+        raise BadInput("\n".join([reason, *lines_of_the_job(), "Turn it into numbers where the batch is made."]))
+
+    __eq__ = __hash__ = __bool__ = __len__ = __iter__ = __getitem__ = __contains__ = _refuse
+    __int__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
+
+    def __repr__(self) -> str:
+        return f"<{self._name}>" if is_only_shown() else str(self._refuse())
+
+
+class PrivateAttributes:
+    """Those of one batch function."""
+
+    def __init__(self) -> None:
+        self.named: set[str] = set()
+        """The names of the attributes that the recorded code reads, if it runs as it has so far."""
+        self._offered, self._is_recorded = set[str](), False
+
+    def in_step(self, path: str, name: str, value: Any) -> Any:
+        """Returns what a recording gets. The first gets all plain data, since it shows what the code names."""
+        self._offered.add(name)
+        is_wanted = value is None or name in self.named or not self._is_recorded
+        return _copied(value) if is_wanted and frozen(value) is not Unsent else Unsent(name, value)
+
+    def note_call(self, code: CodeType) -> None:
+        """Takes in the code of a function that the recording runs."""
+        if self._offered:
+            texts = (each for each in code.co_consts if type(each) is str)
+            self.named |= self._offered.intersection((*code.co_names, *texts))
+
+    def finish_recording(self) -> bool:
+        """Tells whether the next recording will get less than this one."""
+        was_first, self._is_recorded = not self._is_recorded, True
+        return was_first and self._offered != self.named
+
+
+def kept(path: str, name: str, value: Any) -> Any:
+    """Leaves an attribute as it is, for a copy that no recording gets."""
+    return value
+
+
+def hidden(path: str, name: str, value: Any) -> Any:
+    """Returns what stands for an attribute that nothing compares."""
+    return None if value is None else Unsent(name, value)
+
+
+def _copied(data: Any) -> Any:
+    """Copies plain data, so that a recording cannot change batch 0. Unlike `deepcopy`, it keeps a sentinel."""
+    if type(data) is dict:
+        return {key: _copied(each) for key, each in data.items()}
+    return type(data)(map(_copied, data)) if type(data) in (tuple, list, set) else data
+
+
+def frozen(value: Any) -> Any:
+    """Returns plain data in a form that can be compared and cannot change, and `Unsent` for anything else."""
+    if issubclass(kind := type(value), _ATOMS) or kind is object or (kind is FunctionType and not value.__closure__):
+        return kind, repr(value) if kind is float else value
+    if kind not in (tuple, list, set, frozenset, dict, torch.Size):
+        return Unsent
+    parts = [*map(frozen, value.items() if kind is dict else value)]
+    return Unsent if Unsent in parts else (kind, frozenset(parts) if kind in (set, frozenset) else tuple(parts))
