@@ -33,8 +33,8 @@ NUMBER = "_number"
 """The leaf with the number of an evaluation's batch, so that each batch draws other random numbers."""
 
 
-Private = Callable[[str, str, Any], Any]
-"""Takes the path of a container, and the name and value of a private attribute. Returns what its copy gets."""
+Private = Callable[[Any, str, str, Any], Any]
+"""Takes a container, its path, and the name and value of a private attribute. Returns what its copy gets."""
 
 
 def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", private: Private = kept) -> Any:
@@ -43,7 +43,7 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", p
     def inside(key: Any, child: Any) -> Any:
         return map_leaves(function, child, f"{name}/{key}" if name else str(key), private)
 
-    rebuilt = partial(_rebuilt, tree, inside, partial(private, name))
+    rebuilt = partial(_rebuilt, tree, inside, partial(private, tree, name))
 
     if isinstance(tree, Mapping):
         if isinstance(tree, MutableMapping):
@@ -116,7 +116,7 @@ def private_data_of(tree: Any, names: Container[str] | None = None) -> dict[str,
     """Returns the private attributes of a nest of containers as they are compared, by path. `names` selects some."""
     found = {}
 
-    def add(path: str, name: str, value: Any) -> Any:
+    def add(_: Any, path: str, name: str, value: Any) -> Any:
         if names is None or name in names:
             found[f"{path}.{name}"] = frozen(value)
         return value

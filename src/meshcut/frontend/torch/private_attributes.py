@@ -14,6 +14,7 @@ import torch
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import identity
 from meshcut.frontend.torch.callers import is_model_code, is_only_shown
+from meshcut.frontend.torch.objects_in_c import is_compiled
 from meshcut.frontend.torch.refusals import lines_of_the_job
 
 _ATOMS = (type(None), int, float, str, bytes, enum.Enum, torch.dtype, torch.device, type, BuiltinFunctionType)
@@ -50,9 +51,13 @@ class PrivateAttributes:
         """The names of the attributes that the recorded code reads, if it runs as it has so far."""
         self._offered, self._is_recorded = set[str](), False
 
-    def in_step(self, path: str, name: str, value: Any) -> Any:
+    def in_step(self, container: Any, path: str, name: str, value: Any) -> Any:
         """Returns what a recording gets. The first gets all plain data, since it shows what the code names."""
         self._offered.add(name)
+        if not self._is_recorded and any(
+            is_compiled(x) for kind in type(container).__mro__ for x in vars(kind).values()
+        ):
+            self.named.add(name)  # Nothing shows what such methods read.
         is_wanted = value is None or name in self.named or not self._is_recorded
         return _copied(value) if is_wanted and frozen(value) is not Unsent else Unsent(name, value)
 
@@ -68,12 +73,12 @@ class PrivateAttributes:
         return was_first and self._offered != self.named
 
 
-def kept(path: str, name: str, value: Any) -> Any:
+def kept(container: Any, path: str, name: str, value: Any) -> Any:
     """Leaves an attribute as it is, for a copy that no recording gets."""
     return value
 
 
-def hidden(path: str, name: str, value: Any) -> Any:
+def hidden(container: Any, path: str, name: str, value: Any) -> Any:
     """Returns what stands for an attribute that nothing compares."""
     return None if value is None else Unsent(name, value)
 
