@@ -8,6 +8,8 @@
 
 **Fix.** If a recording writes to a tensor of its batch, it is made again with that tensor's layout (`strides.py`), and later batches must have the same. Doing so for every tensor would put a padded copy into the program of each job that slices its tokens.
 
-**Test.** `step_reshapes_a_batch_that_is_…` in `tests/torch/sharing_jobs.py`, and `test_an_evaluation_gets_the_strides_of_its_batch`.
+That fix ended ordinary runs, as an independent test of older jobs found: a batch that is padded or cut, with `labels[labels == pad] = -100`, stopped at the first one that was cut. The layout now counts only if the write follows a reshape, a `contiguous` or a look at the strides of that memory.
+
+**Test.** `step_reshapes_a_batch_that_is_…` in `tests/torch/sharing_jobs.py`, and `test_an_evaluation_gets_the_strides_of_its_batch`. `test_strides_may_differ_if_nothing_is_reshaped_before_the_write` and `test_strides_may_not_differ_otherwise` in `tests/torch/test_batch_parts.py`.
 
 **Cost.** Only such a job is recorded once more, and copies that tensor in each step.

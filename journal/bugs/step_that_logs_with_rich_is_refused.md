@@ -8,6 +8,8 @@
 
 **Fix.** A library's function adds none if it runs for `logging`, or for a line of the user's that only prints or logs. If other code of the step names the same data, it still counts.
 
+loguru was reported too, as refused for `now()`. With loguru 0.8.0 in a `site-packages` folder, steps that log to the terminal and to a rotating file match eager PyTorch. A package in any other folder counts as the user's code, which may not read a clock.
+
 **Test.** `step_logs_and_prints_through_a_package_that_keeps_a_history` in `tests/torch/sharing_jobs.py`.
 
 **Cost.** None.

@@ -1,0 +1,17 @@
+# `batch["flag"] is True` was always false
+
+**Found by** an independent test of PyTorch jobs that keep Python state.
+
+**How it showed.** With exit code 0, step 21 had the loss 0.752, and eager PyTorch 1.505. `case True`, `np.isscalar`, `singledispatch` and some uses of `type` were wrong too.
+
+**Cause.** The step gets a stand-in for each Python scalar, and no object can intercept `is` or `type`.
+
+**Fix.** `identity.py` traces the instructions of the functions that make such a test. A stand-in was an operand if its count of references falls during that instruction, and the step is then refused with the line. A library may test a flag that all batches share, if the answer was right. `np.isscalar` and `singledispatch` now see the scalar's class.
+Recording the step for each value would take 2^n recordings for n flags. Evaluating the operands from the source would run properties twice, and miss the results of calls.
+The counting was tried by itself on Python 3.11 to 3.14. 3.12 reports no instruction unless asked beforehand, and 3.14 loads local variables without a reference, so those are looked up by name.
+
+**Not covered.** A test that C makes, as in `map(type, values)` or `operator.is_`. NumPy's scalars arrive as tensors, so `isinstance(np.float64(1), float)` is false in the step.
+
+**Test.** `test_a_test_that_a_stand_in_would_answer_wrongly_is_refused` and `test_any_other_use_of_a_scalar_matches_eager` in `tests/torch/test_batch_parts.py`.
+
+**Cost.** Recording a Llama of eight layers took 8.1 to 8.4 s on a busy machine, against 6.2 to 7.8 s. The compiled step is the same. A first version, which watched every Python function, took 40% longer.
