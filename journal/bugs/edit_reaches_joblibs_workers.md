@@ -13,6 +13,8 @@ Freezing the scripts that the job's strings name [was undone](job_runs_the_scrip
 
 **Still not reached.** A Python that is started with `-I`, `-E` or `-S`, with a `PYTHONPATH` that a shell sets, or in a container. Nor is a script or module that the job itself does not import.
 
+Refusing a command that has such a flag or `PYTHONPATH=`, once a frozen module has been edited, was tried too. It ended a job whose `python -I` imports nothing of its own, as a sandbox for generated code does, and still trained the edit when a shell script set the path.
+
 **Test.** `test_another_python_that_the_job_starts_does_not_import_an_edit` in `tests/runtime/test_served_source.py`, and two expected failures after it.
 
 **Cost.** Such a Python reads one small archive as it starts. Nothing in a step.

@@ -14,6 +14,7 @@ A new file is refused if the job that is built is different: its program, or the
 - Exempting files that are called a cache let an edit of `kv_cache.json` through.
 - Accepting any edit that leaves the built job the same let `stats.json` grow, but [trained edited settings](queued_job_trains_an_edit_that_the_walk_misses.md). It was undone.
 - The built job alone is no test, since a job may rightly build another program on a compute node.
+- Wrapping `os.stat`, so that a file which the job tests for counts as read, refused `2 if exists("double") else 1`. It also refused a job that only notes whether a marker of ready data has appeared, and missed `os.access`.
 - Allowing any added key would let `settings.get("new", 1)` change.
 
 **Still open.** A cache under another name is refused when another job adds to it. [The job's own additions](job_fails_on_a_file_that_it_wrote_itself.md) are accepted. Letting every JSON file gain entries that the source does not name was tried again, with the program compared too. It trained a key that was added to settings which go to a library as `**options`. A file of which the job only asks whether it exists is missed, since Python has no audit event for that. So is a new file whose values the walk does not find.
