@@ -1,5 +1,6 @@
 """A source is moved only on proof, and a job that would otherwise repeat or skip examples is refused."""
 
+import contextlib
 import dataclasses
 import functools
 import time
@@ -14,7 +15,7 @@ from meshcut.errors import BadInput
 from meshcut.places import HandOver, Offset, Placing, placing
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
 from tests.support.places import PaperRun
-from tests.test_own_numbering import corpus, epochs, fork, plainly, schedule, stream
+from tests.test_own_numbering import corpus, epochs, fork, pair, plainly, schedule, stream
 
 both = pytest.mark.parametrize("change", [fork, schedule])
 
@@ -314,3 +315,40 @@ def test_a_batch_that_is_joined_from_two_has_its_attributes_joined_too(container
         return lambda n: (lambda made: np.concatenate([made.ids, made.mask]))(source(n))
 
     assert fork(batch(3), 3, batch(2), 1) == [9, 10, -9, -10]
+
+
+def in_three_sizes(calls, firsts=(5, 9)) -> Schedule:
+    def stage(source):
+        return lambda n: [np.asarray(source(call)) for call in calls(n)]
+
+    return Schedule({at: stage(corpus(0, size, 1000)) for at, size in zip((0, *firsts), (4, 8, 2), strict=True)})
+
+
+@pytest.mark.parametrize("firsts", [(5, 9), (20, 24)], ids=str)
+@pytest.mark.parametrize("earlier", [lambda n: n // 4, lambda n: n // 16, lambda n: n % 3, lambda n: max(n - 8, 0)])
+def test_a_source_goes_on_from_its_place_beside_a_call_that_looks_back(earlier, firsts):
+    made = PaperRun().train(in_three_sizes(lambda n: (n, earlier(n)), firsts), 40)
+    seen = np.concatenate([new for new, _ in made]).tolist()
+    assert seen == list(range(len(seen)))
+
+
+def test_a_fork_goes_on_from_its_place_beside_a_call_that_looks_back():
+    before, after = (pair(source, lambda n, s=source: s(n // 4)) for source in (corpus(0, 4), corpus(0, 2)))
+    assert fork(before, 9, after, 2) == [36, 37, 4, 5, 38, 39, 4, 5]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "position", "wanted"), [(4, 60, [[60, 20], [68, 20]]), (16, 68, [[68, 20], [76, 20]])]
+)
+def test_a_stage_whose_lowest_call_an_older_build_has_placed_stays_there(earlier, position, wanted):
+    (run := PaperRun()).train(in_three_sizes(lambda n: (n, n // earlier)), 6)
+    run.places = replace(run.places, reached=(run.places.reached[0], replace(run.places.reached[1], position=position)))
+    assert np.array(run.train(in_three_sizes(lambda n: (n, n // earlier)), 2, False))[..., 0].tolist() == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/call_that_looks_back_unplaces_a_source.md")
+def test_a_call_that_looks_back_beside_calls_of_other_numbers_repeats_no_examples():
+    with contextlib.suppress(BadInput):
+        made = PaperRun().train(in_three_sizes(lambda n: (2 * n, 2 * n + 1, n // 4)), 12)
+        seen = np.concatenate([rows for each in made for rows in each[:2]]).tolist()
+        assert seen == list(range(len(seen)))

@@ -106,7 +106,9 @@ class Schedule:
                 if earlier or not self._is_hidden_before(at, source):
                     tied = functools.cache(functools.partial(moves.is_tied, function, source, calls.batch, not earlier))
                     turn = Turn(source, begins, calls.first, earlier, None, epochs, tied)
-                    found[calls] = dataclasses.replace(turn, fixed=calls.turn.fixed, is_lazy=calls.turn.is_lazy)
+                    found[calls] = dataclasses.replace(
+                        turn, fixed=calls.turn.fixed, looks_back=calls.turn.looks_back, is_lazy=calls.turn.is_lazy
+                    )
         for calls, turn in list(found.items()):
             if calls.first and not turn.earlier and (partner := self._partner(at, calls, found)):
                 if (last := found[partner].earlier) and last[0].turn.source.order != partner.turn.source.order:

@@ -4,6 +4,7 @@ import abc
 import contextlib
 import dataclasses
 import functools
+import itertools
 import mmap
 import os
 import threading
@@ -129,9 +130,10 @@ class Placed(abc.ABC):
         if isinstance(own_stage, Stage):
             own_stage.called.add(self.order)
             turn = own_stage.shifted.get(self.own_name, turn)
-        if turn.is_shifted or turn.fixed or turn.is_lazy:
+        if turn.is_shifted or turn.fixed or turn.looks_back or turn.is_lazy:
             turn = turn.under(hand_over_in_force())
-        is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0 and call not in turn.fixed
+        is_aside = call in turn.fixed or turn.looks_back
+        is_back = bool(own_stage) and call < turn.first_call and turn.begins > 0 and not is_aside
         _last_caller[0], blocks = os.getpid(), [own] if own else shared or []
         if not blocks:
             hand_over = HandOver() if shared is None else self._hand_over
@@ -180,6 +182,8 @@ class Turn:
     """Whether its stage shifts its calls, so that it counts only for a run that has already moved it."""
     fixed: frozenset[int] = frozenset()
     """Calls that every batch makes beside those that count up, as for a statistic of `source(0)`."""
+    looks_back: bool = False
+    """Whether a batch makes earlier calls beside that of its own number, as in `source(n // 4)`. Those do not count."""
     is_lazy: bool = False
     """Whether it is first called while lazy rows are loaded."""
 
@@ -189,7 +193,7 @@ class Turn:
 
     def under(self, hand_over: HandOver) -> "Turn":
         """Returns the turn that a run uses. A shift stays undone only if the recorded place shows exactly that."""
-        if (self.fixed or self.is_lazy) and self._was_overlooked(hand_over):
+        if (self.fixed or self.looks_back or self.is_lazy) and self._was_overlooked(hand_over):
             return Turn(self.source)
         with contextlib.suppress(BadInput):
             if not self.is_shifted or ((found := self._recorded(hand_over)) and found == self._new_offset(hand_over)):
@@ -226,7 +230,12 @@ class Turn:
         if not self.begins or not (place := hand_over.reached_by_name.get((self.key, self.source.order.hash))):
             return None
         first = place.position // self.source.example_size - (place.calls - self.first_call) * self.key[1]
-        return Offset.of(self.key, self.first_call, first) if first >= 0 and place.position < _FURTHEST else None
+        if first < 0 or place.position >= _FURTHEST:
+            return None
+        # An older build gave the place to the lowest call, even to one that is fixed or looks back.
+        is_aside = self.looks_back or self.fixed
+        back = max(first - self._new_offset(hand_over).position(self.first_call), 0) if is_aside else 0
+        return replace(Offset.of(self.key, self.first_call, first), offset_from=self.first_call - back // self.key[1])
 
     def _new_offset(self, hand_over: HandOver) -> Offset:
         if self.beside:
@@ -359,6 +368,7 @@ def probe(
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
     found, calls, fixed = list[Calls](), list[tuple[Turn, int]](), dict[Name, set[int]]()
+    led, looking_back = set[Name](), set[Name]()  # A source is led if the highest call of a batch is its own number.
     block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
     block.samples = {} if samples is None else samples
 
@@ -378,10 +388,19 @@ def probe(
         for number in numbers:
             for name, (turn, made) in calls_of(number).items():
                 if len(made) > 1 and name not in fixed and only_call is None and not turn.begins:
-                    others = (calls_of(number + each).get(name) for each in _APART if number + each >= 0)
-                    fixed[name] = next((made & each[1] for each in others if each and made != each[1]), set())
-                if (rising := made - fixed.get(name, turn.fixed)) and rising != made:
+                    others = ((at, calls_of(at).get(name)) for each in _APART if (at := number + each) >= 0)
+                    at, other = next(((at, x[1]) for at, x in others if x and made != x[1]), (number, set[int]()))
+                    fixed[name] = made & other
+                    if (max(made), max(other, default=None)) == (number, at):
+                        led.add(name)
+                is_led = name in led and max(made) == number
+                rising = made - (fixed.get(name, turn.fixed) - ({number} if is_led else set()))
+                if rising and rising != made:
                     turn, made = dataclasses.replace(turn, fixed=frozenset(made - rising)), rising
+                if is_led and (gap := next(x for x in itertools.count(number, -1) if x not in made)) > min(made):
+                    made = {each for each in made if each > gap}
+                    looking_back.add(name)
+                turn = dataclasses.replace(turn, looks_back=True) if name in looking_back else turn
                 found.append(Calls(turn, min(made), max(made) + 1, number))
     return _merged(found)
 
@@ -455,7 +474,7 @@ def _merged(all_calls: Iterable[Calls]) -> Probed:
     for calls in all_calls:
         known = found.get(name := (calls.turn.key, calls.turn.source.order.hash), calls)
         numbers = min(known.first, calls.first), max(known.stop, calls.stop), min(known.batch, calls.batch)
-        found[name] = Calls(calls.turn, *numbers)
+        found[name] = Calls(known.turn if known.turn.looks_back else calls.turn, *numbers)
     return found
 
 
