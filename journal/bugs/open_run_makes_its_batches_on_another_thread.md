@@ -6,8 +6,10 @@
 
 **Cause.** [The fix for Ctrl-C](interrupted_batch_of_an_open_run_is_made_again.md) had moved the batch to a thread of its own.
 
-**Fix.** It is made on the caller's thread again, and Ctrl-C is deferred instead (`api/opening/interrupts.py`). The audit after a resume still has its own thread, as in 1bebcaf0.
+**Fix.** It is made on the caller's thread again, and Ctrl-C is deferred instead (`api/opening/interrupts.py`).
 
-**Test.** `test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread`.
+**Still open.** The audit after a resume has its own thread, as in 1bebcaf0, and so hangs on such a lock. No fix was tried: its batches would have to be handed to the caller's thread while that waits.
+
+**Test.** `test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread`, and the expected failure after it.
 
 **Cost.** A batch that takes over 2 s more after Ctrl-C is interrupted, and its step is not taken.

@@ -211,6 +211,23 @@ def test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread(tmp_path):
             assert run.step()["total"] == batch(0) + batch(1)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The audit has a thread of its own.")
+def test_the_audit_of_a_resumed_loop_does_not_wait_for_a_lock_that_the_loop_holds(tmp_path):
+    def batch(n):
+        if lock.acquire(timeout=0 if waits else 2):  # With no timeout, the run hangs.
+            lock.release()
+        else:
+            waits.append(n)
+        return np.int32([1])
+
+    lock, waits = threading.RLock(), []
+    meshcut.train(job_of(batch), steps=5, run_dir=tmp_path)
+    with lock, meshcut.open(job_of(batch), run_dir=tmp_path) as run:
+        run.step()
+    if waits:
+        pytest.fail("a batch has waited for the loop")
+
+
 @pytest.mark.parametrize("wakes", [False, True])
 def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_but_is_made_again_if_that_wakes(wakes):
     turns, is_inside, may_leave, tries = observing.Observing(), threading.Event(), threading.Event(), []
