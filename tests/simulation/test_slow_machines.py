@@ -100,9 +100,8 @@ def test_machines_that_are_slow_by_turns_stay_and_hide_none_that_is_slower(spare
     assert len(slow_hosts(world)) > 3 and moved_hosts(world) == always_slow
 
 
-@pytest.mark.parametrize(("direction", "moved"), [("from", ["host1"]), ("to", ["host0", "host1"])])
-def test_the_machine_at_the_slow_end_of_a_link_is_found_with_one_spare(monkeypatch, direction, moved):
-    """Each machine sends only to the next, so at first both ends of that link look alike."""
+def with_a_slow_link(monkeypatch, direction: str) -> Scripted:
+    """Runs with a slow link "to" or "from" host1. Each machine sends only to the next, so both its ends look alike."""
     world, tell, sending_s = training(), ChildProcess.tell, Counter()
 
     def tell_of_links(child, message):
@@ -115,7 +114,18 @@ def test_the_machine_at_the_slow_end_of_a_link_is_found_with_one_spare(monkeypat
 
     monkeypatch.setattr(ChildProcess, "tell", tell_of_links)
     world.run(90)
+    return world
+
+
+@pytest.mark.parametrize(("direction", "moved"), [("from", ["host1"]), ("to", ["host0", "host1"])])
+def test_the_machine_at_the_slow_end_of_a_link_is_found_with_one_spare(monkeypatch, direction, moved):
+    world = with_a_slow_link(monkeypatch, direction)
     assert slow_hosts(world) == moved_hosts(world) == moved and hosts_at_work(world) == {"host0", "host2", "host3"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a move tells the two ends of a link apart.")
+def test_the_healthy_sender_on_a_slow_link_is_not_replaced(monkeypatch):
+    assert moved_hosts(with_a_slow_link(monkeypatch, "to")) == ["host1"]
 
 
 def test_an_occasional_slow_step_is_forgotten():
