@@ -7,6 +7,7 @@ import msgspec
 
 from meshcut import checkpoint, rpc
 from meshcut.backends.executable import Bundle
+from meshcut.builds import own_build
 from meshcut.checkpoint import Storage
 from meshcut.runtime.config import CoordinatorSetup, Welcome
 from meshcut.runtime.input.observing import of_observers
@@ -69,7 +70,9 @@ def coordinator_setup(
         policy=policy,
         etcd=cluster.etcd,
         others=tuple(address for address in cluster.coordinators if address != cluster.listen),
-        welcome=Welcome(identity, bundle.engine, bundle.numerics, extensions, request=training.request_hash),
+        welcome=Welcome(
+            identity, bundle.engine, bundle.numerics, extensions, request=training.request_hash, build=own_build()
+        ),
         timeline_path=timeline_path,
         run_key=prepared.run.key,
         events_dir=events_dir,

@@ -8,8 +8,11 @@ import asyncio
 import contextlib
 from typing import cast
 
+from msgspec.structs import replace
+
 from meshcut import checkpoint, rpc
 from meshcut.backends.registry import numerics_differences
+from meshcut.builds import own_build
 from meshcut.errors import BadInput
 from meshcut.permissions import exposure
 from meshcut.runtime.config import Hello, Welcome
@@ -21,11 +24,26 @@ DIRECTORY_ADVICE = (
 )
 
 
-async def greet(channel: rpc.Channel, timeout_s: float, source: str = "") -> Welcome:
+async def greet(channel: rpc.Channel, timeout_s: float, source: str = "", build: str = "") -> Welcome:
     """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer."""
-    channel.send(Hello(source))
+    channel.send(Hello(source, build))
     async with asyncio.timeout(timeout_s):
         return cast(Welcome, await channel.receive())
+
+
+def answer(hello: Hello, welcome: Welcome) -> Welcome:
+    """Returns the Welcome for a caller. An agent that is too old to compare builds refuses it for its numerics."""
+    if hello.build == welcome.build:
+        return welcome
+    return replace(welcome, numerics=welcome.numerics | {"kernels": "those of another build of Meshcut. Install that"})
+
+
+def other_build(coordinator: rpc.Address) -> BadInput:
+    """Returns the refusal to work with a coordinator of another build, whose messages may have other meanings."""
+    return BadInput(
+        f"The coordinator at {coordinator} runs another build of Meshcut than this machine. Install the same wheel or "
+        "commit on every machine, and start again each command that began before that."
+    )
 
 
 def check_machine(welcome: Welcome, machine: str, engine: str) -> None:
@@ -56,13 +74,16 @@ async def directory_problem(run_dir: str, identity: checkpoint.Identity, timeout
 
 
 async def ask_identities(addresses: list[rpc.Address], secret: rpc.Secret, timeout_s: float) -> list[Welcome]:
-    """Returns the answers of those coordinators that are running already."""
+    """Returns the answers of those coordinators that are running already. It refuses one of another build."""
 
     async def ask(address: rpc.Address) -> Welcome | None:
         try:
             with contextlib.closing(await rpc.connect(address, secret, Welcome, timeout_s)) as channel:
-                return await greet(channel, timeout_s)
+                welcome = await greet(channel, timeout_s)
         except (rpc.ChannelClosed, TimeoutError):
             return None
+        if welcome.build != own_build():
+            raise other_build(address)
+        return welcome
 
     return list(filter(None, await asyncio.gather(*map(ask, addresses))))
