@@ -8,7 +8,7 @@
 
 **Fix.** After the first step beyond that commit, and before they save, workers delete each reserve whose files verify to the last byte. Waiting for a full disk was rejected: by then the reserves may be in an older commit, which no worker knows.
 
-**What remains.** With no room for reserves, a base that is lost between the old workers and the new ones is lost as any stored file is (`test_a_restart_with_no_room_for_reserves_outlives_its_base`). A worker does not wait for the others' deletions, so a save just after that step can still fail once.
+**What remains.** With no room for reserves, a base that is lost between the old workers and the new ones is [lost as any stored file is](restart_with_no_room_cannot_outlive_its_base.md). A worker does not wait for the others' deletions, so a save just after that step can still fail once.
 
 **Test.** `test_the_reserves_of_a_restart_give_up_their_room_before_the_next_save` and `test_only_the_reserves_of_lost_files_stay_once_the_run_goes_on`.
 

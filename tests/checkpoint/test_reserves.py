@@ -99,9 +99,12 @@ def test_the_reserve_of_another_state_is_not_believed(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=Damaged, reason="Between two sets of workers, the state is only in storage.")
-def test_a_restart_with_no_room_for_reserves_outlives_its_base(tmp_path):
+@pytest.mark.parametrize(
+    "harm", [lambda file: file.unlink(), lambda file: flip_byte(file, -1)], ids=["lost", "flipped"]
+)
+def test_a_restart_with_no_room_for_reserves_outlives_its_base(tmp_path, harm):
     run = run_with_two_bases(tmp_path)
     with mock.patch.object(run.shards, "put", side_effect=DiskFull("No space left on device.")):
         confirm(run, restarts=True)
-    run.file(1).unlink()
+    harm(run.file(1))
     assert_whole(run)
