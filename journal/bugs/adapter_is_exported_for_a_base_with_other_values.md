@@ -14,6 +14,7 @@
 A base with any other leaf is exported. The rule only ever adds a base, and a teacher is left out as before.
 
 If the base's folder is replaced after the last `train`, the export still names it, as PEFT's own `save_pretrained` does. Only the job can describe `base/`, so run `train` again first.
+An independent test showed that this did nothing for a finished run, whose commit kept its own description. Now a later description of the same program serves if only it has the base.
 
 **Test.** The first three tests of tests/torch/test_exported_bases.py. A base whose files were only touched, or whose experts are fused on loading, still goes without `base/`.
 

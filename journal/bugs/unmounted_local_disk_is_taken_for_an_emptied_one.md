@@ -8,6 +8,7 @@
 
 **Fix.** Each process notes where the directory's file system is mounted when it first looks. While that is no mount point, the directory is not the run's: the machine leaves the mesh, writes no shard, and shows no copy to the count before a commit.
 The last of those matters because a worker that has not saved yet may label the bare directory before its agent notices. So a label does not override the rule.
+The same test then found that a drain took the bare directory for a disk with nothing to hand over. It now checks the directory too, and says that the disk must be kept (`test_a_disk_that_is_unmounted_is_not_said_to_hold_nothing`).
 
 Noting the device's number was rejected. A disk that comes back under another number, or a new one in its place, would be refused until the agent had been restarted.
 

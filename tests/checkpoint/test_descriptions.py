@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint import descriptions
+from meshcut.checkpoint.formats.old_adapters import find_change_of_base
 from meshcut.checkpoint.records import InitialArray
 from meshcut.errors import BadInput
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
@@ -72,3 +73,11 @@ def test_no_base_is_left_out_on_the_word_of_a_released_runs_description(tmp_path
     job = mock.Mock(model_folder=lambda: told.append(UNPROVED.get()) or ADAPTER)
     describe_model(job, None, Beginning(mock.Mock(schema=SCHEMA), record("model.msgpack")), storage)
     assert told[-1] == SCHEMA.by_name.keys() - ADAPTER.leaves
+
+
+def test_a_released_runs_base_with_no_checksums_is_refused_only_if_it_has_no_name():
+    assert "no file" in find_change_of_base(mock.Mock(), record("model.msgpack"), ADAPTER)
+    named = replace(ADAPTER, files={"adapter_config.json": b'{"base_model_name_or_path": "in-a-bin-file"}'})
+    reader = mock.Mock(schema=SCHEMA)
+    with pytest.warns(UserWarning, match="params/b"):
+        assert not find_change_of_base(reader, record("model.msgpack"), named)

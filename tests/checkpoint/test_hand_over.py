@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from meshcut.checkpoint import CopyService, Machine, Placement
+from meshcut.checkpoint import CopyService, Identity, Machine, Placement, ownership
 from meshcut.runtime.config import KeptCommit
 from meshcut.runtime.services.hand_over import hand_over_all
 from tests.checkpoint.support import flip_byte
@@ -69,3 +69,13 @@ async def test_an_export_reads_from_heirs_that_have_no_ranks(machines, _):
     machines.log.commit(1, list(machines.log.latest.shards.values()))
     machines.services[0].close()
     await machines.export()
+
+
+@on_machines
+async def test_a_disk_that_is_unmounted_is_not_said_to_hold_nothing(machines, monkeypatch):
+    await machines.commit(1)
+    (shards := machines.shards[1]).owner = Identity("aa", 0, "", etcd_name="ours")
+    shutil.rmtree(shards.run_dir)
+    assert await leave(machines, 1, [0, 2, 3]) == ""
+    monkeypatch.setattr(ownership, "unmounted", lambda *_: shards.run_dir)
+    assert "no longer mounted" in await leave(machines, 1, [0, 2, 3])

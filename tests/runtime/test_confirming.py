@@ -128,6 +128,24 @@ def batch(n):
 """
 
 
+@needs_etcd
+def test_a_stop_of_all_machines_gives_a_new_reserve_its_copies_before_they_hand_over(tmp_path):
+    batch = "lambda n: np.float32(time.sleep(0.1 if n != 4 else 600) or 1)"
+    (job := tmp_path / "job.py").write_text("import time" + JOB.replace("lambda n: np.float32(1)", batch))
+    address, shared = f"127.0.0.1:{free_ports(1)}", ("--secret-file", tmp_path / "secret", "--workers=1")
+    with TrialCluster(tmp_path, size=1) as etcd, contextlib.ExitStack() as stack:
+        flags = "--etcd", etcd.members.endpoints[0], "--listen", address, "--commit-every=1", "--machine=a", *shared
+        run = stack.enter_context(train(tmp_path / "a", *flags, job=job, mesh="data=2", steps=60))
+        agent = stack.enter_context(Command("agent", "--coordinators", address, *shared, run_dir=tmp_path / "b"))
+        eventually(lambda: 4 in (event["step"] for event in run.events("commit")))
+        for file in tmp_path.glob("?/shards/step-000000001*/rank-00000*"):
+            file.unlink()
+        for each in run, agent:
+            each.process.terminate()
+        assert run.result(143)["committed_step"] == 4
+        assert {file.parts[-4] for file in tmp_path.glob("?/shards/*/reserve-*")} == {"a", "b"}
+
+
 def test_a_base_that_is_lost_while_the_last_commit_waits_for_the_audit_is_written_again(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (job := tmp_path / "job.py").write_text(JOB.replace("lambda n: np.float32(1)", "batch") + WAITING_BATCH)

@@ -69,7 +69,7 @@ def test_an_adapter_gets_its_base_once_that_has_other_values_at_a_resume():
     meshcut.train(job, steps=2, run_dir="run")
     assert not exports_its_base("run")
     bert().save_pretrained("sft")
-    meshcut.train(job_on("sft"), steps=3, run_dir="run")
+    meshcut.train(job_on("sft"), steps=2, run_dir="run")
     assert exports_its_base("run")
 
 

@@ -4,6 +4,7 @@ A description holds the tokenizer, and is too large for the commit log. So it is
 the run's record has that name. No command can then change what an earlier commit is exported with.
 """
 
+import contextlib
 import hashlib
 import json
 import re
@@ -38,28 +39,32 @@ def describe_commit(
     """Returns the description for the commit of a step, which was made under the record `run`.
 
     If that record has none that can be used, a later command's serves, provided that it ran the same program.
+    So it does if it has an adapter's base, since that command may have found the named base replaced.
     `find_change` says how the commit differs from the base that an earlier release's adapter names.
     """
+    latest = log.run
+    later = latest.invocation.model if latest and latest.has_program_of(run) else ""
+    later = "" if later == run.invocation.model else later
     try:
         folder = read(storage, run.invocation.model)
         if run.invocation.model == upgrade.SHARED_DESCRIPTION:
             _require_last_writer(storage, log, run, step)
             lacking = left_out(run, folder)
-            if (
-                change := f"the weights of its base came from {min(lacking.values())}"
-                if lacking
-                else find_change(folder)
-            ):
+            change = f"the weights of its base came from {min(lacking.values())}" if lacking else find_change(folder)
+            if change:
                 raise BadInput(
                     f"The release that committed step {step} described only the adapter, but {change}. "
                     f"{_describe_again(storage, step)}"
                 )
+        elif later and folder.names_a_base:
+            with contextlib.suppress(MeshcutError):
+                if not (whole := read(storage, later)).names_a_base:
+                    return whole
         return folder
     except MeshcutError:
-        latest = log.run
-        if not latest or latest.invocation.model in ("", run.invocation.model) or not latest.has_program_of(run):
+        if not later:
             raise
-        return read(storage, latest.invocation.model)
+        return read(storage, later)
 
 
 def read(storage: Storage, name: str) -> ModelFolder:

@@ -1,5 +1,6 @@
 """Compares an adapter's base with what was loaded, for a release that described no base even if it had trained one."""
 
+import json
 import warnings
 
 import numpy as np
@@ -9,7 +10,7 @@ from meshcut.checkpoint.formats.selection import Selection
 from meshcut.checkpoint.records import InitialArray, Run
 from meshcut.checkpoint.schema import SavedLeaf
 from meshcut.checkpoint.shards.reader import Reader
-from meshcut.model_folder import ModelFolder
+from meshcut.model_folder import ADAPTER_CONFIG, ModelFolder
 from meshcut.sharding import boxes
 
 _PEFTS_PREFIX = "base_model."
@@ -19,7 +20,9 @@ def find_change_of_base(reader: Reader, run: Run, folder: ModelFolder) -> str:
     """Returns how the commit's base is known to differ from the loaded one, or "". It warns if it cannot tell."""
     if not folder.names_a_base:
         return ""
-    if not ((weights := run.invocation.weights) and (loaded := weights.absent | weights.arrays)):
+    loaded = weights.absent | weights.arrays if (weights := run.invocation.weights) else {}
+    configs = (json.loads(content) for name, content in folder.files.items() if name.endswith(ADAPTER_CONFIG))
+    if not loaded and not any(config.get("base_model_name_or_path") for config in configs):
         return "its base was loaded from no file"
     paths = (name.partition("/")[2] for name in folder.leaves if _PEFTS_PREFIX in name)
     models = {path.partition(_PEFTS_PREFIX)[0] + _PEFTS_PREFIX for path in paths} or {""}

@@ -7,11 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import rpc
 from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy
+from meshcut.checkpoint.failures import BadCopy, WrongDirectory
 from meshcut.checkpoint.replication.copies import HEAL_THREADS
 from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
 from meshcut.checkpoint.shards.peers import PeersPool, Pull
 from meshcut.runtime.config import KeptCommit
+
+
+def has_saves(shards: Shards) -> bool:
+    """Returns whether the run has saves on this disk. It raises WrongDirectory if that is swapped or unmounted."""
+    saves = shards.saves()
+    if shards.owner:
+        shards.ownership.check(shards.owner)
+    return bool(saves)
 
 
 async def hand_over_all(
@@ -25,16 +33,17 @@ async def hand_over_all(
     """Returns "" once the heirs have enough copies of every kept shard on this disk, or else why they have not."""
     copies.is_leaving = True
     try:
-        if not await asyncio.to_thread(shards.saves):
+        if not await asyncio.to_thread(has_saves, shards):
             return ""
         if heirs is None:
             return "no coordinator leads the run"
         kept = [part for part in await fetch_commits() if part.commit]
         commits, run = [part.commit for part in kept if part.commit], shards.owner.run if shards.owner else ""
         pulls = await asyncio.to_thread(lambda: list(held_shards(shards, commits, here, run)))
+        await asyncio.to_thread(has_saves, shards)  # The disk may have gone while it was being listed.
     except (rpc.ChannelClosed, TimeoutError):
         return "the coordinator cannot say which commits are kept"
-    except (OSError, BadCopy) as error:
+    except (OSError, BadCopy, WrongDirectory) as error:
         return f"its shards cannot be listed: {error}"
 
     def send(pool: PeersPool, pull: Pull) -> str:

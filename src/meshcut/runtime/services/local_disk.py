@@ -21,7 +21,7 @@ from meshcut.checkpoint import (
     Shards,
     Storage,
 )
-from meshcut.checkpoint.failures import CopyRefused
+from meshcut.checkpoint.failures import CopyRefused, WrongDirectory
 from meshcut.checkpoint.locks import allow_pins
 from meshcut.checkpoint.replication.copies import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
@@ -36,7 +36,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.downloads import fetch_commits
 from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
 from meshcut.runtime.services.event_loop import EventLoop
-from meshcut.runtime.services.hand_over import hand_over_all
+from meshcut.runtime.services.hand_over import hand_over_all, has_saves
 from meshcut.runtime.services.healing import Healer
 
 
@@ -174,7 +174,7 @@ class LocalDisk:
             fetch = functools.partial(fetch_commits, leader, self._setup.secret, self._setup.timing)
             problem = await hand_over_all(self._copies, self._shards, here, order.heirs, fetch, self._healer.is_garbage)
         else:
-            with contextlib.suppress(OSError):
-                problem = problem if await asyncio.to_thread(self._shards.saves) else ""
+            with contextlib.suppress(OSError, WrongDirectory):
+                problem = problem if await asyncio.to_thread(has_saves, self._shards) else ""
         etcd_dir = await asyncio.to_thread(etcd_on_disk, self._setup.run_dir)
         self._service.feed(s.HandedOver(order.attempt, problem, etcd_dir))

@@ -129,9 +129,12 @@ class Assignments:
         # Until a stop has its last commit, a failure may make it need the spares for a replay.
         may_be_needed = lead.is_stopping and lead.running and not lead.has_last_commit
         may_hand_over = lead.phase is not Phase.CLAIMING and not may_be_needed
+        # Until that commit is confirmed, a reserve may be put on any working machine.
+        is_mending = running and not (running.confirming.allows(restarts=False) or running.confirming.has_given_up)
+        is_final = lead.has_last_commit and not is_mending
         return msgspec.structs.replace(
             assignment,
             may_leave=(not running or bool(saved) or waits_in_vain) and not is_ending,
-            heirs=self._departures.heirs_for(member, lead.generation, lead.has_last_commit) if may_hand_over else None,
+            heirs=self._departures.heirs_for(member, lead.generation, is_final) if may_hand_over else None,
             twin=self._departures.twins.get(member.status.directory, ""),
         )
