@@ -312,6 +312,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 
 - [`--memory 1e99GB` ended with a traceback](absurd_memory_cap_gives_a_traceback.md)
 - [An adapter was exported for a base that the run did not use](adapter_is_exported_for_a_base_that_init_from_replaced.md)
+- [An adapter was exported for a base that has other values](adapter_is_exported_for_a_base_with_other_values.md)
 - [A file that sorted before the place sent the run back](added_shard_10_sends_unshuffled_files_back.md)
 - [A run forgot its first weights when it gained a leaf](adding_a_leaf_forgets_the_first_weights.md)
 - [The advice for a relabelled dataset skipped a batch](advice_for_a_relabelled_dataset_skips_a_batch.md)
@@ -335,6 +336,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`BCELoss` trained on labels of 255](bce_trains_on_labels_out_of_range.md)
 - [Cases that break a promise were listed as limits (open)](broken_promises_were_listed_as_limits.md)
 - [A call before the first step sees what that step creates](call_before_the_first_step_sees_its_state.md)
+- [A call that looks back kept a source from its place](call_that_looks_back_unplaces_a_source.md)
 - [A called function freezes Python's random numbers](called_function_freezes_pythons_random_numbers.md)
 - [Nothing proved what a row with no key gets](cast_after_the_maximum_changes_padded_rows.md)
 - [A cast to `float8_e4m3fn` gave NaN above its range](cast_to_float8_gives_nan_where_pytorch_saturates.md)
@@ -380,6 +382,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An edit reaches joblib's workers, and a Python that the job starts](edit_reaches_joblibs_workers.md)
 - [An edited module is trained after a lost connection](edited_module_is_trained_after_a_lost_connection.md)
 - [An endless run on a terminal ended with a traceback](endless_run_on_a_terminal_ends_with_a_traceback.md)
+- [An enum in a batch ended the run without a line](enum_in_a_batch_ends_the_run_without_a_line.md)
 - [An epoch that was added or removed later was ignored](epoch_added_after_a_change_of_size_trains_on_held_out_rows.md)
 - [An epoch was missed if its stage ended soon after](epoch_is_missed_if_its_stage_ends_before_the_next_look.md)
 - [An epoch's end was missed when the search gave up](epoch_is_missed_when_the_search_gives_up.md)
@@ -387,12 +390,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [An error in a probe left a half-filled cache](error_in_a_probe_is_swallowed.md)
 - [An odd error in `batch` killed the loader or hung the run](error_in_batch_that_cannot_be_sent.md)
 - [The error of a later batch failed an earlier evaluation](error_of_a_later_batch_fails_an_earlier_evaluation.md)
+- [An error that the caller never saw left a half-filled cache for the next run](error_that_the_caller_never_saw_leaves_a_half_filled_cache.md)
 - [etcd's members call each other through the web proxy](etcd_members_call_each_other_through_the_web_proxy.md)
 - [A fork's step 0 was evaluated from its own `init`](eval_of_a_forks_step_0_is_a_state_that_no_run_had.md)
 - [An evaluation freezes NumPy's random numbers](evaluation_freezes_numpys_random_numbers.md)
 - [An evaluation could stand still with no fault](evaluation_hangs_the_run_with_no_fault.md)
 - [An evaluation mixed two machines' different files](evaluation_mixes_machines_stale_files.md)
 - [An evaluation sorts its sampler](evaluation_sorts_a_loaders_sampler.md)
+- [An evaluation weighs packed batches by their offsets](evaluation_weighs_packed_batches_by_their_offsets.md)
 - [A PyTorch evaluation's batches were cut as JAX's containers](evaluations_last_batch_goes_through_jaxs_containers.md)
 - [Every batch of an evaluation draws the same numbers](every_batch_of_an_evaluation_draws_the_same_numbers.md)
 - [An `except ZeroDivisionError` was never taken](except_for_a_division_by_zero_is_never_taken.md)
@@ -421,6 +426,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The first batch of each loader gets other augmentations](first_batch_of_each_loader_gets_other_augmentations.md)
 - [A fixed call kept a source from its place](fixed_call_keeps_a_source_from_its_place.md)
 - [A caller's flag for a PyTorch scheduler was dropped](flag_for_a_torch_scheduler_is_silently_dropped.md)
+- [`batch["flag"] is True` was always false](flag_of_a_batch_is_never_true.md)
 - [Attention that was cast to float32 ran in bfloat16](float32_attention_is_computed_in_bfloat16.md)
 - [A PyTorch job's float32 matmuls would have run in TF32 on GPUs](float32_matmuls_of_pytorch_ran_in_tf32.md)
 - [Float64 weights are loaded through float32](float64_weights_are_loaded_through_float32.md)
@@ -449,17 +455,20 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`grid_sample` and the margin losses had wrong gradients at their kinks](grid_sample_has_a_gradient_at_the_border.md)
 - [`gumbel_softmax` gave NaN once in 8 million draws](gumbel_softmax_gives_nan_once_in_8_million_draws.md)
 - [A hand-over during a long evaluation committed nothing](hand_over_during_a_long_evaluation_commits_nothing.md)
+- [A hand-over exited with 143 although its save had failed](hand_over_exits_143_although_its_save_failed.md)
 - [A backup of hard links shared the run's history](hard_linked_backup_shares_its_history.md)
 - [A host with a new address cannot resume](host_with_a_new_address_cannot_resume.md)
 - [`--hosts` takes `alpha:8` and `node[01-02]` for names](hosts_of_mpich_and_slurm_are_taken_for_names.md)
 - [`--init-from` mistook the first step](init_from_mistakes_the_first_step.md)
 - [A mask of integers was added to attention's scores, and `ctc_loss` refused lists](integer_mask_is_added_to_attention.md)
 - [An interrupted batch of an open run was made again](interrupted_batch_of_an_open_run_is_made_again.md)
+- [An interrupted upload of an adapter with its base left a folder with no config](interrupted_upload_leaves_a_folder_with_no_config.md)
 - [`max` of a sequence of `.item()`s was refused](item_in_max_of_a_deque_or_np_clip_is_refused.md)
 - [A fault in an optional rewrite ended planning](jacrev_through_attention_crashes_the_compiler.md)
 - [Processes disagreed after one of them cleared its caches](jit_falsely_disagrees_after_one_process_traces_again.md)
 - [`meshcut.jit` mixed the processes' own NumPy batches](jit_splits_each_process_own_numpy_batch.md)
 - [A Slurm array trains an edit, and its last task fails](job_array_trains_an_edit.md)
+- [A submitted job failed on a file that it had written itself](job_fails_on_a_file_that_it_wrote_itself.md)
 - [A job object trained on a cache that an error had left half filled](job_object_trains_on_a_half_filled_cache.md)
 - [A job object's batch of over 1 GiB ended the run](job_object_with_a_batch_over_1_gib_crashes.md)
 - [A job object's stuck batch was never tried again](job_objects_stuck_batch_is_never_tried_again.md)
@@ -508,6 +517,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A worker trained on the wrong rows after a leader was lost during a resize](leader_lost_while_growing_trains_on_the_wrong_rows.md)
 - [A leader with a stuck disk reported nothing anywhere](leader_with_a_stuck_disk_reports_nothing_anywhere.md)
 - [The length of a dataset that reshuffles is refused](len_of_a_dataset_that_caches_or_reshuffles_is_refused.md)
+- [The lengths of documents are trained on from a bucket](lengths_beside_tokens_are_trained_on_from_a_bucket.md)
 - [What a skipped step would have made was NaN, or ended the run](logging_hook_ends_the_run_when_scaler_skips_step_1.md)
 - [A lone host's disk is taken for a shared directory](lone_first_host_keeps_one_copy_and_shuts_the_others_out.md)
 - [A fork with a longer length repeated its parent's tokens](long_context_fork_trains_on_the_parents_tokens_again.md)
@@ -520,6 +530,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`make` scaled a large array twice](make_changes_a_large_array_twice.md)
 - [`make` was refused for scaling codes by `.item()`](make_that_dequantizes_with_item_is_refused.md)
 - [`--min-workers` does not start without one of etcd's hosts](min_workers_does_not_start_without_an_etcd_host.md)
+- [Machines with different builds aborted step 1 for ever](mixed_builds_abort_for_ever.md)
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
 - [A module that `mv` had replaced was trained](module_replaced_by_an_older_file_is_trained.md)
 - [A move to a computed "cpu" made no copy](move_to_a_computed_cpu_makes_no_copy.md)
@@ -535,6 +546,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Noise was refused a new batch size](noise_is_refused_a_new_batch_size.md)
 - [A job object's second corpus lost its place](notebook_mixture_loses_its_place_at_a_new_batch_size.md)
 - [Numba's cache swaps a submitted text and its edit](numbas_cache_swaps_a_submitted_text_and_its_edit.md)
+- [A number of the wrong type makes a run unresumable](number_in_settings_makes_a_run_unresumable.md)
 - [A leaf that NumPy derived from a loaded weight kept its random value](numpy_derived_leaf_ignores_loaded_weight.md)
 - [An observer drew a job object's random numbers](observer_runs_beside_a_job_objects_batch.md)
 - [Odd values ended with a traceback](odd_values_end_with_a_traceback.md)
@@ -548,6 +560,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [`run.step()` on a cluster ignored the place](open_on_a_cluster_forgets_the_place_in_the_data.md)
 - [A new function restarted the workers from a commit whose base was lost](open_restarts_from_a_commit_with_a_lost_base.md)
 - [An open run hung on a lock that its observer shared](open_run_hangs_on_a_lock_that_an_observer_shares.md)
+- [An open run made its batches without the caller's settings and locks](open_run_makes_its_batches_on_another_thread.md)
 - [Other hosts start a noted run over](other_hosts_start_a_noted_run_over.md)
 - [Two exports to one URL could mix their shards](overlapping_exports_to_one_url_leave_no_weights.md)
 - [A padded token file was taken for a mask](padded_token_file_is_taken_for_a_mask.md)
@@ -559,10 +572,12 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The release of format 1 deleted an upgraded run's commits](previous_release_deletes_an_upgraded_runs_commits.md)
 - [A print in `batch` ended the run once its reader had left](print_in_batch_ends_the_run_when_its_reader_leaves.md)
 - [Prints piled up in `train` on a terminal](prints_pile_up_in_train_on_a_terminal.md)
+- [A batch's private setting was hidden from the step](private_setting_of_a_batch_is_hidden.md)
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
 - [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
 - [A PyTorch job that holds a `Path` failed on Python 3.13](pytorch_job_with_a_path_fails_on_python_3_13.md)
 - [A queued job trains an edited JSON file](queued_job_trains_an_edit_that_the_walk_misses.md)
+- [A queued job trained edited settings that were called data or a cache](queued_job_trains_settings_that_are_called_data_or_cache.md)
 - [Rare labels, and those of an uneven mixture, were parted from their source](rare_labels_are_parted_from_a_moved_source.md)
 - [A rare source among thousands lost its place](rare_source_of_thousands_loses_its_place.md)
 - [A rare source that older rules had moved failed the check of the data](rare_source_that_older_rules_moved_fails_the_audit.md)
@@ -578,6 +593,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Replay of a job with epochs takes other batches](replay_of_a_job_with_epochs_takes_other_batches.md)
 - [A replay saved values that the run never had](replay_saves_values_that_the_run_never_had.md)
 - [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
+- [A reserve on local disks had one copy, and a drain did not hand it over](reserve_on_local_disks_has_one_copy.md)
 - [Reserves filled the disk, and no later save succeeded](reserves_fill_the_disk.md)
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
@@ -585,6 +601,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A run with a commit trains an edit of its configuration](resubmitted_run_trains_an_edit_of_a_file_run_by_path.md)
 - [A resume that added a PyTorch evaluation was refused](resume_that_adds_a_pytorch_evaluation_is_refused.md)
 - [A resumed copy deleted the original's commits](resumed_copy_deletes_the_originals_commits.md)
+- [A resumed open run hung on a lock that its observer shared](resumed_open_run_hangs_on_a_shared_lock.md)
 - [Retired commits stayed in a bucket](retired_commits_stay_in_a_bucket.md)
 - [A batch that had raised was tried again in the same process](retry_of_a_batch_that_raised_trains_on_stale_data.md)
 - [A return to an earlier length went back in the corpus](return_to_an_earlier_length_goes_back_in_the_corpus.md)
@@ -616,8 +633,10 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Slurm job that may shrink waits for ever for rebooted nodes](shrunk_slurm_job_waits_for_ever_for_rebooted_nodes.md)
 - [A skipped step returns the optimizer's result](skipped_scaler_step_returns_the_optimizers_result.md)
 - [A slow incoming link was blamed on the sender](slow_incoming_link_is_blamed_on_the_sender.md)
+- [A slow observer ended a run at its step deadline](slow_observer_ends_a_run_at_its_deadline.md)
 - [A slow observer kept a dead coordinator from being replaced](slow_observer_keeps_a_dead_coordinator_from_being_replaced.md)
 - [A slow observer made `train` ignore SIGTERM](slow_observer_makes_train_ignore_sigterm.md)
+- [Under `open`, a slow observer spoilt a draw that `batch` cached (partly open)](slow_observer_spoils_a_cached_draw.md)
 - [A slow reboot of two hosts ends the command](slow_reboot_of_two_hosts_ends_the_command.md)
 - [A Slurm job completes on an empty mount point](slurm_job_completes_on_an_empty_mount_point.md)
 - [A Slurm job held its nodes for ever, on a full disk or with expired keys](slurm_job_waits_for_ever_before_it_starts.md)
@@ -625,6 +644,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A source that was called inside lazy rows was not placed](source_called_inside_lazy_rows_is_not_placed.md)
 - [A stage after a synthetic warm-up skipped its first examples](stage_after_a_synthetic_warm_up_skips_its_first_examples.md)
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
+- [A standby that was about to lead abandoned its agents](standby_that_is_about_to_lead_abandons_its_agents.md)
 - [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
 - [`status` showed a step that was given up](status_shows_a_step_that_was_given_up.md)
@@ -633,24 +653,28 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A step keeps what it first read from files, the environment and packages](step_freezes_files_and_packages_globals.md)
 - [A step reads a scheduler that never advances](step_reads_a_scheduler_that_never_advances.md)
 - [`is_compiling()` was true in the user's step](step_that_asks_is_compiling_goes_the_compiled_way.md)
-- [A step that keeps its last two outputs is refused (open)](step_that_keeps_its_last_two_outputs_is_refused.md)
+- [A step that keeps its last two outputs is refused](step_that_keeps_its_last_two_outputs_is_refused.md)
 - [A step that logs through Rich was refused](step_that_logs_with_rich_is_refused.md)
 - [A step waits for the result of an evaluation](step_waits_for_the_result_of_an_evaluation.md)
 - [A step's write to a slice of the data was lost](step_writes_to_a_tensor_that_batch_reuses.md)
+- [A stop committed to a disk that was "no longer needed"](stop_commits_to_a_disk_that_is_no_longer_needed.md)
 - [A stop during the replay of a NaN dropped reported steps](stop_during_the_replay_of_a_nan_drops_reported_steps.md)
 - [A stop exits with 130 although nothing was saved](stop_exits_130_although_nothing_was_saved.md)
 - [A stop gave up on a store that answered slowly](stop_gives_up_on_a_store_that_answers_slowly.md)
 - [A stop in a short outage of the log dropped reported steps](stop_in_a_short_outage_drops_reported_steps.md)
+- [A stop in an outage of the log was forgotten](stop_in_an_outage_of_the_log_is_forgotten.md)
 - [A stop just before a NaN was seen committed nothing](stop_just_before_a_nan_is_seen_commits_nothing.md)
 - [A stop near a failure dropped reported steps](stop_near_a_crash_drops_reported_steps.md)
 - [An upload on a slow link began again for ever](stop_never_ends_on_a_slow_link_to_the_store.md)
 - [A stop skipped an evaluation for good, and a drain dropped steps](stop_skips_an_evaluation_for_good.md)
+- [A stop that lost reported steps exited as if it had committed them](stop_that_lost_reported_steps_exits_as_if_it_had_committed.md)
 - [A stop that reached an agent first lost the replay](stop_that_reaches_an_agent_first_loses_the_replay.md)
 - [A `train` that was stopped as it started did not say that its disk must be kept](stopped_command_does_not_say_to_keep_its_disk.md)
 - [An outage of the store ends `submit --hosts`](store_outage_ends_submit_on_hosts.md)
 - [A stranger takes a host's turn](stranger_takes_a_hosts_turn_and_blocks_the_run.md)
 - [A stranger's link to a folder chooses the job's data](strangers_link_to_a_folder_chooses_the_jobs_data.md)
 - [A Stream of `BatchEncoding`s lost its place](stream_of_batch_encodings_loses_its_place.md)
+- [A stuck batch kept a drain from handing over its copies](stuck_batch_keeps_a_drain_from_handing_over.md)
 - [A stuck loader was not replaced during an evaluation](stuck_loader_is_not_replaced_during_an_evaluation.md)
 - [A stuck local disk aborted a step before the stall limit](stuck_local_disk_aborts_before_the_stall_limit.md)
 - [A job that is submitted from an interactive one never trains](submit_from_an_interactive_slurm_job_never_trains.md)
@@ -675,12 +699,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Two submissions share one run](two_submissions_share_one_run.md)
 - [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
 - [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
+- [An unmounted local disk was taken for an emptied one](unmounted_local_disk_is_taken_for_an_emptied_one.md)
 - [A base that gave read errors was dropped with no event](unreadable_base_is_dropped_silently.md)
 - [An unreadable module that is never imported stops `train`](unreadable_module_that_is_never_imported_stops_train.md)
 - [Upgrade cannot resume a schedule that adds a source](upgrade_cannot_resume_a_schedule_that_adds_a_source.md)
 - [The changelog did not say that `**` had changed its meaning](upgrade_changes_what_a_double_star_matches.md)
 - [A dataset that had grown since format 2 began again](upgrade_with_a_grown_dataset_starts_it_over.md)
 - [Waiting for a shard's only copies ended the run](waiting_for_the_only_copies_ends_the_run.md)
+- [A warm-up beside a table was refused a new batch size](warm_up_beside_a_table_is_refused_a_new_batch_size.md)
 - [The watcher of an array exited once a task ran](watcher_of_an_array_exits_at_once.md)
 - [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
 - [A write to a tensor missed its NumPy array](write_to_a_tensor_misses_its_numpy_array.md)
