@@ -12,6 +12,7 @@ import msgspec
 
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.job.child import Child, Surroundings, ask_caller
+from meshcut.job.earlier_jobs import search_path_for
 from meshcut.job.frozen import JobCode, keeping_source
 from meshcut.runtime.os import orphans, processes
 from meshcut.sharding import Mesh
@@ -49,7 +50,8 @@ class JobFile:
         if real in (outer := here.environment.get(_OUTER_JOBS_VARIABLE, "").splitlines()):
             raise BadInput(f'{path} names itself as a job when it is run. Put that under `if __name__ == "__main__":`.')
         environment = here.environment | {_OUTER_JOBS_VARIABLE: "\n".join([*outer, real])}
-        return JobFile(os.fspath(path), replace(here, environment=environment))
+        search_path = list(map(str, search_path_for(path)))
+        return JobFile(os.fspath(path), replace(here, environment=environment, search_path=search_path))
 
     def start(self) -> Child:
         """Starts a process for it."""

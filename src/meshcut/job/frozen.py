@@ -187,6 +187,16 @@ def loaded_imports_of(job_file: str, text: bytes) -> dict[str, str]:
     return {name: file for name, file in found.items() if name in loaded}
 
 
+def file_found_for(name: str) -> Path | None:
+    """Returns the file of the user's that importing a name would run, if this process had not imported it yet."""
+    return _users_file(name, _find_without_importing(name))
+
+
+def packages_imported_by(name: str, file: Path) -> set[str]:
+    """Returns the top-level names in a module's import statements."""
+    return {each for each in _names_imported_by(name, SourceFile.read(file)) if "." not in each}
+
+
 @contextlib.contextmanager
 def keeping_source() -> Iterator[None]:
     """Runs a block in which each module of the user's that is imported keeps the text that it ran."""

@@ -17,7 +17,7 @@ from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree, title_of
 from meshcut.api.opening.interrupts import deferring_ctrl_c, leaving_on_sigterm
 from meshcut.api.opening.jax_dialect import JaxDialect
-from meshcut.api.opening.job_files import as_this_process_sees_it
+from meshcut.api.opening.job_files import as_this_process_sees_it, running_afresh
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
 from meshcut.errors import BadInput, MeshcutError
@@ -77,10 +77,11 @@ def open(
     with contextlib.ExitStack() as stack:
         monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
-        training = as_this_process_sees_it(request.training(monitor.say))
-        with taking_turns(turns := Observing()):
-            told = [Notices(figures)] if observers is None else [turns.observer()(each) for each in observers]
-            driven = DrivenRun(training, cluster, [monitor, *told])
+        with running_afresh(job):
+            training = as_this_process_sees_it(request.training(monitor.say))
+            with taking_turns(turns := Observing()):
+                told = [Notices(figures)] if observers is None else [turns.observer()(each) for each in observers]
+                driven = DrivenRun(training, cluster, [monitor, *told])
         return Run(driven, training, turns, stack.pop_all())
 
 

@@ -1,0 +1,15 @@
+# A second `meshcut.open` trains the first one's configuration
+
+**Found by** an independent test of clients.
+
+**How it showed.** A sweep changed a variable of the environment, or a JSON file, that the job's file reads at its top, and opened a new run. The step kept the first value. Likewise `b/job.py`, opened after `a/job.py`, trained with a's `config.py`, and so could a later `meshcut.train`. All exited with 0.
+
+**Cause.** `open` is the only call that runs a job's file in the caller's process. `plan`, `check`, `train`, `evaluate` and `replay` start a fresh one, and `export` runs none. The file's `build` was cached by its text, its modules stayed in `sys.modules`, and its folder stayed first on `sys.path`, which a fresh process inherits.
+
+**Fix.** Each `open` runs the file again. `job/earlier_jobs.py` notes the modules and the entries of `sys.path` that it adds. The next `open` forgets those modules whose names now lead to another file, or that have been edited, with those that import them. A fresh process does not get other jobs' entries. If the caller has itself imported another file under the name of a module beside the job, `open` refuses.
+
+**Not done.** Importing all of an earlier job's modules again would also renew one that reads the environment. But the caller may have imported it since and assigned to it, which would be lost with no word, and registrations in a model's module often cannot be repeated. So such a module keeps its first values, as in any Python program.
+
+**Tests.** `tests/api/test_open_again.py`.
+
+**Cost.** A job's file runs once for each `open`, so a registration at its top that cannot be repeated now fails the second time. Nothing on the step's path.

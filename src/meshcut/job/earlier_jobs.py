@@ -1,0 +1,116 @@
+"""Keeps the job files that `meshcut.open` has run in this process out of the way of the next one.
+
+Running a/job.py leaves its folder first on `sys.path` and its modules in `sys.modules`, so `import config` in b/job.py
+would get a's. A module that both jobs lead to stays, as in any program, since the caller may hold it too.
+"""
+
+import contextlib
+import os
+import sys
+import zlib
+from collections.abc import Iterator
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+from typing import NamedTuple
+
+from meshcut.errors import BadInput
+from meshcut.job.frozen import file_found_for, loaded_imports_of, packages_imported_by
+from meshcut.job.guarded_imports import guard_imports
+from meshcut.own_code import is_users_code, loaded_namespaces
+
+
+class _Imported(NamedTuple):
+    """A module of the user's that a job has imported, and its caller had not."""
+
+    spec: ModuleSpec
+    file: Path
+    checksum: int | None
+    job_file: Path
+
+
+_imported: dict[str, _Imported] = {}
+_added: dict[int, tuple[str, Path]] = {}
+"""Each entry that a job has put on `sys.path`, with the job's folder. It is known by its `id` from the caller's own."""
+
+
+def search_path_for(job_file: str | os.PathLike[str]) -> list[str]:
+    """Returns `sys.path` without the entries that the jobs of other folders have added."""
+    folder = Path(os.path.realpath(job_file)).parent
+    return [entry for entry in sys.path if id(entry) not in _added or _added[id(entry)][1] == folder]
+
+
+@contextlib.contextmanager
+def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
+    """Runs a block that loads a job file, which then imports the files that it would in a fresh process."""
+    job = Path(job_file).resolve()
+    guard_imports(job_file)
+    earlier, own = list(sys.path), search_path_for(job)
+    sys.path[:] = [str(job.parent), *own]
+    _drop_displaced(job)
+    callers = set(map(_package, list(sys.modules))) - set(map(_package, _imported))
+    try:
+        _refuse_callers_namesakes(job, text)
+        yield
+    finally:
+        _note_imports(job, callers)
+        known = set(map(id, own))
+        _added.update({id(entry): (entry, job.parent) for entry in sys.path if id(entry) not in known})
+        sys.path += [entry for entry in earlier if id(entry) not in known]  # An open run may yet import from there.
+
+
+def _note_imports(job: Path, callers: set[str]) -> None:
+    for name, namespace in loaded_namespaces().items():
+        spec, file = namespace.get("__spec__"), namespace.get("__file__")
+        is_new = name not in _imported and _package(name) not in callers
+        if is_new and spec and isinstance(file, str) and file.endswith(".py") and is_users_code(name, file):
+            _imported[name] = _Imported(spec, Path(file).resolve(), _checksum(Path(file)), job)
+
+
+def _drop_displaced(job: Path) -> None:
+    """Forgets the packages of earlier jobs whose names now lead to other code, and those that import them."""
+    loaded = loaded_namespaces()
+    taken = {
+        _package(name) for name, each in _imported.items() if loaded.get(name, {}).get("__spec__") is not each.spec
+    }
+    for name in [name for name in _imported if _package(name) in taken]:
+        del _imported[name]  # The caller has replaced or reloaded it.
+    dropped: set[str] = set()
+    found = {_package(name) for name, each in _imported.items() if _is_displaced(name, each, job)}
+    while found - dropped:
+        dropped |= found
+        rest = {name: each.file for name, each in _imported.items() if _package(name) not in dropped}
+        found = {_package(name) for name, file in rest.items() if packages_imported_by(name, file) & dropped}
+    for name in [name for name in loaded if _package(name) in dropped]:
+        del sys.modules[name]
+        _imported.pop(name, None)
+
+
+def _is_displaced(name: str, module: _Imported, job: Path) -> bool:
+    is_job = module.file == module.job_file and name == module.file.stem
+    if is_job or _checksum(module.file) != module.checksum:
+        return True
+    if found := file_found_for(name):
+        return found.resolve() != module.file
+    return module.job_file.parent != job.parent and module.file.is_relative_to(module.job_file.parent)
+
+
+def _refuse_callers_namesakes(job: Path, text: bytes) -> None:
+    for name, file in loaded_imports_of(str(job), text).items():
+        beside = job.parent.joinpath(*name.split("."))
+        found = file_found_for(name)
+        if found in (beside.with_suffix(".py"), beside / "__init__.py") and found and not found.samefile(file):
+            raise BadInput(
+                f"{job} imports {name}, which is {found}, but this process has imported {file} under that name. "
+                "`open` runs the job in this process, so rename one of them."
+            )
+
+
+def _package(name: str) -> str:
+    return name.partition(".")[0]
+
+
+def _checksum(file: Path) -> int | None:
+    try:
+        return zlib.crc32(file.read_bytes())
+    except OSError:
+        return None

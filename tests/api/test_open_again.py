@@ -1,0 +1,73 @@
+"""A process that opens one job file after another trains what each file says at that time."""
+
+import subprocess
+import sys
+
+import pytest
+
+pytestmark = pytest.mark.processes
+
+JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+{}
+def step(w, x): return w + x, {{"rate": jnp.float32(RATE)}}
+def build(mesh): return meshcut.Job(mesh, lambda key: jnp.zeros(1), lambda n: np.ones(1, np.float32), step)
+"""
+CALLER = """
+import itertools, meshcut, os, pathlib, sys
+numbers = itertools.count()
+def opened(path):
+    with meshcut.open(path, {"data": 1}, run_dir=f"runs/{next(numbers)}", observers=[]) as run:
+        print(int(run.step()["rate"]))
+"""
+
+
+def printed_by(folder, files, program):
+    for name, text in (files | {"caller.py": CALLER + program}).items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        (folder / name).write_text(text)
+    done = subprocess.run([sys.executable, "caller.py"], cwd=folder, capture_output=True, text=True, timeout=300)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_the_file_runs_again_and_so_does_an_edited_module(tmp_path):
+    files = {
+        "job.py": JOB.format("import os, config; RATE = int(os.environ['RATE']) + config.X"),
+        "config.py": "X = 10",
+    }
+    program = """
+for rate, text in ("1", "X = 10"), ("2", "X = 10"), ("2", "X = 20"):
+    os.environ["RATE"] = rate
+    pathlib.Path("config.py").write_text(text)
+    opened("job.py")
+"""
+    assert printed_by(tmp_path, files, program).split() == ["11", "12", "22"]
+
+
+def test_each_job_gets_the_modules_that_it_would_in_a_fresh_process(tmp_path):
+    files = {f"{name}/job.py": JOB.format("from shared import RATE") for name in "ab"}
+    files |= {"a/config.py": "X = 1", "b/config.py": "X = 2", "config.py": "X = 3", "mine.py": "X = 0"}
+    files["shared.py"] = "import config, mine; RATE = config.X + mine.X"
+    program = """
+import mine
+mine.X = 10
+opened("a/job.py")
+opened("b/job.py")
+mine.X = 0
+print(int(meshcut.train("c/job.py", {"data": 1}, steps=1, run_dir="runs/c", observers=[]).metrics["rate"]))
+"""
+    files["c/job.py"] = JOB.format("from config import X as RATE")
+    assert printed_by(tmp_path, files, program).split() == ["11", "12", "3"]
+
+
+def test_a_module_of_the_callers_does_not_stand_in_for_the_jobs(tmp_path):
+    files = {"a/job.py": JOB.format("from config import RATE"), "a/config.py": "RATE = 1", "config.py": "RATE = 2"}
+    program = """
+import config
+try:
+    opened("a/job.py")
+except meshcut.BadInput as refusal:
+    print(refusal)
+"""
+    assert "rename one of them" in printed_by(tmp_path, files, program)
