@@ -203,6 +203,31 @@ def test_a_tied_head_is_found_by_the_models_configuration(tmp_path, is_tied):
     assert (first_state(random_job("embed.weight", "lm_head.weight"), ".")["lm_head.weight"] == A).all() == is_tied
 
 
+@pytest.mark.parametrize(
+    ("fields", "encoding", "is_tied"),
+    [
+        ({"vocab_size": 4, "time_step_limit": [0, float("inf")]}, "utf-8", True),
+        ({"vocab_size": 4}, "utf-16", True),
+        ({"text_config": {"vocab_size": 4}}, "utf-8-sig", True),
+        ({"text_config": {}}, "utf-8", True),
+        ({"text_config": {"vocab_size": 4, "tie_word_embeddings": False}}, "utf-8", False),
+    ],
+)
+def test_a_configuration_is_read_in_every_form_that_python_writes(tmp_path, fields, encoding, is_tied):
+    saved("model.safetensors", {"embed_tokens.weight": A})
+    (tmp_path / "config.json").write_text(json.dumps({"model_type": "any", **fields}), encoding)
+    state = first_state(random_job("embed_tokens.weight", "lm_head.weight"), ".")
+    assert (state["lm_head.weight"] == A).all() == is_tied
+
+
+def test_a_configuration_that_cannot_be_read_is_refused_only_if_the_head_depends_on_it(tmp_path):
+    saved("model.safetensors", {"embed.weight": A})
+    (tmp_path / "config.json").write_text('{"model_type": "lla')
+    assert_same(first_state(random_job("embed.weight"), "."), {"embed.weight": A})
+    with pytest.raises(BadInput, match=r"Cannot read .*config\.json"):
+        first_state(random_job("embed.weight", "lm_head/weight"), ".")
+
+
 @pytest.mark.parametrize("path", [".", "model.safetensors.index.json"])
 def test_a_folder_is_read_by_its_index(tmp_path, path):
     for variant, scale in (("", 1), (".fp16", 2)):

@@ -1,6 +1,6 @@
 """Lists the arrays that a path of weights holds: a safetensors file, a folder or an index of those, or Orbax's tree."""
 
-import contextlib
+import json
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -19,6 +19,9 @@ from meshcut.files import AnyPath
 from meshcut.sharding import Box
 
 T = TypeVar("T")
+HEAD = "lm_head.weight"
+UNKNOWN = ""
+"""What the head equals, if the configuration that would say so cannot be read."""
 
 
 class StoredArray(Protocol):
@@ -67,7 +70,7 @@ class Listing(NamedTuple):
 
     arrays: dict[str, StoredArray]
     aliases: dict[str, str]
-    """For each tied array that is not stored, the name of the one that it equals."""
+    """For each tied array that is not stored, the name of the one that it equals, or UNKNOWN."""
 
 
 def find_layout(path: AnyPath) -> Layout:
@@ -171,28 +174,31 @@ def list_arrays(layout: Layout) -> Listing:
     if missing := sorted(layout.indexed.keys() - arrays.keys() - aliases.keys()):
         folder = layout.parts[0].parent
         raise BadInput(f"No file of {folder} has {some(missing)}, which its index lists. Download the model again.")
-    if layout.parts:
+    aliases = {name: stored for name, stored in aliases.items() if name not in arrays and stored in arrays}
+    if layout.parts and HEAD not in {*arrays, *aliases}:
         aliases = _tied_head(layout.parts[0].parent / "config.json", arrays) | aliases
-    return Listing(
-        arrays, {name: stored for name, stored in aliases.items() if name not in arrays and stored in arrays}
-    )
-
-
-class _Config(msgspec.Struct):
-    """The fields of a model of Transformers that say whether its head is its embedding."""
-
-    model_type: str
-    vocab_size: int
-    tie_word_embeddings: bool = True
+    return Listing(arrays, aliases)
 
 
 def _tied_head(config_file: AnyPath, arrays: Mapping[str, StoredArray]) -> dict[str, str]:
-    """Transformers leaves a tied head out of the file, and says so only in the model's configuration."""
-    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError, RecursionError):
-        if config_file.is_file() and (config := _decode(config_file, _Config)).tie_word_embeddings:
-            tables = [name for name, array in arrays.items() if array.shape[:-1] == (config.vocab_size,)]
-            return {"lm_head.weight": tables[0]} if len(tables) == 1 else {}
-    return {}
+    """Transformers leaves a tied head out of the file, and says so only in the model's configuration.
+
+    It writes that with Python's json, which allows Infinity. A model that also takes images has a part for its text.
+    """
+    try:
+        config = json.loads(with_retries(config_file.read_bytes)) if config_file.is_file() else None
+    except (OSError, ValueError, RecursionError):
+        return {HEAD: UNKNOWN}
+    if not (isinstance(config, dict) and "model_type" in config):
+        return {}
+    parts = [part for part in (config.get("text_config"), config) if isinstance(part, dict)]
+    if not any([part["tie_word_embeddings"] for part in parts if "tie_word_embeddings" in part] or [True]):
+        return {}
+    if size := next((part["vocab_size"] for part in parts if "vocab_size" in part), None):
+        tables = [name for name, array in arrays.items() if array.shape[:-1] == (size,)]
+    else:  # The part for text leaves out what its class has by default.
+        tables = [name for name in arrays if len(parts) > 1 and name.endswith("embed_tokens.weight")]
+    return {HEAD: tables[0]} if len(tables) == 1 else {}
 
 
 def some(names: Sequence[str], shown: int = 3) -> str:

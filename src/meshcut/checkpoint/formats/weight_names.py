@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from functools import partial
 
-from meshcut.checkpoint.formats.weight_files import Listing, some
+from meshcut.checkpoint.formats.weight_files import HEAD, UNKNOWN, Listing, some
 from meshcut.errors import BadInput
 from meshcut.weights import Weights, renamed
 
@@ -33,6 +33,7 @@ def pair_names(source: Weights, listing: Listing, leaves: Collection[str]) -> di
     """
     names = [*listing.arrays, *listing.aliases]
     if source.leaves is not None:
+        names = [name for name in names if listing.aliases.get(name) != UNKNOWN]
         _require_all(source.leaves, leaves, f"The state has no leaf {{}}, which the job wants from {source.path}")
         _require_all(source.leaves.values(), names, f"{source.path} has no array {{}}, which the job wants")
         return dict(source.leaves)
@@ -56,6 +57,11 @@ def pair_names(source: Weights, listing: Listing, leaves: Collection[str]) -> di
                 )
             pairs[found[0]] = arrays[0]
             del unpaired[found[0]], wanted[arrays[0]]
+    if listing.aliases.get(HEAD) == UNKNOWN and HEAD in pairs.values():
+        raise BadInput(
+            f"Cannot read the config.json of {source.path}, which says whether {HEAD} is the embedding. "
+            f"Download it again, or leave the head to `init` with --ignore-weights {HEAD}."
+        )
     return pairs
 
 
