@@ -41,6 +41,25 @@ class DoesNotFit(MeshcutError):
 
 
 @contextlib.contextmanager
+def naming_other_encodings(kind: type[MeshcutError] = MeshcutError) -> Iterator[None]:
+    """Explains the failure to send or record a name that is not UTF-8. Python gives its other bytes as surrogates."""
+    try:
+        yield
+    except UnicodeEncodeError as error:
+        if error.reason != "surrogates not allowed":
+            raise
+        text = error.object[max(error.start - 300, 0) : error.end + 300]
+        raise kind(f"{text!a} is not valid UTF-8, which Meshcut and JAX need. Give it another name.") from None
+
+
+def require_utf8(*texts: str) -> None:
+    """Raises BadInput for a path or a setting that could not be sent or recorded."""
+    with naming_other_encodings(BadInput):
+        for text in texts:
+            text.encode()
+
+
+@contextlib.contextmanager
 def no_refusals(has_written: Callable[[], object] = lambda: True) -> Iterator[None]:
     """Turns a refusal that is raised in the block into a plain failure, if the command has written to the run by then.
 

@@ -9,6 +9,7 @@ import jax
 import numpy as np
 
 from meshcut.errors import BadInput
+from meshcut.plain_numbers import as_annotated
 
 surroundings: ContextVar[Callable[[], AbstractContextManager[object]]] = ContextVar("surroundings", default=nullcontext)
 """Opens the block in which a leaf that is made now will load its rows. They may call the sources of its stage."""
@@ -33,7 +34,7 @@ class Rows:
         same_everywhere: bool = False,
     ) -> None:
         self.same_everywhere = same_everywhere
-        self.shape = tuple(shape)
+        self.shape = tuple(as_annotated("shape", size, int) for size in shape)
         self.dtype = np.dtype(jax.dtypes.canonicalize_dtype(dtype))
         self.ndim = len(self.shape)
         self._row, self._surroundings = row, surroundings.get()

@@ -24,6 +24,7 @@ from meshcut.corpus import (
 )
 from meshcut.errors import BadInput
 from meshcut.places import Order, Place
+from meshcut.plain_numbers import as_annotated
 from meshcut.rows import Rows
 from meshcut.tokens.listing import Patterns, find_token_files
 
@@ -56,6 +57,7 @@ class TokenFiles(Source):
     """How many adjacent sequences stay together in the shuffle."""
 
     def __init__(self, files: Patterns, batch_size: int, length: int, seed: int | None = 0, dtype: Any = None) -> None:
+        batch_size, length = as_annotated("batch_size", batch_size, int), as_annotated("length", length, int)
         self._files = found = find_token_files(files, dtype)
         self._paths = [file.path for file in found]
         self._dtype = np.uint16 if all(np.can_cast(file.dtype, np.uint16) for file in found) else np.int32

@@ -13,6 +13,7 @@ from meshcut.api.in_child import axis_sizes, is_file
 from meshcut.compiler import Compiled, Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.job import Job, JobSpec, load_job
+from meshcut.plain_numbers import as_annotated
 from meshcut.runtime.launch.initial_weights import choose_start, compile_from
 from meshcut.weights import Weights
 
@@ -44,6 +45,7 @@ def resolve_mesh(
             raise BadInput('Say where to run with one of mesh={"data": 4, "model": 2} and devices=8.')
         if devices is None:
             return axis_sizes(mesh)
+        devices = as_annotated("devices", devices, int)
         return choose_mesh(job_spec(job, settings, options, text), devices, replace(options, replay=None))
     if not hasattr(job, "step"):
         raise BadInput(f"The job is a {type(job).__name__}. Give a meshcut.Job, or the path of a job file.")

@@ -17,6 +17,7 @@ from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import BadInput
 from meshcut.model_folder import ModelFolder
+from meshcut.plain_numbers import as_annotated
 from meshcut.storage import bucket_url
 from meshcut.weights import Patterns, Renamings
 
@@ -55,6 +56,7 @@ def export(
         rename: Regular expressions and their replacements, which are applied in turn to the names that are written.
         access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
     """
+    step = as_annotated("step", step, int | None)
     run_dir, url = bucket_url(run_dir) or run_dir, bucket_url(out)
     if huggingface and (orbax or only or rename):
         raise BadInput(

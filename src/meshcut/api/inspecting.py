@@ -16,6 +16,7 @@ from meshcut.backends.executable import SAVED_PREFIX
 from meshcut.checkpoint.formats.export import export_destination
 from meshcut.errors import BadInput
 from meshcut.job.child import Signalled, ask_caller
+from meshcut.plain_numbers import as_annotated
 from meshcut.report.progress import notice_for
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime import Cluster
@@ -50,6 +51,7 @@ def evaluate(
     The mesh, the settings and the plan's options are the run's own unless they are given. With no run, give `mesh`.
     On several machines, `cluster` is as for `train`, and `scratch_dir` is a new run directory that they all can reach.
     """
+    step = as_annotated("step", step, int | None)
     choices = choices_for(option_fields(options), engine_of(options), mesh and axis_sizes(mesh), init_from)
     subject = Subject(job, run_dir, settings or {}, cluster or Cluster(), scratch_dir, choices)
     return _isolated(subject, partial(evaluating.evaluate, step=step))
@@ -73,6 +75,7 @@ def replay(
     `checkpoint_name` or as in "model.py:57", which are written to the safetensors file `out`. `memory` replaces the
     run's cap. The other arguments are as for `evaluate`.
     """
+    step = as_annotated("step", step, int | None)
     choices = choices_for(option_fields({"memory": memory}))
     subject = Subject(job, run_dir, settings or {}, cluster or Cluster(), scratch_dir, choices)
     return _isolated(subject, partial(replay_here, step=step, save=[save] if isinstance(save, str) else save, out=out))

@@ -18,6 +18,7 @@ import numpy as np
 from meshcut.checkpoint.disk import Disk
 from meshcut.checkpoint.formats.export import draft_of, export_destination, put_in_place
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.plain_numbers import as_annotated
 from meshcut.runtime.os.processes import die_with_parent
 from meshcut.storage import refuse_url
 from meshcut.tokens.listing import Patterns, matching_files
@@ -75,6 +76,7 @@ def tokenize(
 
     if format not in (None, *documents.FORMATS):
         raise BadInput(f"--format is {format!r}. Choose among: {', '.join(documents.FORMATS)}.")
+    processes = as_annotated("processes", processes, int | None)
     patterns = [files] if isinstance(files, str | os.PathLike) else files
     paths = [path for pattern in patterns for path in matching_files(os.fspath(pattern))]
     destination, codec = _destination(out_dir), _codec(encoding)

@@ -19,7 +19,7 @@ import typer
 
 from meshcut import __version__, storage
 from meshcut.cli.flag_groups import set_parameters
-from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError
+from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError, naming_other_encodings
 from meshcut.logs import show_logs
 from meshcut.rpc import trust
 from meshcut.runtime.os import orphans
@@ -117,7 +117,8 @@ def run_command() -> None:
             _with_common_flags(getattr(module, name))
         )
     try:
-        app()
+        with naming_other_encodings():
+            app()
     except MeshcutError as error:
         print(error, file=sys.stderr)
         if isinstance(error, DoesNotFit) and "--json" in sys.argv:

@@ -10,6 +10,7 @@ import typer
 from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
+from meshcut.errors import require_utf8
 
 
 @with_flag_group(PlanFlags)
@@ -36,6 +37,7 @@ def check(
     from meshcut.report.planning_progress import planning_progress
     from meshcut.sharding import Mesh
 
+    require_utf8(str(given.job.resolve()))
     options = given.options()
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
         virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)

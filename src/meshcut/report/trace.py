@@ -14,6 +14,7 @@ import numpy as np
 from meshcut.backends.executable import Bucket
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.permissions import write_own_file
+from meshcut.plain_numbers import as_annotated
 from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
 from meshcut.units import describe_bytes
 
@@ -55,6 +56,10 @@ def tracing_to(path: Path, steps: tuple[int, int] | None, say: Callable[[str], N
     """Returns a request to trace these steps into a file. `say` receives the summary when the run ends."""
     if path.is_dir() or not path.parent.is_dir():
         raise BadInput(f"Cannot write a trace at {path}. Name a file in a directory that exists.")
+    if steps is not None:
+        if np.shape(steps) != (2,):
+            raise BadInput(f"`trace_steps` is {steps!r}. Give the first and the last step, such as (100, 104).")
+        steps = as_annotated("trace_steps", steps[0], int), as_annotated("trace_steps", steps[1], int)
     return Tracing(lambda timeline: say(write_trace(timeline, path)), steps)
 
 

@@ -22,9 +22,10 @@ from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_de
 from meshcut.compiler import Compiled, Options
 from meshcut.compiler.forced import KINDS, Forced, plan_forced_rewrites, start_build
 from meshcut.compiler.planned_function import PlannedFunction
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, require_utf8
 from meshcut.job import Job, as_target
 from meshcut.job.target_devices import on_host
+from meshcut.plain_numbers import as_annotated
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 from meshcut.runtime.launch.initial_weights import choose_start, compile_from
@@ -73,8 +74,8 @@ def check(
     chosen, weights = compiler_options(options), parse_sources(init_from, rename, ignore_weights)
     run = partial(
         check_job,
-        steps=steps,
-        seed=seed,
+        steps=as_annotated("steps", steps, int | None),
+        seed=as_annotated("seed", seed, int),
         options=chosen,
         virtual=virtual,
         force_rewrites=force_rewrites,
@@ -84,8 +85,9 @@ def check(
         with on_host():
             return run(resolve_job(job, mesh, devices, settings, chosen))
     file, sizes = JobFile.named(job), None if mesh is None else axis_sizes(mesh)
+    require_utf8(os.path.realpath(file.path))
     build = partial(resolve_job, file.path, sizes, devices, dict(settings or {}), chosen)
-    needed_devices = virtual * (math.prod(sizes.values()) if sizes else devices or 1)
+    needed_devices = virtual * (math.prod(sizes.values()) if sizes else as_annotated("devices", devices or 1, int))
     with contextlib.closing(file.start()) as child:
         return file.call(child, partial(_check_file, build, run, needed_devices))
 

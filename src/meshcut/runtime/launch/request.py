@@ -16,7 +16,7 @@ from msgspec import UNSET, UnsetType
 from meshcut import storage
 from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, require_utf8
 from meshcut.job.frozen import JobCode
 from meshcut.job.jax_settings import JaxSettings, callers_settings
 from meshcut.job.submitted import read_source
@@ -214,6 +214,9 @@ class Training:
                     "Give a plain string, and convert it in build()."
                 )
         storage.bucket_url(self.run_dir)  # It refuses any other URL.
+        require_utf8(storage.locate(self.run_dir), *self.settings, *self.settings.values())
+        if self.job_file:
+            require_utf8(self.job_file, os.path.realpath(self.job_file))
         least = {"steps": 0, "commit_every": 1, "keep": 1, "keep_every": 1, "eval_every": 1, "from_step": 0}
         for name, minimum in (least | {"min_workers": 1}).items():
             if (value := getattr(self, name)) in (None, UNSET) or (name, value) == ("keep", "auto"):
