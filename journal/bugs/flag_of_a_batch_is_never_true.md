@@ -10,8 +10,8 @@
 Recording the step for each value would take 2^n recordings for n flags. Evaluating the operands from the source would run properties twice, and miss the results of calls.
 The counting was tried by itself on Python 3.11 to 3.14. 3.12 reports no instruction unless asked beforehand, and 3.14 loads local variables without a reference, so those are looked up by name.
 
-**Not covered.** A test that C makes, as in `map(type, values)` or `operator.is_`. NumPy's scalars arrive as tensors, so `isinstance(np.float64(1), float)` is false in the step.
+**Not covered.** A test that C makes, as in `map(type, values)` or `operator.is_`, so `test_a_flag_may_be_tested_by_a_function_in_c` is expected to fail. NumPy's scalars arrive as tensors, so `isinstance(np.float64(1), float)` is false in the step.
 
 **Test.** `test_a_test_that_a_stand_in_would_answer_wrongly_is_refused` and `test_any_other_use_of_a_scalar_matches_eager` in `tests/torch/test_batch_parts.py`.
 
-**Cost.** Recording a Llama of eight layers took 8.1 to 8.4 s on a busy machine, against 6.2 to 7.8 s. The compiled step is the same. A first version, which watched every Python function, took 40% longer.
+**Cost.** Recording a Llama of eight layers took 4.9 to 8.4 s in six runs on a busy machine, against 4.7 to 7.8 s. The compiled step is the same. A first version, which watched every Python function, took 40% longer.

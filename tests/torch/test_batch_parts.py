@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import functools
 import numbers
+import operator
 import sys
 
 import numpy as np
@@ -225,3 +226,8 @@ def test_the_attribute_of_a_tensor_cannot_be_used():
     assert_as_eager(reading(torch.mean, case["batch"]))
     with pytest.raises(BadInput, match=f"(?s)weight.*{LINE}"):
         initial_state(built(**case))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No instruction of Python's makes the test.")
+def test_a_flag_may_be_tested_by_a_function_in_c():
+    assert_as_eager(reading(lambda it: 1 + operator.is_(it["flag"], True), scalars))

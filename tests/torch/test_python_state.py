@@ -504,3 +504,17 @@ def test_two_kept_tensors_that_share_memory_at_first_may_not_be_written_to(writt
     kept = {}
     with pytest.raises(BadInput, match=r"(?s)share memory.*test_python_state.py:\d+"):
         initial_state(built(step=keeps))
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="The second step could tell one tensor from two with `is`.")
+def test_two_variables_may_hold_one_tensor_at_first():
+    def case():
+        def keeps(model, optimizer, x):
+            kept["old"] = kept.get("new", output := model(x).detach())
+            kept["new"] = output
+            return stateful_jobs.step(model, optimizer, x, 1 + kept["old"].square().mean())
+
+        kept = {}
+        return stateful_jobs.job(step=keeps)
+
+    assert_as_eager(case)
