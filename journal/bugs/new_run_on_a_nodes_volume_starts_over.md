@@ -13,6 +13,8 @@ Beginning the run wherever the submitting machine has that path was rejected. A 
 
 A bare mount point that holds other files was thought to look just like a new run's volume. But `/proc/self/mountinfo` gives a bind mount's path within its file system, and that is the whole path only on the node's root.
 Such a directory now counts as not mounted too (`test_a_first_pod_waits_at_a_bare_mount_point_that`). A mount point on a second local disk, below that disk's own, still passes if it holds files, since it looks like a volume on that disk. An expected failure shows it.
+Making a pod wait at any folder inside a local file system was tried, and passed that test. But a volume that really is such a folder then waited too, and both cases of `test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount` failed.
+A pod sees the same in both, and a machine without the volume can give it nothing to look for, so that was undone.
 
 A pod's process once outlived `test_on_a_claim_deleting_the_job`. That was the stand-in for the kubelet, which killed `unshare` before its child had asked to die with it. Of 400 such kills, 12 left the child alive. It now kills the pod's first process, and waits.
 

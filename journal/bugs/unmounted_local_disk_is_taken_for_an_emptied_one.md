@@ -12,7 +12,7 @@ The same test then found that a drain took the bare directory for a disk with no
 
 Noting the device's number was rejected. A disk that comes back under another number, or a new one in its place, would be refused until the agent had been restarted.
 
-An agent that starts on a bare mount point is still a new machine with an empty disk, since nothing there tells it otherwise.
+An agent whose process died forgot the mount point, so its command now notes that and passes it on. A command that starts on a bare mount point is still a new machine with an empty disk, since nothing there tells it otherwise.
 
 **Test.** `test_a_local_disk_may_be_emptied_or_replaced_but_its_bare_mount_point_is_not_used` in tests/checkpoint/test_ownership.py.
 

@@ -396,5 +396,7 @@ async def test_a_reserve_that_cannot_be_copied_is_reported_unless_it_is_damaged(
             return copy_reserves(others, shards, held_reserves(shards, save, placement.machines[1]), placement)
 
     assert "a reserve of step 1 is in 1 of 2 failure domains" in await asyncio.to_thread(copy)
+    with mock.patch.object(machines.services[1], "is_leaving", True):
+        assert not await asyncio.to_thread(copy)
     flip_byte(next(shards.run_dir.glob("shards/*/reserve-*")), -1)
     assert not await asyncio.to_thread(copy)

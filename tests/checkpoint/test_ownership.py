@@ -180,12 +180,17 @@ def save_around_an_unmount(mount_point: str) -> None:
     shutil.rmtree(shards.run_dir)
     write_step(shards, SCHEMA, Save(1, 2))
     assert asyncio.run(shown())
+    found = ownership.find_mount_point(shards.run_dir)
     mount("umount", "-l")
     with pytest.raises(SaveFailed, match="no longer mounted"):
         write_step(shards, SCHEMA, Save(1, 2))
     assert not list(Path(mount_point).iterdir())
     write_step(Shards(shards.run_dir), SCHEMA, Save(1, 2))  # As a new worker might, before its agent has noticed.
     assert not asyncio.run(shown())
+    ownership._mount_points.clear()  # As in an agent that is started again.
+    ownership.expect_mount_point(shards.run_dir, found)
+    with pytest.raises(SaveFailed, match="no longer mounted"):
+        write_step(shards, SCHEMA, Save(1, 3))
     mount("mount", "-t", "tmpfs", "none")
     write_step(shards, SCHEMA, Save(1, 3))
 

@@ -144,9 +144,25 @@ def is_another_runs(run_dir: str | Path, run_id: str) -> bool:
 def unmounted(run_dir: str | Path, run_id: str) -> Path | None:
     """Returns the mount point of a run's local disk, if it is bare now. Another disk may take that one's place."""
     if (key := (str(run_dir), run_id)) not in _mount_points:
-        shards = Path(os.path.realpath(Path(run_dir, "shards")))
-        _mount_points[key] = next(filter(_is_mount_point, (shards, *shards.parents)))
+        _mount_points[key] = _mount_points.get((str(run_dir), "")) or _mount_point_of(run_dir)
     return None if _is_mount_point(at := _mount_points[key]) else at
+
+
+def find_mount_point(run_dir: str | Path) -> str:
+    """Returns where a directory's file system is mounted, or "" if it does not say."""
+    with contextlib.suppress(OSError):
+        return str(_mount_point_of(run_dir))
+    return ""
+
+
+def expect_mount_point(run_dir: str | Path, mount_point: str) -> None:
+    """Takes what an earlier process has found, since the disk may have been unmounted before this one began."""
+    _mount_points[str(Path(run_dir)), ""] = Path(mount_point)
+
+
+def _mount_point_of(run_dir: str | Path) -> Path:
+    shards = Path(os.path.realpath(Path(run_dir, "shards")))
+    return next(filter(_is_mount_point, (shards, *shards.parents)))
 
 
 def _is_mount_point(path: Path) -> bool:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from meshcut.checkpoint.failures import BadCopy
 from meshcut.checkpoint.records import Commit, Machine, Placement, Save
+from meshcut.checkpoint.replication.copies import LEAVING_TOO
 from meshcut.checkpoint.shards.peers import Peers, Pull
 from meshcut.checkpoint.shards.reserves import FIRST_NUMBER, Label, number_of
 from meshcut.checkpoint.shards.shard_file import NO_FILE
@@ -45,7 +46,8 @@ def copy_reserves(others: Peers, shards: Shards, pulls: Sequence[Pull], placemen
     for pull in pulls:
         with contextlib.suppress(BadCopy):
             reserve = shards.open(pull.save, pull.rank, pull.checksum)
-            if problem := _place(others, pull, Label.of(reserve).rank, placement, None):
+            problem = _place(others, pull, Label.of(reserve).rank, placement, None)
+            if problem and LEAVING_TOO not in problem:  # Then its hand-over copies it, or says that it is needed.
                 reserve.verify()  # One that is damaged must not hold anything up.
                 problems.append(problem)
     return next(iter(problems), "")
