@@ -6,8 +6,8 @@
 
 **Cause.** The tenth field of `Grant` had changed its type. The agent could not decode its first grant, took that for a broken connection, and dialled again. Admission compared only numerics, which were equal.
 
-**Fix.** A build is a hash of the package's Python source (`builds.py`), which `Hello` and `Welcome` carry. An agent or a standby of another build exits with 2 before it writes anything. An agent that has
-already joined passes over such a coordinator while it has others, so that one stray standby does not end them all. An older agent compares no builds, so it is sent numerics that it refuses.
+**Fix.** A build is a hash of the package's Python source (`builds.py`), which `Hello` and `Welcome` carry. An agent or a standby of another build exits with 2 before it writes anything. An agent
+passes over such a coordinator while it has others, so that one stray standby does not end them all. At first only one that had joined did so, and an independent test found that such a standby then turned every spare away. An older agent compares no builds, so it is sent numerics that it refuses.
 
 **Options that lost.** A protocol number needs somebody to raise it. A hash of the messages' types misses a change of meaning, and all that workers tell each other. Compiled files differ between Pythons.
 A hash for each process, and not for each command, would end a run whose agent restarts after any edit of a shared checkout.

@@ -115,3 +115,37 @@ def test_an_agent_that_has_joined_ends_only_when_all_coordinators_have_another_b
             await service.close()
 
     asyncio.run(scenario())
+
+
+def test_a_standby_of_another_build_does_not_turn_a_new_agent_away_from_its_leader(tmp_path):
+    async def scenario() -> None:
+        secret, joined, was_greeted = rpc.Secret.generate(), asyncio.Event(), asyncio.Event()
+
+        async def lead(channel: rpc.Channel) -> None:
+            async for message in channel:
+                if isinstance(message, Hello):
+                    await was_greeted.wait()
+                    await asyncio.sleep(0.2)
+                    channel.send(Welcome(IDENTITY, build="own"))
+                else:
+                    joined.set()
+
+        async def stand_by(channel: rpc.Channel) -> None:
+            async for _ in channel:
+                channel.send(Welcome(IDENTITY))
+                was_greeted.set()
+
+        servers = [await rpc.listen(rpc.Address(), secret, Hello | Status, each) for each in (lead, stand_by)]
+        addresses = tuple(each.address for each in servers)
+        service = AgentService(AgentSetup(addresses, secret, "here", 1, str(tmp_path), timing=Timing(), build="own"))
+        tasks = running, _ = [asyncio.create_task(each) for each in (service.run(StopRequest()), joined.wait())]
+        try:
+            await asyncio.wait(tasks, timeout=120, return_when=asyncio.FIRST_COMPLETED)
+            assert joined.is_set() and not running.done()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            await service.close()
+
+    asyncio.run(scenario())

@@ -12,7 +12,6 @@ import jax
 import numpy as np
 
 from meshcut.backends.executable import EFFECTS, LAST_BATCH, SET_PREFIX
-from meshcut.combining import count_examples, is_plain
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.frontend.effects import drop_effects, lift_effects
@@ -76,11 +75,9 @@ def import_job(
     traced = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves), saved=saved)
     functions["step"] = replace(traced, owns_state=True)
 
-    evaluations, found = [], {} if saved else _evaluations(job)
-    for name, (function, batch) in found.items():
+    evaluations = []
+    for name, (function, batch) in ({} if saved else _evaluations(job)).items():
         evaluate = make_jaxpr(function, [state, batch], job.mesh, name)
-        if last := found.get(name + LAST_BATCH):
-            _require_weights(name.removeprefix(SET_PREFIX), evaluate.result, batch, last[1])
         evaluations.append(evaluate)
         inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
         functions[name] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
@@ -119,19 +116,6 @@ def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
         if leaf_types(last) != leaf_types(first):
             found[SET_PREFIX + name + LAST_BATCH] = each.evaluate, last
     return found
-
-
-def _require_weights(name: str, metrics: Any, first: Any, last: Any) -> None:
-    """Refuses a plain metric of a data set if the shapes do not say how much its last batch counts."""
-    shapes = [[leaf.shape for leaf in jax.tree.leaves(batch)] for batch in (first, last)]
-    plain = list(filter(is_plain, named_leaves(metrics)))
-    if plain and count_examples(shapes[0], shapes) is None:
-        raise BadInput(
-            f'The last batch of the evaluation "{name}" has {_listed(last)}, and the first has {_listed(first)}. '
-            "Their rows are not in one proportion, so they do not say how much the last batch counts. "
-            f"Return `{plain[0] or 'the metric'}` as meshcut.Mean(value, weight), with the number of things that it "
-            "is the mean of."
-        )
 
 
 def _listed(batch: Any) -> str:
