@@ -100,13 +100,25 @@ def test_examples_that_come_second_are_counted_beside_an_array_that_keeps_its_sh
     assert [count_examples(batch, [first, last]) for batch in (first, last)] == [5, 1]
 
 
-@pytest.mark.parametrize("mark", [lambda x: x, lambda x: meshcut.Mean(x, 3), meshcut.Sum, meshcut.Histogram])
-def test_a_plain_metric_is_refused_if_the_arrays_disagree_on_the_last_batchs_share(mark):
+def job_of_graphs(evaluate):
     graphs = [{"edges": np.ones(edges), "labels": np.ones(labels)} for edges, labels in [(100, 4), (10, 3)]]
-    evaluations = {"valid": meshcut.Evaluation(lambda state, batch: {"loss": mark(batch["labels"].mean())}, graphs)}
-    job = meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations)
-    if isinstance(mark(jax.numpy.ones(())), dict):
-        assert "evaluate/valid/last" in trace_job(job)
-    else:
-        with pytest.raises(meshcut.BadInput, match=r"edges.*labels.*`loss` as meshcut.Mean"):
-            trace_job(job)
+    evaluations = {"valid": meshcut.Evaluation(lambda state, batch: evaluate(batch["labels"].sum()), graphs)}
+    return meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations)
+
+
+def test_a_plain_metric_is_refused_if_the_arrays_disagree_on_the_last_batchs_share(tmp_path):
+    job, refusal = job_of_graphs(lambda x: {"loss": x}), r"edges.*labels.*`loss` as meshcut.Mean"
+    assert meshcut.train(job, steps=1, run_dir=tmp_path, observers=[]).committed_step == 1
+    with pytest.raises(meshcut.BadInput, match=refusal):
+        meshcut.train(job, steps=2, run_dir=tmp_path, eval_every=1, observers=[])
+    with pytest.raises(meshcut.BadInput, match=refusal):
+        meshcut.evaluate(job, run_dir=tmp_path)
+
+
+def test_marked_metrics_and_prints_need_no_such_share(tmp_path):
+    def evaluate(x):
+        jax.debug.print("{}", x)
+        return {"mean": meshcut.Mean(x, 2), "sum": meshcut.Sum(x), "all": meshcut.Histogram(x)}
+
+    got = meshcut.train(job_of_graphs(evaluate), steps=1, run_dir=tmp_path, eval_every=1, observers=[]).evaluation
+    assert (got["valid/mean"], got["valid/sum"]) == (3.5, 7)

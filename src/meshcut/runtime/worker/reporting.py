@@ -5,10 +5,10 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 
 from meshcut.backends.effects import Transcript, count_arrays
-from meshcut.backends.executable import SET_PREFIX, Bundle
+from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, Device
-from meshcut.combining import Totals, count_examples, unmarked
-from meshcut.runtime.input.sets import SetBatch, batch_at
+from meshcut.combining import Totals, unmarked
+from meshcut.runtime.input.sets import batch_at, examples_in
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message
@@ -37,7 +37,7 @@ class StepReport:
         for position in range(sum(lengths.values())):
             batch = batch_at(position, lengths, self._bundle)
             results = call(batch.function)
-            totals[batch.name].add(self._read(batch.function, results), _examples(self._bundle, batch))
+            totals[batch.name].add(self._read(batch.function, results), examples_in(self._bundle, batch.function) or 1)
             del results  # The bound does not count them during the next call.
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)
@@ -65,10 +65,3 @@ class StepReport:
         self._transcript.add(effects, arrays[count:])
         names = [leaf.name or "value" for leaf in outputs[len(outputs) - len(results) :]]
         return dict(zip(names, arrays[:count], strict=False))
-
-
-def _examples(bundle: Bundle, batch: SetBatch) -> int:
-    """Returns the weight of a batch's plain metrics among those of its set."""
-    functions = [each for each in bundle.evaluations if (each + "/").startswith(f"{SET_PREFIX}{batch.name}/")]
-    shapes = {function: [leaf.shape for leaf in bundle.batch_of(function)] for function in functions}
-    return count_examples(shapes[batch.function], list(shapes.values())) or 1
