@@ -534,6 +534,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Sources after the 64th lost their places](mixture_of_over_64_sources_loses_places.md)
 - [A module that `mv` had replaced was trained](module_replaced_by_an_older_file_is_trained.md)
 - [A move to a computed "cpu" made no copy](move_to_a_computed_cpu_makes_no_copy.md)
+- [A name that is not UTF-8 ends in a traceback](name_that_is_not_utf8_crashes.md)
 - [Naming a job file deleted the caller's temporary folder](naming_a_job_file_deletes_the_callers_temporary_folder.md)
 - [A NaN or an infinity reached other results than in eager PyTorch](nan_spreads_otherwise_than_in_pytorch.md)
 - [A new shape forgets what the first step noted](new_batch_size_forgets_what_the_first_step_noted.md)
@@ -595,6 +596,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
 - [A reserve on local disks had one copy, and a drain did not hand it over](reserve_on_local_disks_has_one_copy.md)
 - [Reserves filled the disk, and no later save succeeded](reserves_fill_the_disk.md)
+- [With no room for reserves, a restart cannot outlive its base (open)](restart_with_no_room_cannot_outlive_its_base.md)
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)
 - [A submission from another machine starts the run over](resubmission_from_another_machine_starts_over.md)
@@ -625,6 +627,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A schedule's second corpus began in its middle](second_corpus_of_a_schedule_starts_in_its_middle.md)
 - [A second `doctor` on local disks never ends](second_doctor_on_local_disks_never_ends.md)
 - [A second evaluation sees the first one's flags](second_evaluation_sees_the_first_ones_flags.md)
+- [A second `meshcut.open` trains the first one's configuration](second_open_trains_the_first_job.md)
 - [A second sort by the same experts was dropped](second_sort_by_the_same_experts_is_dropped.md)
 - [A secret variable is printed in the Job](secret_variable_is_printed_in_the_job.md)
 - [A setting that a scheduler adds is ignored](setting_that_a_scheduler_adds_to_a_group_is_ignored.md)
@@ -700,6 +703,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Unchanged fork at a change of corpus trains on other rows](unchanged_fork_at_a_change_of_corpus_trains_on_other_rows.md)
 - [Unchanged fork of epochs trains on held out rows](unchanged_fork_of_epochs_trains_on_held_out_rows.md)
 - [An unmounted local disk was taken for an emptied one](unmounted_local_disk_is_taken_for_an_emptied_one.md)
+- [A config.json that was not understood leaves a tied head random](unread_configuration_leaves_a_tied_head_random.md)
 - [A base that gave read errors was dropped with no event](unreadable_base_is_dropped_silently.md)
 - [An unreadable module that is never imported stops `train`](unreadable_module_that_is_never_imported_stops_train.md)
 - [Upgrade cannot resume a schedule that adds a source](upgrade_cannot_resume_a_schedule_that_adds_a_source.md)

@@ -7,10 +7,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
+from meshcut.checkpoint.formats.old_adapters import find_change_of_base  # noqa: E402
 from meshcut.errors import BadInput  # noqa: E402
 from tests.torch.test_whole_exports import bert  # noqa: E402
 
@@ -87,3 +89,15 @@ def test_a_released_runs_adapter_is_not_exported_without_the_base_weights_that_i
         archive.extractall(filter="data")
     with pytest.raises(BadInput, match=r"has changed params/\S+LayerNorm.*--fork-from"):
         meshcut.export("run", "out", huggingface=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A refusal would hit ordinary runs too.")
+@pytest.mark.filterwarnings("ignore:The release")
+def test_a_released_runs_trained_base_with_no_checksums_is_not_left_out(monkeypatch):
+    """The same run, with the record that a base in pytorch_model.bin gives."""
+
+    def unrecorded(reader, run, folder):
+        return find_change_of_base(reader, replace(run, invocation=replace(run.invocation, weights=None)), folder)
+
+    monkeypatch.setattr("meshcut.api.exporting.find_change_of_base", unrecorded)
+    test_a_released_runs_adapter_is_not_exported_without_the_base_weights_that_it_trained()
