@@ -6,8 +6,8 @@
 
 **Cause.** It ended with an empty outcome, whatever had ended its wait.
 
-**Fix.** A leader that leaves a running generation with unsaved steps ends with an error, of which it tells no agent. Its own agent is still drained. If a failure has undone the steps, it names them and exits with 143, since the run goes on and repeats them anyway. A pod that was told to stop reports 143 in both cases, or its eviction could fail the whole Job.
+**Fix.** A leader that leaves a running generation with unsaved steps ends with an error, of which it tells no agent. Its own agent is still drained. If a failure has undone the steps, it names them and exits with 143, since the run goes on and repeats them anyway. A pod that was told to stop reports 143 in both cases, or its eviction could fail the whole Job. An independent test of the fix found that a leader which had already given way in an outage of the log still left in silence. It now ends with an error too.
 
-**Test.** `test_a_hand_over_that_cannot_commit_ends_with_an_error` and `test_a_hand_over_with_no_machines_…` in `tests/simulation/test_stops.py`, and `test_a_pod_that_is_taken_away_…` in `tests/deploy/test_kubernetes.py`.
+**Test.** `test_a_hand_over_by_a_leader_that_has_given_way_…`, `test_a_hand_over_that_cannot_commit_ends_with_an_error` and `test_a_hand_over_with_no_machines_…` in `tests/simulation/test_stops.py`, and `test_a_pod_that_is_taken_away_…` in `tests/deploy/test_kubernetes.py`.
 
 **Cost.** After such a hand-over, the standby takes over up to 2 s later.

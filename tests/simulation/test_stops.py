@@ -227,6 +227,18 @@ def test_a_stop_to_a_leader_that_has_given_way_ends_the_run_unless_another_leads
         assert (last_step(world) > reported) == has_successor
 
 
+def test_a_hand_over_by_a_leader_that_has_given_way_ends_with_an_error_and_the_run_goes_on():
+    with Scripted(step_s=0.1, commit_every=50, num_coordinators=2, copies=2) as world:
+        reach(world, 60)
+        world.etcd.down += 1
+        run_until(world, lambda: world.events("stepped_down"))
+        ENDS["hand-over"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert "Could not commit before handing over" in (world.outcome(0).error or "")
+        world.etcd.down, reported = 0, last_step(world)
+        run_until(world, lambda: last_step(world) > reported)
+
+
 def test_a_replay_gives_no_ranks_to_an_agent_that_has_been_let_go():
     with Scripted(hosts=4, step_s=0.1, commit_every=500, copies=2, drain_s=5, load_s=1) as world:
         reach(world, 12)

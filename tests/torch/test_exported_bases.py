@@ -65,13 +65,14 @@ def test_an_adapter_gets_its_base_if_that_came_from_the_folder_of_its_reference(
     assert exports_its_base("run")
 
 
-def test_an_adapter_gets_its_base_once_that_has_other_values_at_a_resume():
+@pytest.mark.parametrize("steps", [2, 3])
+def test_an_adapter_gets_its_base_once_that_has_other_values_at_a_resume(steps):
     meshcut.train(job := job_on("sft"), steps=1, run_dir="run")
     os.utime("sft/model.safetensors")
     meshcut.train(job, steps=2, run_dir="run")
     assert not exports_its_base("run")
     bert().save_pretrained("sft")
-    meshcut.train(job_on("sft"), steps=2, run_dir="run")
+    meshcut.train(job_on("sft"), steps=steps, run_dir="run")
     assert exports_its_base("run")
 
 

@@ -109,6 +109,11 @@ class Transitions:
             # It is still the last leader that the agents know, so they end the run for it, standbys included.
             finish = m.Finish(lead.config.program, m.Outcome(error=error), None, self._gave_way_in)
             self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
+        elif self._election.known_generation <= self._gave_way_in:
+            error = (
+                "Could not commit before handing over: the commit log has failed. "
+                "The next leader goes on from the latest commit."
+            )
         self.conclude(m.Outcome(error=error, note=None if error else self._describe_lost_work()))
 
     def _describe_lost_work(self) -> str | None:
