@@ -6,9 +6,11 @@
 
 **Cause.** Only the writes of the starting command's own Python were seen.
 
-**Fix.** A loader or command that writes a compared file leaves a mark in the user's cache, for this submission alone (`job/own_writes.py`). A file that changed between a command's start and its reading, both in the trial and now, also counts as the job's. One such change is not enough, since a user may save an edit just then.
+**Fix.** A loader or command that writes a compared file leaves a mark in the user's cache, for this submission alone (`job/own_writes.py`).
 
-The run's storage would suit the marks better, but a loader has no way to it. A start that lacks the cache, such as a new pod, refuses the file as before. So does one after a program that a late batch started has written it.
+The run's storage would suit the marks better, but a loader has no way to it. A start that lacks the cache, such as a new pod, refuses the file as before.
+
+**Still open.** A file that another program writes for the job is refused if it differs. Taking it for the job's own if it was written at each start [trained an edit](queued_job_trains_an_edit_that_a_program_renders.md).
 
 **Test.** `test_a_job_starts_again_although_it_has_written_a_file_that_it_reads`.
 

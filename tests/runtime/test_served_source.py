@@ -348,9 +348,10 @@ WRITERS = {
     "by a rename": "late = lambda: DRAFT.write_text('2') and DRAFT.replace(LENGTHS) and 1",
     "a program": "os.system(f'date +%N > {HERE}/started.txt'); open(HERE + '/started.txt').read()",
 }
+UNKNOWN_WRITER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A program may have rendered an edit.")
 
 
-@pytest.mark.parametrize("writer", WRITERS)
+@pytest.mark.parametrize("writer", ["a late batch", "by a rename", pytest.param("a program", marks=UNKNOWN_WRITER)])
 def test_a_job_starts_again_although_it_has_written_a_file_that_it_reads(writer, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / ".cache"))
     for name in ("lengths.json", "rate.txt"):
@@ -360,6 +361,17 @@ def test_a_job_starts_again_although_it_has_written_a_file_that_it_reads(writer,
     assert start(steps=5) == 5
     (tmp_path / "rate.txt").write_text("2")
     assert "rate.txt, which configures the job" in start(steps=6, exit_code=2)
+
+
+def test_an_edit_of_settings_that_a_program_renders_is_refused(tmp_path):
+    (tmp_path / "rate.in").write_text("1")
+    start = submitted(
+        tmp_path, "os.system(f'cp {HERE}/rate.in {HERE}/rate.txt'); RATE = int(open(HERE + '/rate.txt').read())"
+    )
+    (tmp_path / "rate.in").write_text("100")
+    assert "rate.txt, which configures the job" in start(exit_code=2)
+    (tmp_path / "rate.in").write_text("1")
+    assert start() == 4
 
 
 @pytest.mark.parametrize("name", ["config.json", "configs/a.json"])

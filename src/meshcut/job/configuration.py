@@ -4,7 +4,7 @@ A job reads its settings as it would read data, so they are not frozen. The tria
 and a later start is refused if one of them is different or gone. Nothing can show that an edit is harmless, since a
 late batch may be the first to use it.
 
-Whatever the job writes itself never counts (see own_writes.py). A cache may gain entries (see caches.py), and a file
+What the job's own Python writes never counts (see own_writes.py). A cache may gain entries (see caches.py), and a file
 among data may be its index, which may grow. Those count only if the program is different. A file that the trial did not
 read may be one that only a compute node has, so it counts only if the job that is built is different.
 """
@@ -29,9 +29,7 @@ from meshcut.own_code import is_users_file
 MOST_AMONG_DATA = 32
 """Only so many of the files that lie among data are noted."""
 
-_STEP, _FRESH = "<step>", "fresh:"
-_CLOCKS_LAG_S = 0.02
-"""The kernel stamps files by a coarse clock."""
+_STEP = "<step>"
 _WRITTEN = "written"
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")
 
@@ -45,9 +43,6 @@ class Configuration:
         self._read_when_called: set[str] = set()
         self._opened_code: dict[int, tuple[str, bytes]] = {}
         self._written: set[str] = set()
-        self._fresh: set[str] = set()
-        """The files that have changed between this command's start and its reading. Another program may write them."""
-        self._began_at = time.time() - _CLOCKS_LAG_S
         self._job: dict[str, str] = {}
         self._source: list[bytes] = []
         self._step, self._among_data = 0, set[str]()
@@ -75,7 +70,6 @@ class Configuration:
             if path in files or (os.path.isfile(path) and not self._is_foreign(path) and len(files) < 2 * MOST_FILES):
                 files[path] = _WRITTEN
         named = {self._name_of(path): digest for path, digest in files.items()}
-        named |= {_FRESH + self._name_of(path): _WRITTEN for path in sorted(self._fresh)}
         return named | self._job | {TIME: str(time.time()), _STEP: str(self._step)}
 
     def find_change(self, submitted: Mapping[str, str]) -> tuple[str, str] | None:
@@ -86,8 +80,7 @@ class Configuration:
                 matters = "<program>" in parts
             else:
                 matters = fate != "created" or bool(parts)
-            is_made_at_each_start = path in self._fresh and _FRESH + self._name_of(path) in submitted
-            if matters and not (self._is_written(path) or is_marked(path) or is_made_at_each_start):
+            if matters and not (self._is_written(path) or is_marked(path)):
                 return path, fate
         return None
 
@@ -153,8 +146,6 @@ class Configuration:
             self._opened_code[_words(text)] = path, text
         else:
             self._on_read(path)
-            if path in self._texts and self._began_at < os.stat(path).st_ctime <= time.time():
-                self._fresh.add(path)
 
     def _on_read(self, path: str) -> None:
         if is_among_data(path):
