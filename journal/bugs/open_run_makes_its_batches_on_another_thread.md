@@ -12,4 +12,4 @@
 
 **Test.** `test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread`, and the expected failure after it.
 
-**Cost.** A batch that takes over 2 s more after Ctrl-C is interrupted, and its step is not taken.
+**Cost.** `KeyboardInterrupt` is raised only once the batch has finished, or at a second Ctrl-C.

@@ -180,10 +180,14 @@ def test_a_batch_that_ctrl_c_interrupts_is_finished_and_not_made_again(tmp_path)
         signal.signal(signal.SIGINT, previous)
 
 
-def test_ctrl_c_ends_a_stuck_batch_of_a_loop_and_its_step_is_not_taken(tmp_path):
+@pytest.mark.parametrize(
+    ("signals", "raised"), [([signal.SIGINT] * 2, KeyboardInterrupt), ([signal.SIGTERM], SystemExit)]
+)
+def test_a_stuck_batch_of_a_loop_can_be_ended_and_is_not_trained_from_in_silence(signals, raised, tmp_path):
     def batch(n):
-        if n == 1:
-            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        if n == 1 and signals:
+            for number in signals:
+                signal.raise_signal(number)
             time.sleep(60)
         return np.int32([1])
 
@@ -191,9 +195,13 @@ def test_ctrl_c_ends_a_stuck_batch_of_a_loop_and_its_step_is_not_taken(tmp_path)
     try:
         with meshcut.open(job_of(batch), run_dir=tmp_path) as run:
             run.step()
-            with pytest.raises(KeyboardInterrupt):
+            with pytest.raises(raised):
                 run.step()
-            assert run.steps_done == 1 and signal.getsignal(signal.SIGINT) is signal.default_int_handler
+            assert run.commit() == 1 and signal.getsignal(signal.SIGINT) is signal.default_int_handler
+            signals = []
+            with pytest.raises(meshcut.BadInput, match=r"(?s)batch\(1\) was interrupted.*half filled"):
+                run.step()
+            assert run.steps_done == 1
     finally:
         signal.signal(signal.SIGINT, previous)
 

@@ -131,9 +131,13 @@ def test_a_mistake_or_a_function_that_does_not_fit_is_refused_and_the_run_goes_o
 
 
 def test_an_interrupted_step_is_still_taken_and_an_exception_commits(tmp_path):
+    may_go_on = threading.Event()
+
     def interrupting(number):
-        if number == 1:
+        if number == 1 and not may_go_on.is_set():
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            threading.Timer(5, may_go_on.set).start()
+            may_go_on.wait()
         return batch(number)
 
     previous = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -142,7 +146,7 @@ def test_an_interrupted_step_is_still_taken_and_an_exception_commits(tmp_path):
             run.step()
             with pytest.raises(KeyboardInterrupt):
                 run.step()
-            assert run.steps_done == 2
+            assert may_go_on.is_set() and run.steps_done == 2
             run.step()
             raise ZeroDivisionError
     finally:

@@ -8,29 +8,20 @@ import threading
 from collections.abc import Iterator
 from types import FrameType
 
-from meshcut.runtime.input.pauses import PATIENCE_S
-
 
 @contextlib.contextmanager
 def deferring_ctrl_c() -> Iterator[None]:
-    """Delivers Ctrl-C after the block. One that is stuck gets it after `PATIENCE_S`, or at a second Ctrl-C."""
+    """Delivers Ctrl-C after the block. A second one is delivered at once, since the block may be stuck."""
     handler = signal.getsignal(signal.SIGINT)
     if threading.current_thread() is not threading.main_thread() or not callable(handler):
         yield
         return
-    again = threading.Timer(PATIENCE_S, signal.pthread_kill, (threading.get_ident(), signal.SIGINT))
-    is_due = is_over = False
+    has_come = is_due = is_over = False
 
     def take(number: int, frame: FrameType | None) -> None:
-        nonlocal is_due
-        if is_over:
-            is_due = True
-        elif again.ident is None and not is_due:
-            is_due = True
-            again.start()
-        else:
-            is_due = False
-            again.cancel()
+        nonlocal has_come, is_due
+        is_due, has_come = is_over or not has_come, True
+        if not is_due:
             handler(number, frame)
 
     signal.signal(signal.SIGINT, take)
@@ -38,9 +29,6 @@ def deferring_ctrl_c() -> Iterator[None]:
         yield
     finally:
         is_over = True
-        again.cancel()
-        if again.is_alive():
-            again.join()
         if signal.getsignal(signal.SIGINT) is take:
             signal.signal(signal.SIGINT, handler)
         if is_due:

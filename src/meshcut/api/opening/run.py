@@ -89,7 +89,7 @@ class Run:
     """An open run. A failure of any worker or machine is recovered inside the method that it interrupts.
 
     Any thread may use it, and they take turns. A method that Ctrl-C interrupts still takes effect, unless
-    it is a step whose batch is stuck.
+    a second Ctrl-C interrupts the job's `batch`.
     """
 
     def __init__(
@@ -219,7 +219,6 @@ class Run:
             self._driven.raise_observers_error()
             try:
                 self._take_owed_step()
-                unseen_errors.raise_those_before(self._job.batch, self._driven.steps_done + 1)
                 yield
             except MeshcutError as error:
                 unseen_errors.drop_shown(self._job.batch, error)
@@ -237,6 +236,7 @@ class Run:
 
     def _take_own_step(self, step: int) -> Answer:
         """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""
+        unseen_errors.raise_those_before(self._job.batch, step + 1)
         with deferring_ctrl_c():
             self._owed = self._observing.for_a_loop(functools.partial(self._make_step, step))
             self._is_settled = False
@@ -249,10 +249,13 @@ class Run:
             identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
             with user_code(f"running batch({step})", remedy=""), placing(block):
                 arrays = self._arrays_of(self._checked_job.batch(step))
-        except MeshcutError as error:
+        except BaseException as error:
+            if isinstance(error, MeshcutError) and not isinstance(error.__cause__, SystemExit):
+                unseen_errors.note(self._job.batch, step, str(error))  # Ctrl-C may take its place.
+                raise
+            unseen_errors.note(self._job.batch, step, f"batch({step}) was interrupted.")
             if isinstance(error.__cause__, SystemExit):  # SIGTERM has come, and the job is not at fault.
                 raise error.__cause__ from None
-            unseen_errors.note(self._job.batch, step, str(error))  # Ctrl-C may take its place.
             raise
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
         hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))

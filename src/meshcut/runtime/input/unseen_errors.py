@@ -31,7 +31,7 @@ def raise_those_before(batch: Any, steps: int) -> None:
     if due := [message for number, message in sorted(errors.items()) if number < steps]:
         error = BadInput(
             "\n".join(due)
-            + "\nThat happened earlier, while nothing waited for it, and may have left a cache half filled. "
+            + "\nThat happened earlier, and may have left a cache half filled. "
             "Build the job anew, or try again if it keeps nothing."
         )
         drop_shown(batch, error)
