@@ -30,8 +30,7 @@ def raise_those_before(batch: Any, steps: int) -> None:
     _, errors = _by_function.get(_key(batch), (None, dict[int, str]()))
     if due := [message for number, message in sorted(errors.items()) if number < steps]:
         error = BadInput(
-            "\n".join(due)
-            + "\nThat happened earlier, and may have left a cache half filled. "
+            "\n".join(due) + "\nThat happened earlier, and may have left a cache half filled. "
             "Build the job anew, or try again if it keeps nothing."
         )
         drop_shown(batch, error)
