@@ -332,6 +332,16 @@ def test_a_source_goes_on_from_its_place_beside_a_call_that_looks_back(earlier, 
     assert seen == list(range(len(seen)))
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("firsts", [(5, 9), (20, 24)], ids=str)
+def test_a_replayed_batch_that_happens_to_be_the_last_makes_a_source_skip_nothing(firsts, seed):
+    def calls(n):
+        return n, n - 1 if n in firsts else int(np.random.default_rng([seed, n]).integers(n + 1))
+
+    seen = np.concatenate([new for new, _ in PaperRun().train(in_three_sizes(calls, firsts), 40)]).tolist()
+    assert seen == list(range(len(seen)))
+
+
 def test_a_fork_goes_on_from_its_place_beside_a_call_that_looks_back():
     before, after = (pair(source, lambda n, s=source: s(n // 4)) for source in (corpus(0, 4), corpus(0, 2)))
     assert fork(before, 9, after, 2) == [36, 37, 4, 5, 38, 39, 4, 5]

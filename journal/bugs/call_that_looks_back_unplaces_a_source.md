@@ -7,7 +7,7 @@ refused a plain resume. That build was wrong too: it gave the place to the lowes
 
 **Cause.** A probe took the slow call for a fixed one if another batch happened to make it too. So the lowest call that counted was now `n` and now `n // 4`, and the source passed for one that goes back.
 
-**Fix.** If the highest call of a batch is its own number, only that call and those just below it count. The others *look back*: like fixed calls they have no say in the place, and are not moved until they
+**Fix.** If the highest call of a batch is its own number, only that call counts, with those just below it that other batches make too. The others *look back*: like fixed calls they have no say in the place, and are not moved until they
 reach the stage's first call. A stage that an older build has begun keeps its offset, from the call at which that build applied it.
 
 **Options that lost.** Taking only a truly constant call for fixed restores 5a508dc6, which skips three quarters of the batches before the stage. Letting the highest call lead, whatever its number, would

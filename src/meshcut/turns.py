@@ -23,6 +23,8 @@ from meshcut.places import HandOver, Key, Offset, Order, Place, Placing
 LEAST_PROBED, MOST_PROBED = 64, 1024
 """So many batches are made to learn how a job numbers its calls. A rarer source is taken to go on counting."""
 FIRST_BATCHES = range(8)
+_MORE_SAMPLES = 4
+"""So many further batches must agree that a call just below a batch's own is no random replay."""
 _APART = (*range(-8, -16, -1), *range(8, 16), *(sign * each for each in range(7, 0, -1) for sign in (-1, 1)))
 """A call is fixed if another batch makes it too, beside calls that differ. A near one may only overlap, so is last."""
 _FURTHEST = 2**63 - 1
@@ -368,7 +370,8 @@ def probe(
     These need not be batches that the job is ever asked for, so an error only ends the batch.
     """
     found, calls, fixed = list[Calls](), list[tuple[Turn, int]](), dict[Name, set[int]]()
-    led, looking_back = set[Name](), set[Name]()  # A source is led if the highest call of a batch is its own number.
+    # A source is led if a batch's highest call is its own number. It has so many calls in a row up to that, each time.
+    led, looking_back = dict[Name, int](), set[Name]()
     block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
     block.samples = {} if samples is None else samples
 
@@ -392,17 +395,24 @@ def probe(
                     at, other = next(((at, x[1]) for at, x in others if x and made != x[1]), (number, set[int]()))
                     fixed[name] = made & other
                     if (max(made), max(other, default=None)) == (number, at):
-                        led.add(name)
+                        led[name] = min(_in_a_row(made, number), _in_a_row(other, at))
+                        for at, more in itertools.islice(others, _MORE_SAMPLES if led[name] > 1 else 0):
+                            led[name] = min(led[name], _in_a_row(more[1], at) or 1) if more else led[name]
                 is_led = name in led and max(made) == number
                 rising = made - (fixed.get(name, turn.fixed) - ({number} if is_led else set()))
                 if rising and rising != made:
                     turn, made = dataclasses.replace(turn, fixed=frozenset(made - rising)), rising
-                if is_led and (gap := next(x for x in itertools.count(number, -1) if x not in made)) > min(made):
+                if is_led and (gap := number - min(_in_a_row(made, number), led[name])) >= min(made):
                     made = {each for each in made if each > gap}
                     looking_back.add(name)
                 turn = dataclasses.replace(turn, looks_back=True) if name in looking_back else turn
                 found.append(Calls(turn, min(made), max(made) + 1, number))
     return _merged(found)
+
+
+def _in_a_row(calls: set[int], last: int) -> int:
+    """Returns how many consecutive calls end with this one."""
+    return next(count for count in itertools.count() if last - count not in calls)
 
 
 def _noting_errors(batch: Callable[[int], object], number: int, calls: list[Any]) -> object:
