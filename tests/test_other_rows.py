@@ -3,6 +3,7 @@
 import cProfile
 import functools
 import itertools
+import math
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -193,6 +194,35 @@ def test_an_augmentation_goes_on_beside_a_table(change, kind, size):
         return lambda n: [AUGMENTED[kind](table[np.asarray(source(n))], n)]
 
     assert change(batch(2), 5, batch(size), 1) == [AUGMENTED[kind](np.arange(11.0, 11 + size), 5).tolist()]
+
+
+DECAYS = {
+    "a scale for each step": lambda n, steps: np.linspace(1, 0.1, steps)[n],
+    "a root": lambda n, steps: math.sqrt(1 - n / steps),
+    "restarted": lambda n, steps: 1 - n % steps / steps,
+}
+
+
+@both
+@pytest.mark.parametrize("kind", DECAYS)
+def test_a_decay_over_one_pass_goes_on_beside_a_table(change, kind):
+    def batch(size):
+        source, table = corpus(0, size), np.arange(100.0)
+        return lambda n: [table[np.asarray(source(n))] * DECAYS[kind](n, 100 // size)]
+
+    assert change(batch(2), 5, batch(4), 1) == [(np.arange(10.0, 14) * DECAYS[kind](5, 25)).tolist()]
+
+
+@both
+@pytest.mark.parametrize("size", [1, 4])
+@pytest.mark.parametrize("weights", [np.linspace(1, 2, 100), np.arange(100) // 8 + 1], ids=["rising", "by class"])
+def test_sorted_weights_of_examples_are_no_decay(change, weights, size):
+    def batch(size):
+        source = corpus(0, size)
+        return lambda n: [np.outer((np.asarray(source(n)) + 1) * weights[np.arange(size) + n * size], [1, 2])]
+
+    with pytest.raises(BadInput, match="go by the batch's number"):
+        change(batch(2), 5, batch(size), 1)
 
 
 def test_an_error_in_a_batch_of_the_next_pass_is_raised_when_that_is_due():
