@@ -17,7 +17,8 @@ def as_annotated(name: str, value: Any, annotation: Any) -> Any:
     literals = [each for kind in allowed if get_origin(kind) is Literal for each in get_args(kind)]
     if type(value) in allowed or (isinstance(value, str) and value in literals):
         return value
-    is_number = isinstance(value, Real) and not isinstance(value, bool)
+    number = value.item() if getattr(value, "shape", None) == () else value
+    is_number = isinstance(number, Real) and not isinstance(number, bool)
     if bool in allowed:
         if isinstance(value, str):
             raise BadInput(f"`{name}` is {value!r}. Give True or False.")
@@ -25,11 +26,11 @@ def as_annotated(name: str, value: Any, annotation: Any) -> Any:
     if float in allowed:
         if not is_number:
             raise BadInput(f"`{name}` is {value!r}. Give a number.")
-        return float(value)
+        return float(number)
     if int in allowed:
-        if not (is_number and (isinstance(value, Integral) or float(value).is_integer())):
+        if not (is_number and (isinstance(number, Integral) or float(number).is_integer())):
             raise BadInput(f"`{name}` is {value!r}. Give a whole number.")
-        return int(value)
+        return int(number)
     return value
 
 

@@ -40,6 +40,11 @@ def test_the_other_calls_take_such_numbers(tmp_path):
     assert meshcut.check(job, steps=2.0, seed=np.int64(1), force_rewrites=False)
 
 
+@pytest.mark.parametrize("scalar", [jnp.int32, np.array])
+def test_an_array_of_no_dimensions_is_a_number(scalar):
+    assert repr(Examples(np.ones((9, 8)), scalar(2))(0).shape) == "(2, 8)"
+
+
 def test_a_sources_sizes_become_ints(tmp_path):
     np.save(tmp_path / "train.npy", np.random.default_rng(0).integers(0, 500, 4000, np.uint16))
     tokens = TokenFiles(tmp_path / "train.npy", 4 / 2, np.int64(8))(0)["inputs"]
