@@ -342,6 +342,12 @@ def test_a_replayed_batch_that_happens_to_be_the_last_makes_a_source_skip_nothin
     assert seen == list(range(len(seen)))
 
 
+@pytest.mark.parametrize("first", [3, 8, 10, 30])
+def test_a_steady_pair_of_calls_goes_on_from_its_lower_one(first):
+    made = PaperRun().train(in_three_sizes(lambda n: (max(n - 1, 0), n), (first, 40)), first + 1)
+    assert [rows[0] for rows in made[first]] == [4 * first, 4 * first + 8]
+
+
 def test_a_fork_goes_on_from_its_place_beside_a_call_that_looks_back():
     before, after = (pair(source, lambda n, s=source: s(n // 4)) for source in (corpus(0, 4), corpus(0, 2)))
     assert fork(before, 9, after, 2) == [36, 37, 4, 5, 38, 39, 4, 5]

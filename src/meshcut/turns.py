@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import math
 import mmap
 import os
 import threading
@@ -371,7 +372,7 @@ def probe(
     """
     found, calls, fixed = list[Calls](), list[tuple[Turn, int]](), dict[Name, set[int]]()
     # A source is led if a batch's highest call is its own number. It has so many calls in a row up to that, each time.
-    led, looking_back = dict[Name, int](), set[Name]()
+    led, looking_back = dict[Name, float](), set[Name]()
     block = Placing(hand_over or hand_over_in_force(), calls, streams=streams, only_call=only_call)
     block.samples = {} if samples is None else samples
 
@@ -410,9 +411,9 @@ def probe(
     return _merged(found)
 
 
-def _in_a_row(calls: set[int], last: int) -> int:
-    """Returns how many consecutive calls end with this one."""
-    return next(count for count in itertools.count() if last - count not in calls)
+def _in_a_row(calls: set[int], last: int) -> float:
+    """Returns how many consecutive calls end with this one. Those that begin with call 0 may have been cut short."""
+    return next((count for count in range(last + 1) if last - count not in calls), math.inf)
 
 
 def _noting_errors(batch: Callable[[int], object], number: int, calls: list[Any]) -> object:
