@@ -236,6 +236,23 @@ def test_the_audit_of_a_resumed_loop_does_not_wait_for_a_lock_that_the_loop_hold
         pytest.fail("a batch has waited for the loop")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/polling_observer_stalls_an_open_run.md")
+def test_an_observer_that_polls_for_the_loop_does_not_hold_up_its_batch():
+    turns, is_inside, is_made = observing.Observing(), threading.Event(), threading.Event()
+
+    def observe():
+        with turns.observer():
+            is_inside.set()
+            seen.append(any(is_made.wait(0.25) for _ in range(20)))
+
+    seen = []
+    (observer := threading.Thread(target=observe)).start()
+    is_inside.wait()
+    turns.for_a_loop(is_made.set)
+    observer.join()
+    assert seen == [True]
+
+
 @pytest.mark.parametrize("wakes", [False, True])
 def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_but_is_made_again_if_that_wakes(wakes):
     turns, is_inside, may_leave, tries = observing.Observing(), threading.Event(), threading.Event(), []
