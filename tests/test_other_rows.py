@@ -225,6 +225,19 @@ def test_sorted_weights_of_examples_are_no_decay(change, weights, size):
         change(batch(2), 5, batch(size), 1)
 
 
+@both
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="They give the same batches as a decay.")
+def test_weights_of_classes_that_fill_one_batch_each_are_no_decay(change):
+    test_sorted_weights_of_examples_are_no_decay(change, np.arange(100) // 4 + 1, 4)
+
+
+@both
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="It gives the same batches as the sorted weights of classes.")
+def test_a_decay_in_stairs_goes_on_beside_a_table(change, monkeypatch):
+    monkeypatch.setitem(DECAYS, "stairs", lambda n, steps: np.round(np.linspace(1, 0.1, steps), 1)[n])
+    test_a_decay_over_one_pass_goes_on_beside_a_table(change, "stairs")
+
+
 def test_an_error_in_a_batch_of_the_next_pass_is_raised_when_that_is_due():
     source, table, faults = corpus(0, 1, 2000), np.arange(2000), [OSError("once")]
 

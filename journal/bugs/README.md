@@ -363,12 +363,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A stop signal cut a batch short, and the run trained on it](ctrl_c_commits_a_batch_that_it_cut_short.md)
 - [Ctrl-C half a second into a command crashed it](ctrl_c_during_an_import_crashes.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)
+- [Ctrl-C in a slow batch of an open run trained a stale shard](ctrl_c_in_a_slow_batch_trains_a_stale_shard.md)
 - [Ctrl-C in an upload left a mixture of two exports](ctrl_c_in_an_upload_mixes_two_exports.md)
 - [`custom_fwd` for CUDA did not cast its inputs](custom_fwd_for_cuda_does_not_cast_its_inputs.md)
 - [A `damaged` event was false, and another was missing](damaged_event_is_false_or_missing.md)
 - [A dataset that was corrected here and there started over](dataset_corrected_here_and_there_starts_over.md)
 - [A dataset with its first leaf edited started over](dataset_with_its_first_leaf_edited_starts_over.md)
 - [An index beside the tokens was trained on](datatrove_index_is_trained_on_as_tokens.md)
+- [A decay over one pass was refused a new batch size](decay_over_one_pass_is_refused_a_new_batch_size.md)
 - [`device_map` and generators need a GPU](device_map_and_generators_need_a_gpu.md)
 - [A noise scheduler that `batch` shares is refused](diffusers_noise_scheduler_shared_with_batch_is_refused.md)
 - [`doctor` fails a healthy machine under strict promotion](doctor_fails_a_healthy_machine_with_strict_jax_settings.md)
@@ -569,6 +571,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A passing error in the planner kept a run from ever shrinking](passing_read_error_in_the_planner_ends_shrinking.md)
 - [A pod trained the image's installed copy of a submitted module, or none](pod_trains_the_images_copy_of_a_module.md)
 - [A pod trains the image's job](pod_trains_the_images_job_instead_of_the_volumes.md)
+- [An observer that polls for the loop stalls an open run](polling_observer_stalls_an_open_run.md)
 - [A source that a thread called lost its place](prefetch_thread_skips_data_after_batch_change.md)
 - [The release of format 1 deleted an upgraded run's commits](previous_release_deletes_an_upgraded_runs_commits.md)
 - [A print in `batch` ended the run once its reader had left](print_in_batch_ends_the_run_when_its_reader_leaves.md)
@@ -577,6 +580,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Python number was wrapped to a narrow tensor's dtype](python_number_is_cast_to_the_tensors_narrow_type.md)
 - [`--on-nan continue` hid the errors of a PyTorch step](pytorch_errors_are_ignored_under_on_nan_continue.md)
 - [A PyTorch job that holds a `Path` failed on Python 3.13](pytorch_job_with_a_path_fails_on_python_3_13.md)
+- [A queued job trained an edit of settings that a program renders](queued_job_trains_an_edit_that_a_program_renders.md)
 - [A queued job trains an edited JSON file](queued_job_trains_an_edit_that_the_walk_misses.md)
 - [A queued job trained edited settings that were called data or a cache](queued_job_trains_settings_that_are_called_data_or_cache.md)
 - [Rare labels, and those of an uneven mixture, were parted from their source](rare_labels_are_parted_from_a_moved_source.md)
@@ -590,6 +594,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A reopened run took wrong learning rates](reopened_torch_run_takes_a_wrong_learning_rate.md)
 - [A reopened run changed its loop's random numbers](reopened_torch_run_tampers_with_the_loops_random_numbers.md)
 - [A date or a `Decimal` that counts looks unchanged](replaced_object_in_c_looks_unchanged.md)
+- [A replay beside a source made it skip examples](replay_beside_a_source_skips_examples.md)
 - [A replay could not save an activation of a run with a schedule](replay_cannot_save_an_activation_of_a_scheduled_run.md)
 - [Replay of a job with epochs takes other batches](replay_of_a_job_with_epochs_takes_other_batches.md)
 - [A replay saved values that the run never had](replay_saves_values_that_the_run_never_had.md)
@@ -615,6 +620,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A submitted run on local disks cannot go back, and seems to have no commits](run_on_hosts_can_neither_go_back_nor_fork.md)
 - [`safetensors.torch.load_model` failed in `make`](safetensors_load_model_fails_in_make.md)
 - [A saturated float32 head got noise for its gradient](saturated_head_gets_noise_for_a_gradient.md)
+- [An array of no dimensions was refused as a number](scalar_array_is_refused_as_a_number.md)
 - [Schedule of epochs trains on held out rows](schedule_of_epochs_trains_on_held_out_rows.md)
 - [A mixture's stage with a longer length repeated tokens](schedule_of_mixtures_with_a_longer_length_repeats_tokens.md)
 - [A schedule started a rare source over](schedule_starts_a_rare_source_over.md)
