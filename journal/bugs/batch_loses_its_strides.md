@@ -8,7 +8,9 @@
 
 **Fix.** If a recording writes to a tensor of its batch, it is made again with that tensor's layout (`strides.py`), and later batches must have the same. Doing so for every tensor would put a padded copy into the program of each job that slices its tokens.
 
-That fix ended ordinary runs, as an independent test of older jobs found: a batch that is padded or cut, with `labels[labels == pad] = -100`, stopped at the first one that was cut. The layout now counts only if the write follows a reshape, a `contiguous` or a look at the strides of that memory.
+That fix ended ordinary runs, as an independent test of older jobs found: a batch that is padded or cut, with `labels[labels == pad] = -100`, stopped at the first one that was cut. Later batches must now have the same layout only if a write follows a reshape, a `contiguous` or a look at the strides of that memory. Withholding batch 0's layout in the other cases was tried too, and was wrong for `x.mul_(2); x.T.reshape(-1)[:8] = 0`.
+
+**Still open.** A step that reshapes a transposed tensor of its batch, or one computed from it, and writes only to the result, can differ from eager PyTorch. Giving every such tensor its layout would change the programs of stored runs with channels-last images, and was not tried. Two cases of `test_a_write_to_a_reshape_of_a_transposed_batch` are expected to fail.
 
 **Test.** `step_reshapes_a_batch_that_is_…` in `tests/torch/sharing_jobs.py`, and `test_an_evaluation_gets_the_strides_of_its_batch`. `test_strides_may_differ_if_nothing_is_reshaped_before_the_write` and `test_strides_may_not_differ_otherwise` in `tests/torch/test_batch_parts.py`.
 

@@ -9,6 +9,10 @@
 **Fix.** `private_attributes.py` gives the step the plain data that its code names, and each batch must have the same there. A compiled class, such as Box, counts as naming all. Other objects still refuse any use, and now `is` too.
 Comparing all private data would end runs whose batches hold paths or texts that nothing reads. Probing a few batches would miss a late change.
 
-**Test.** The tests with `private` in their names in `tests/torch/test_batch_parts.py`. The four libraries, EasyDict and Munch were each run for 50 steps against eager PyTorch, but are not in the suite.
+A test of this fix found three more wrong answers, now closed: an attribute that batch 0 lacks, `getattr` with a default on a hidden object, and `isinstance` on a hidden dict. It also found that an unread attribute of a later tensor ended the run.
 
-**Cost.** A batch whose private data the step reads is walked twice. An evaluation whose batch has some that it does not read is recorded once more.
+**Still open.** Reads are told by names alone. So private data that differs is refused if the code only hands it on, or uses that name on another object. The release ran such jobs. Recording again with the data hidden should tell the two apart, and was not tried.
+
+**Test.** `tests/torch/test_batch_edges.py`. The tests with `private` in their names in `tests/torch/test_batch_parts.py`. The four libraries, EasyDict and Munch were each run for 50 steps against eager PyTorch, but are not in the suite.
+
+**Cost.** Each batch is walked twice. An evaluation whose batch has some that it does not read is recorded once more.

@@ -121,7 +121,12 @@ def private_data_of(tree: Any, names: Container[str] | None = None) -> dict[str,
             found[f"{path}.{name}"] = frozen(value)
         return value
 
-    map_leaves(lambda _, leaf: leaf, tree, private=add)
+    def add_of_tensor(path: str, leaf: Any) -> Any:
+        for name in _attributes_of_tensor(leaf):
+            add(leaf, path, name, True)  # Any use is refused, so only its presence counts.
+        return leaf
+
+    map_leaves(add_of_tensor, tree, private=add)
     return found
 
 
@@ -198,7 +203,9 @@ class Batches:
         """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
         self.strides: dict[str, Strides] = {}
-        """Those of the tensors that the recorded code writes to after it has reshaped them."""
+        """Those of the tensors that the recorded code writes to."""
+        self.fixed_strides: set[str] = set()
+        """The tensors among those that it has reshaped before. Every batch must give them the same strides."""
         self.private = PrivateAttributes()
 
     @property
@@ -260,11 +267,10 @@ class Batches:
             raise BrokenRule("\n".join([reason, *definition_of(self.function), remedy]))
         if list(found) != list(form):
             raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
-        if self.private.named:
-            self._require_same_private_data(batch, label)
-        for name, strides in self.strides.items():
+        self._require_same_private_data(batch, label)
+        for name in sorted(self.fixed_strides):
             is_alike = isinstance(leaf := leaves[name], torch.Tensor) and leaf.shape == self.arrays[name].shape
-            if is_alike and Strides.of(leaf) != strides:
+            if is_alike and Strides.of(leaf) != self.strides[name]:
                 raise BadInput(
                     f'The step reshapes "{name}" and then writes to it, but it has other strides in {label} than in '
                     f"{self.name}(0). Make it contiguous() in every batch."
@@ -283,8 +289,8 @@ class Batches:
         now = private_data_of(batch, names := self.private.named)
         for path in now | self._private_data:
             if path.rpartition(".")[2] in names and now.get(path) != self._private_data.get(path):
-                reason = f'The step reads the private attribute "{path}", which differs in {label} and {self.name}(0).'
-                remedy = "Only public ones travel, so make it an array or a number, with a name that has no leading _."
+                reason = f'The step names the attribute "{path}", which differs in {label} and {self.name}(0).'
+                remedy = "If the step needs it, make it an item of the batch. Otherwise leave it out, or rename it."
                 raise Crossing("\n".join([reason, *definition_of(self.function), remedy]))
 
     def _array(self, name: str, leaf: Any, label: str) -> Any:
@@ -332,5 +338,4 @@ def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
     """Returns what the program depends on: each array's dtype and need of a gradient, and all else as it is."""
     form = {name: dtype_in_step(leaf) if is_array(leaf) else leaf for name, leaf in leaves.items()}
     form |= {name: Unsent for name, leaf in leaves.items() if isinstance(leaf, Unsent)}
-    form |= {f"{name}.{key}": "an attribute" for name, leaf in leaves.items() for key in _attributes_of_tensor(leaf)}
     return form | {f"{name}.requires_grad": True for name, leaf in leaves.items() if requires_grad(leaf)}

@@ -20,7 +20,7 @@ from meshcut.frontend.torch.callers import is_only_shown
 from meshcut.own_code import is_model_file, is_users_file
 
 stand_ins: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-"""The objects that stand for a scalar, by `id`. Each has that scalar's class as its `kind`."""
+"""The objects that stand for a scalar, by `id`. Each has that scalar's class as `stands_for`."""
 
 _UNKNOWN = object()
 _Test = Callable[[FrameType], Callable[[Any], bool]]
@@ -120,10 +120,10 @@ def _identity_test(before: list[dis.Instruction]) -> _Test:
 
         def is_wrong(stand_in: Any) -> bool:
             if other is _UNKNOWN or id(other) in stand_ins:
-                return stand_in.kind is bool
-            if type(other) is bool is stand_in.kind and not is_users_file(frame.f_code.co_filename):
+                return stand_in.stands_for is bool
+            if type(other) is bool is stand_in.stands_for and not is_users_file(frame.f_code.co_filename):
                 return bool(stand_in) is other  # A library may look at what all batches have in common.
-            return type(other) is stand_in.kind is not float
+            return type(other) is stand_in.stands_for is not float
 
         return is_wrong
 
@@ -140,6 +140,10 @@ def _last_operand(before: list[dis.Instruction], frame: FrameType) -> Any:
     step = before[-1]
     if step.opname == "LOAD_CONST":
         return step.argval
+    if step.opname == "BINARY_SUBSCR" and before[-2].opname == "LOAD_CONST":
+        items: Any = _last_operand(before[:-2], frame)
+        if getattr(type(items), "__getitem__", None) is dict.__getitem__:
+            return dict.get(items, before[-2].argval, _UNKNOWN)
     if step.opname == "LOAD_ATTR":
         found = inspect.getattr_static(_last_operand(before[:-1], frame), step.argval, _UNKNOWN)
         return _UNKNOWN if hasattr(type(found), "__get__") else found

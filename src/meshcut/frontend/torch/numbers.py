@@ -34,7 +34,7 @@ class Number:
             complex if dtype.is_complex else float if dtype.is_floating_point else bool if dtype == torch.bool else int
         )
         self.tensor = tensor if is_own else tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
-        identity.stand_ins[id(self)] = self
+        self.stands_for, identity.stand_ins[id(self)] = self.kind, self
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -90,6 +90,12 @@ class Number:
         if self.kind is not float:
             return self if not digits or digits > 0 else Number(self.tensor.double().round(decimals=digits).long())
         return Number(self.tensor.round().long() if digits is None else self.tensor.round(decimals=digits))
+
+    def __divmod__(self: Any, other: Any) -> Any:
+        return self // other, self % other
+
+    def __rdivmod__(self: Any, other: Any) -> Any:
+        return other // self, other % self
 
     def __floor__(self) -> "Number":
         return Number(self.tensor.floor().long())

@@ -24,23 +24,31 @@ class Unsent:
     """Stands in the step for a part of each batch that is no array, and so cannot travel. Any use is refused."""
 
     def __init__(self, name: str, value: Any = None) -> None:
-        self._name, self.kind = name, Unsent if type(value) in (type(None), list, tuple, dict) else type(value)
-        if self.kind is not Unsent:
+        is_plain = value is None or (type(value) in (list, tuple, dict) and frozen(value) is not Unsent)
+        self.__name, self.__names = name, frozenset(dir(value))
+        self.stands_for = Unsent if is_plain else type(value)
+        if not is_plain:
             identity.stand_ins[id(self)] = self
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
-        return self.kind if is_model_code() else Unsent
+        return self.stands_for if is_model_code() else Unsent
+
+    def __getattr__(self, name: str) -> Any:
+        """Refuses what the real object has, so that `getattr` cannot fall back to a default."""
+        if name.startswith(("__", "_Unsent")) or name not in self.__names:
+            raise AttributeError(f'The batch\'s part that is no array has no attribute "{name}" in a compiled step.')
+        return self._refuse()
 
     def _refuse(self, *_: Any) -> Any:
-        reason = f'This uses the batch\'s "{self._name}", but only arrays and numbers reach a compiled step.'
+        reason = f'This uses the batch\'s "{self.__name}", but only arrays and numbers reach a compiled step.'
         raise BadInput("\n".join([reason, *lines_of_the_job(), "Turn it into numbers where the batch is made."]))
 
     __eq__ = __hash__ = __bool__ = __len__ = __iter__ = __getitem__ = __contains__ = _refuse
     __int__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __truediv__ = __rtruediv__ = _refuse
 
     def __repr__(self) -> str:
-        return f"<{self._name}>" if is_only_shown() else str(self._refuse())
+        return f"<{self.__name}>" if is_only_shown() else str(self._refuse())
 
 
 class PrivateAttributes:
@@ -48,8 +56,9 @@ class PrivateAttributes:
 
     def __init__(self) -> None:
         self.named: set[str] = set()
-        """The names of the attributes that the recorded code reads, if it runs as it has so far."""
+        """All names in the recorded code, since a later batch may have an attribute that the first one lacks."""
         self._offered, self._is_recorded = set[str](), False
+        self._seen: dict[int, CodeType] = {}
 
     def in_step(self, container: Any, path: str, name: str, value: Any) -> Any:
         """Returns what a recording gets. The first gets all plain data, since it shows what the code names."""
@@ -63,14 +72,14 @@ class PrivateAttributes:
 
     def note_call(self, code: CodeType) -> None:
         """Takes in the code of a function that the recording runs."""
-        if self._offered:
-            texts = (each for each in code.co_consts if type(each) is str)
-            self.named |= self._offered.intersection((*code.co_names, *texts))
+        if id(code) not in self._seen:
+            self._seen[id(code)] = code
+            self.named.update(code.co_names, (each for each in code.co_consts if type(each) is str))
 
     def finish_recording(self) -> bool:
         """Tells whether the next recording will get less than this one."""
         was_first, self._is_recorded = not self._is_recorded, True
-        return was_first and self._offered != self.named
+        return was_first and not self._offered <= self.named
 
 
 def kept(container: Any, path: str, name: str, value: Any) -> Any:

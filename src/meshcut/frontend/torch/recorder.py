@@ -346,8 +346,9 @@ class Recorder:
         self._snapshot = self.session.snapshot()
 
     def _note_writes(self, batches: Batches) -> bool:
-        """Tells whether the latest recording has depended on strides that a tensor of its batch lacked."""
-        written = [name for name, (tensor, was) in self._given.items() if strides.have_mattered(tensor, was)]
+        """Tells whether the latest recording has written to a tensor of its batch that lacked its true strides."""
+        written = [name for name, (tensor, was) in self._given.items() if tensors.contents_of(tensor) is not was]
+        batches.fixed_strides.update(name for name in written if strides.have_mattered(self._given[name][0]))
         with private.without_function_modes():
             return batches.note_writes(written)
 
@@ -362,7 +363,9 @@ class Recorder:
         if self.seal.file_read:
             raise self.seal.file_read
         if found := changes_between(before.snapshot, self._snapshot):
-            shared = {x.after.path for x in found if _twins(before.snapshot, x.after.path)} - self._changing.apart
+            changed = {id(each.before.was) for each in found}
+            paths = {path for path, x in before.snapshot.tensors.items() if id(x) in changed} - self._changing.apart
+            shared = {path for path in paths if _twins(before.snapshot, path)}
             if parted := {path for path in shared if not _twins(self._snapshot, path)}:
                 self._changing.apart |= parted
                 return None

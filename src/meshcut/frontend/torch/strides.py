@@ -1,7 +1,8 @@
 """Gives a batch's traced tensor the layout of the real one.
 
 `reshape` and `contiguous` return a view of some layouts, and a copy of others. That shows only if a step writes to the
-tensor afterwards, so only then does it get its layout, which costs a copy.
+tensor, so only then does it get its layout, which costs a copy. Later batches must have the same layout only if a write
+follows such a call.
 """
 
 from itertools import pairwise
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from meshcut.frontend.torch.tensors import Contents, TracedTensor, contents_of
+from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 
 _MAY_COPY = ("reshape", "flatten", "ravel", "contiguous")
 _READ_STRIDES = ("stride", "is_contiguous", "as_strided", "resize")
@@ -46,16 +47,19 @@ class Strides(NamedTuple):
         return view[tuple(map(slice, tensor.shape))].copy_(tensor).detach()
 
 
-def note_call(name: str, args: Any, kwargs: dict[str, Any]) -> None:
-    """Notes what a storage holds when a function first acts on its layout."""
+def note_call(name: str, args: Any, kwargs: dict[str, Any], result: Any) -> None:
+    """Notes what a storage holds when a function first acts on its layout, and the copies that such calls make."""
     if name.startswith((*_MAY_COPY, *_READ_STRIDES)) or "memory_format" in kwargs:
         tensor = args[0] if args else kwargs.get("input")
         if isinstance(tensor, TracedTensor):
-            notes = vars(tensor.untyped_storage())
+            notes = vars(storage := tensor.untyped_storage())
             notes["reshaped"] = None if name.startswith(_READ_STRIDES) else notes.get("reshaped", contents_of(tensor))
+            if isinstance(result, TracedTensor) and result.untyped_storage() is not storage:
+                notes.setdefault("copies", []).append((result.untyped_storage(), contents_of(result)))
 
 
-def have_mattered(tensor: torch.Tensor, first: Contents | None) -> bool:
-    """Tells whether a tensor that held `first` has been written to in a way that may depend on its strides."""
-    now = contents_of(tensor)
-    return now is not first and vars(tensor.untyped_storage()).get("reshaped", now) is not now
+def have_mattered(tensor: torch.Tensor) -> bool:
+    """Tells whether a tensor, or what a reshape has made of it, was written to after that reshape."""
+    notes, now = vars(tensor.untyped_storage()), contents_of(tensor)
+    is_copy_written = any(vars(storage).get("contents") is not was for storage, was in notes.get("copies", ()))
+    return is_copy_written or notes.get("reshaped", now) is not now
