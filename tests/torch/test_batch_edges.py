@@ -112,7 +112,7 @@ def in_an_array():
 
 def in_the_data_of_a_global():
     count = torch.zeros(())
-    return stateful_jobs.job(lambda: setattr(count, "data", count + 1) or 0.9**count)
+    return reading(lambda x: setattr(count, "data", count + (x > 0).sum()) or 0.99**count, batch)()
 
 
 def interpolated():
