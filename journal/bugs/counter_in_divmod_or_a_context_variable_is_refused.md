@@ -2,7 +2,7 @@
 
 **Found by** an independent test of PyTorch jobs that keep Python state.
 
-**How it showed.** Each job was refused with its line. So were `np.interp(counter, ...)`, `numpy_table[counter]`, numbers kept in a NumPy array, and an assignment to the `data` of a global tensor.
+**How it showed.** Each job was refused with its line. So were `np.interp(counter, ...)`, `numpy_table[counter]`, numbers kept in a NumPy array, and an assignment to the `data` of a global tensor that requires a gradient.
 
 **Cause.** The stand-in for a counter had no `__divmod__`. Snapshots cannot put one into a `ContextVar` or an array.
 

@@ -111,7 +111,7 @@ def in_an_array():
 
 
 def in_the_data_of_a_global():
-    count = torch.zeros(())
+    count = torch.zeros((), requires_grad=True)
     return reading(lambda x: setattr(count, "data", count + (x > 0).sum()) or 0.99**count, batch)()
 
 
