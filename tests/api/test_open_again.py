@@ -71,3 +71,68 @@ except meshcut.BadInput as refusal:
     print(refusal)
 """
     assert "rename one of them" in printed_by(tmp_path, files, program)
+
+
+REFUSED = """
+def refused(path, *words):
+    try:
+        opened(path)
+    except meshcut.BadInput as refusal:
+        assert all(word in str(refusal) for word in words), refusal
+        print("refused")
+"""
+
+
+def test_a_module_that_the_caller_uses_is_not_replaced_for_an_edit(tmp_path):
+    files = {"pkg/__init__.py": "", "pkg/config.py": "RATE = 1; MORE = {'x': [0]}", "pkg/util.py": ""}
+    files["job.py"] = JOB.format("from pkg import config, util; RATE = config.RATE")
+    program = """
+opened("job.py")
+pathlib.Path("pkg/util.py").write_text("# A comment.")
+from pkg import config
+refused("job.py", "pkg.util has been edited", "`config`")
+config.MORE["x"][0] = 1
+del config
+refused("job.py", "pkg.config.MORE")
+sys.modules["pkg.config"].RATE = 5
+refused("job.py", "pkg.config.RATE", "importlib.reload")
+__import__("importlib").reload(sys.modules["pkg.util"])
+opened("job.py")
+"""
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", *["refused"] * 3, "5"]
+
+
+def test_a_job_module_that_the_caller_has_assigned_to_serves_the_step_and_the_batches(tmp_path):
+    job = JOB.format("RATE = 1").replace("float32(RATE)", "float32(RATE) * x[0]").replace("ones(1,", "full(1, RATE,")
+    program = """
+opened("job.py")
+import job
+job.RATE = 5
+opened("job.py")
+assert sys.modules["job"] is job
+os.environ["RATE"] = "2"
+refused("job.py", "The variable RATE", "`settings`")
+"""
+    assert printed_by(tmp_path, {"job.py": job}, REFUSED + program).split() == ["1", "25", "refused"]
+
+
+def test_a_file_that_registers_a_class_opens_again_unless_its_configuration_has_changed(tmp_path):
+    top = """
+import jax, config
+RATE = int(open("rate.txt").read()) + config.X
+jax.tree_util.register_pytree_node(config.Box, lambda box: ((), None), lambda *_: config.Box())
+"""
+    files = {"job.py": JOB.format(top), "config.py": "X = 0\nclass Box: pass", "rate.txt": "1"}
+    program = """
+opened("job.py")
+opened("job.py")
+pathlib.Path("rate.txt").write_text("2")
+refused("job.py", "rate.txt has changed", "move it into a module")
+pathlib.Path("rate.txt").write_text("1")
+os.environ["RATE"] = "2"
+refused("job.py", "The variable RATE")
+del os.environ["RATE"]
+sys.modules["config"].X = 1
+refused("job.py", "config.X")
+"""
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1", *["refused"] * 3]

@@ -1,7 +1,8 @@
 """Keeps the job files that `meshcut.open` has run in this process out of the way of the next one.
 
 Running a/job.py leaves its folder first on `sys.path` and its modules in `sys.modules`, so `import config` in b/job.py
-would get a's. A module that both jobs lead to stays, as in any program, since the caller may hold it too.
+would get a's. A module that both jobs lead to stays, as in any program, since the caller may hold it too. One that
+would have to go, and that the caller holds or has assigned to, is refused.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshcut.errors import BadInput
+from meshcut.job.callers_use import Snapshot, changed_global, held_as, snapshot
 from meshcut.job.frozen import file_found_for, loaded_imports_of, packages_imported_by
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.own_code import is_users_code, loaded_namespaces
@@ -26,6 +28,12 @@ class _Imported(NamedTuple):
     file: Path
     checksum: int | None
     job_file: Path
+    values: Snapshot
+    """Its globals as they were before the caller could change them."""
+
+    @property
+    def is_job(self) -> bool:
+        return self.file == self.job_file and self.spec.name == self.file.stem
 
 
 _imported: dict[str, _Imported] = {}
@@ -39,6 +47,11 @@ def search_path_for(job_file: str | os.PathLike[str]) -> list[str]:
     return [entry for entry in sys.path if id(entry) not in _added or _added[id(entry)][1] == folder]
 
 
+def modules_of_jobs() -> set[str]:
+    """Returns the names of the modules that jobs have imported, and their callers had not."""
+    return set(_imported)
+
+
 @contextlib.contextmanager
 def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
     """Runs a block that loads a job file, which then imports the files that it would in a fresh process."""
@@ -46,12 +59,19 @@ def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
     guard_imports(job_file)
     earlier, own = list(sys.path), search_path_for(job)
     sys.path[:] = [str(job.parent), *own]
-    _drop_displaced(job)
+    try:
+        _drop_displaced(job, text)
+    except BadInput:
+        sys.path[:] = earlier
+        raise
     callers = set(map(_package, list(sys.modules))) - set(map(_package, _imported))
+    untouched = [name for name, each in _imported.items() if not changed_global(sys.modules[name], each.values)]
     try:
         _refuse_callers_namesakes(job, text)
         yield
     finally:
+        for name in filter(sys.modules.__contains__, untouched):  # What the job itself does to them is no change.
+            _imported[name] = _imported[name]._replace(values=snapshot(sys.modules[name]))
         _note_imports(job, callers)
         known = set(map(id, own))
         _added.update({id(entry): (entry, job.parent) for entry in sys.path if id(entry) not in known})
@@ -63,10 +83,11 @@ def _note_imports(job: Path, callers: set[str]) -> None:
         spec, file = namespace.get("__spec__"), namespace.get("__file__")
         is_new = name not in _imported and _package(name) not in callers
         if is_new and spec and isinstance(file, str) and file.endswith(".py") and is_users_code(name, file):
-            _imported[name] = _Imported(spec, Path(file).resolve(), _checksum(Path(file)), job)
+            values = snapshot(sys.modules[name])
+            _imported[name] = _Imported(spec, Path(file).resolve(), _checksum(Path(file)), job, values)
 
 
-def _drop_displaced(job: Path) -> None:
+def _drop_displaced(job: Path, text: bytes) -> None:
     """Forgets the packages of earlier jobs whose names now lead to other code, and those that import them."""
     loaded = loaded_namespaces()
     taken = {
@@ -80,14 +101,33 @@ def _drop_displaced(job: Path) -> None:
         dropped |= found
         rest = {name: each.file for name, each in _imported.items() if _package(name) not in dropped}
         found = {_package(name) for name, file in rest.items() if packages_imported_by(name, file) & dropped}
-    for name in [name for name in loaded if _package(name) in dropped]:
+    names, wanted = [name for name in loaded if _package(name) in dropped], loaded_imports_of(str(job), text)
+    for name in filter(_imported.__contains__, names):
+        if not _imported[name].is_job or name in wanted:  # reruns.py keeps the module of a job that is opened again.
+            _refuse_if_in_use(name, job)
+    for name in names:
         del sys.modules[name]
         _imported.pop(name, None)
 
 
+def _refuse_if_in_use(name: str, job: Path) -> None:
+    if changed := changed_global(sys.modules[name], _imported[name].values):
+        use = f"has changed {changed}"
+    elif variable := held_as(sys.modules[name], _imported):
+        use = f"holds it in `{variable}`"
+    else:
+        return
+    edited = [each for each, module in _imported.items() if _checksum(module.file) != module.checksum]
+    cause = f"{', '.join(edited)} has been edited" if edited else "an earlier job's modules must make way"
+    reload = ", or `importlib.reload` what was edited and the modules that import from it" if edited else ""
+    raise BadInput(
+        f"Opening {job.name} would import {name} afresh, since {cause}. But this process {use}, which the job would "
+        f"no longer see.\nStart a new process{reload}."
+    )
+
+
 def _is_displaced(name: str, module: _Imported, job: Path) -> bool:
-    is_job = module.file == module.job_file and name == module.file.stem
-    if is_job or _checksum(module.file) != module.checksum:
+    if module.is_job or _checksum(module.file) != module.checksum:
         return True
     if found := file_found_for(name):
         return found.resolve() != module.file
