@@ -12,4 +12,14 @@
 
 **Tests.** `tests/api/test_open_again.py`.
 
-**Cost.** A job's file runs once for each `open`, so a registration at its top that cannot be repeated now fails the second time. Nothing on the step's path.
+**Cost.** A job's file runs once for each `open`, which also notes the values of the job's modules. Nothing on the step's path.
+
+## Two regressions of that fix
+
+**Found by** an independent test of the fix. After a comment was edited in `pkg/util.py`, the whole package was imported again, so the caller's `pkg.config.RATE = 5` was lost with no word. And a registration at the top of a job's file failed the second `open`.
+
+**Fix.** `job/callers_use.py` tells whether the caller holds a module or has changed its values, and such a module is never replaced: `open` refuses. `job/reruns.py` uses the file's earlier run if running it again fails or the caller uses its module, and refuses if what the file read has changed.
+
+**Failed attempt.** Comparing the whole environment refused a second `open` after `import torch._dynamo`, which sets a variable. Only those that the file asked for count now, or all if it or a library listed them.
+
+**Limits.** Where the earlier run serves, a change is missed in what only compiled code or another program read, in a folder's listing, or in a library's state. A cache that the job fills in the caller's process counts as an assignment, so a later edit is refused.

@@ -103,7 +103,8 @@ opened("job.py")
 
 
 def test_a_job_module_that_the_caller_has_assigned_to_serves_the_step_and_the_batches(tmp_path):
-    job = JOB.format("RATE = 1").replace("float32(RATE)", "float32(RATE) * x[0]").replace("ones(1,", "full(1, RATE,")
+    job = JOB.format("import os; RATE = int(os.getenv('RATE', 1))")
+    job = job.replace("float32(RATE)", "float32(RATE) * x[0]").replace("ones(1,", "full(1, RATE,")
     program = """
 opened("job.py")
 import job
@@ -118,13 +119,14 @@ refused("job.py", "The variable RATE", "`settings`")
 
 def test_a_file_that_registers_a_class_opens_again_unless_its_configuration_has_changed(tmp_path):
     top = """
-import jax, config
-RATE = int(open("rate.txt").read()) + config.X
+import jax, os, config
+RATE = int(open("rate.txt").read()) + config.X + int(os.getenv("RATE", 0))
 jax.tree_util.register_pytree_node(config.Box, lambda box: ((), None), lambda *_: config.Box())
 """
     files = {"job.py": JOB.format(top), "config.py": "X = 0\nclass Box: pass", "rate.txt": "1"}
     program = """
 opened("job.py")
+os.environ["UNREAD"] = "1"
 opened("job.py")
 pathlib.Path("rate.txt").write_text("2")
 refused("job.py", "rate.txt has changed", "move it into a module")

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import ModuleType
+from unittest import mock
 
 from meshcut.errors import BadInput
 from meshcut.job import load
@@ -33,6 +34,8 @@ class _Run:
     module: ModuleType
     source: bytes
     files: dict[str, object]
+    variables: set[str] | None
+    """The variables of the environment that it asked for, or None if it listed them all."""
     surroundings: dict[str, object] = field(default_factory=dict)
     imports: dict[str, tuple[ModuleType, Snapshot]] = field(default_factory=dict)
     values: Snapshot | None = None
@@ -40,13 +43,13 @@ class _Run:
 
     def settle(self, path: Path) -> None:
         """Notes how an `open` leaves things, so that what the job does to them itself is no change."""
-        self.surroundings, self.values = _surroundings(), snapshot(self.module)
+        self.surroundings, self.values = _surroundings(self.variables), snapshot(self.module)
         modules = {name: sys.modules[name] for name in loaded_imports_of(str(path), self.source)}
         self.imports = {name: (each, snapshot(each)) for name, each in modules.items()}
 
     def change(self) -> str | None:
         """Returns something that has changed since then."""
-        now = _surroundings()
+        now = _surroundings(self.variables)
         changes = [name for name in now | self.surroundings if now.get(name) != self.surroundings.get(name)]
         changes += [file for file, stamp in self.files.items() if _stamp(file) != stamp]
         for name, (module, values) in self.imports.items():
@@ -116,19 +119,23 @@ def _next_run(path: Path, source: bytes, accelerator: Accelerator | None) -> _Ru
 
 
 def _run(path: Path, source: bytes, accelerator: Accelerator | None) -> _Run:
-    with noting_reads() as read:
+    with (
+        noting_reads() as read,
+        mock.patch.object(os.environ, "encodekey", wraps=os.environ.encodekey) as asked,
+        mock.patch.object(os.environ, "decodekey", wraps=os.environ.decodekey) as listed,
+    ):
         module = load.run_file(path, source, accelerator)
     own = (file for file in read if is_users_file(file) and not file.endswith(".pyc"))
     files = {file: _stamp(file) for file in own if not file.startswith(("/proc/", "/sys/", "/dev/"))}
-    return _Run(module, source, files)
+    return _Run(module, source, files, None if listed.called else {call.args[0] for call in asked.call_args_list})
 
 
 def _assignment(run: _Run) -> str | None:
     return None if run.values is None else changed_global(run.module, run.values)
 
 
-def _surroundings() -> dict[str, object]:
-    variables = {f"The variable {name}": value for name, value in os.environ.items()}
+def _surroundings(names: set[str] | None) -> dict[str, object]:
+    variables = {f"The variable {name}": value for name, value in os.environ.items() if names is None or name in names}
     return {**variables, "The working directory": os.getcwd(), "sys.argv": list(sys.argv)}
 
 
