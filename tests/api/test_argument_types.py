@@ -38,6 +38,7 @@ def test_the_other_calls_take_such_numbers(tmp_path):
     assert meshcut.export(run_dir, tmp_path / "w.safetensors", 2.0) == 2
     assert meshcut.evaluate(job, run_dir, np.float32(2)).step == meshcut.replay(job, run_dir, 2.0).step == 2
     assert meshcut.check(job, steps=2.0, seed=np.int64(1), force_rewrites=False)
+    assert meshcut.check(job, steps=1, seed=True, virtual=True, force_rewrites=False)
 
 
 @pytest.mark.parametrize("scalar", [jnp.int32, np.array])

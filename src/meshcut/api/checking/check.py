@@ -75,7 +75,7 @@ def check(
     run = partial(
         check_job,
         steps=as_annotated("steps", steps, int | None),
-        seed=as_annotated("seed", seed, int),
+        seed=as_annotated("seed", int(seed) if isinstance(seed, bool) else seed, int),
         options=chosen,
         virtual=virtual,
         force_rewrites=force_rewrites,
