@@ -20,6 +20,6 @@
 
 **Fix.** `job/callers_use.py` tells whether the caller holds a module or has changed its values, and such a module is never replaced: `open` refuses. `job/reruns.py` uses the file's earlier run if running it again fails or the caller uses its module, and refuses if what the file read has changed.
 
-**Failed attempt.** Comparing the whole environment refused a second `open` after `import torch._dynamo`, which sets a variable. Only those that the file asked for count now, or all if it or a library listed them.
+**Failed attempt.** Comparing the whole environment refused a second `open` after `import torch._dynamo`, which sets a variable. Only those that the file asked for count now, or all if it listed them. What a library reads as it is imported does not count.
 
-**Limits.** Where the earlier run serves, a change is missed in what only compiled code or another program read, in a folder's listing, or in a library's state. A cache that the job fills in the caller's process counts as an assignment, so a later edit is refused.
+**Limits.** Where the earlier run serves, a change is missed in what only compiled code or another program read, in a folder's listing, or in a library's state. A cache that an imported module fills after `open` counts as an assignment, so a later edit is refused. In the job's own file, a global that begins empty and that its code fills does not count. If `build` fills one, or a `functools.cache`, the files that it read and the whole environment are compared too.

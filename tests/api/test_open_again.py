@@ -138,3 +138,24 @@ sys.modules["config"].X = 1
 refused("job.py", "config.X")
 """
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1", *["refused"] * 3]
+
+
+def test_a_cache_in_a_held_job_module_neither_hides_a_change_nor_stops_an_edit(tmp_path):
+    top = """
+import functools
+SEEN = {}
+def look(n): SEEN[n] = n
+@functools.cache
+def rate(): return int(open("rate.txt").read())
+"""
+    program = """
+opened("job.py")
+from job import look
+pathlib.Path("rate.txt").write_text("2")
+refused("job.py", "rate.txt has changed")
+look(0)
+with open("job.py", "a") as file: file.write("# A comment.")
+opened("job.py")
+"""
+    files = {"job.py": JOB.format(top).replace("(RATE)", "(rate())"), "rate.txt": "1"}
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "refused", "2"]

@@ -1,9 +1,10 @@
 """Tells whether the caller of `meshcut.open` holds a module or has assigned to it, which a fresh import would undo."""
 
 import argparse
+import ast
 import inspect
 import sys
-from collections import deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Collection, Iterator
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
@@ -16,6 +17,7 @@ Snapshot = dict[str, list[Any]]
 """The objects that each global of a module leads to."""
 
 _SCALARS = (bool, int, float, complex, str, bytes)
+_EMPTY = (type(None), dict, list, set, defaultdict, OrderedDict)
 _MOST_ITEMS = 10_000
 """A larger container is data, of which only the size is noted."""
 
@@ -29,14 +31,28 @@ def snapshot(module: ModuleType) -> Snapshot:
     }
 
 
-def changed_global(module: ModuleType, before: Snapshot) -> str | None:
+def changed_global(module: ModuleType, before: Snapshot, but: Collection[str] = ()) -> str | None:
     """Returns a global that has been set, deleted or changed in place since a snapshot."""
     now = snapshot(module)
     for key in before | now:
         old, new = before.get(key, []), now.get(key, [])
-        if len(old) != len(new) or not all(map(_is_same, old, new)):
+        if key not in but and (len(old) != len(new) or not all(map(_is_same, old, new))):
             return f"{module.__name__}.{key}"
     return None
+
+
+def caches_in(source: bytes, first: Snapshot) -> set[str]:
+    """Returns the globals that begin as None or empty, and that a module's own code fills."""
+    filled: set[str] = set()
+    for node in ast.walk(ast.parse(source)):
+        match node:
+            case ast.Global(names=names):
+                filled.update(names)
+            case ast.Subscript(value=ast.Name(id=name), ctx=ast.Store()):
+                filled.add(name)
+            case ast.Attribute(value=ast.Name(id=name), attr="add" | "append" | "extend" | "setdefault" | "update"):
+                filled.add(name)
+    return {name for name in filled if len(first.get(name, ())) == 1 and type(first[name][0]) in _EMPTY}
 
 
 def held_as(module: ModuleType, of_jobs: Collection[str]) -> str | None:

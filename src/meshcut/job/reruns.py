@@ -5,18 +5,21 @@ it made. That module then serves again, unless something that the file may have 
 """
 
 import contextlib
+import functools
 import os
 import sys
+import traceback
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 from unittest import mock
 
 from meshcut.errors import BadInput
 from meshcut.job import load
-from meshcut.job.callers_use import Snapshot, changed_global, held_as, snapshot
+from meshcut.job.callers_use import Snapshot, caches_in, changed_global, held_as, snapshot
 from meshcut.job.earlier_jobs import modules_of_jobs
 from meshcut.job.frozen import loaded_imports_of
 from meshcut.job.guarded_reads import noting_reads
@@ -36,16 +39,24 @@ class _Run:
     files: dict[str, object]
     variables: set[str] | None
     """The variables of the environment that it asked for, or None if it listed them all."""
+    first: Snapshot
     surroundings: dict[str, object] = field(default_factory=dict)
     imports: dict[str, tuple[ModuleType, Snapshot]] = field(default_factory=dict)
     values: Snapshot | None = None
     is_assigned_to: bool = False
 
-    def settle(self, path: Path) -> None:
+    def settle(self, path: Path, read: set[str]) -> None:
         """Notes how an `open` leaves things, so that what the job does to them itself is no change."""
+        memos = [each for each in vars(self.module).values() if type(each) is functools._lru_cache_wrapper]
+        has_memo = any(each.__module__ == self.module.__name__ and each.cache_info().currsize for each in memos)
+        if has_memo or changed_global(self.module, self.first, but=self.first.keys() - self.caches()):
+            self.files, self.variables = _stamps(read) | self.files, None  # It may keep what `build` has read too.
         self.surroundings, self.values = _surroundings(self.variables), snapshot(self.module)
         modules = {name: sys.modules[name] for name in loaded_imports_of(str(path), self.source)}
         self.imports = {name: (each, snapshot(each)) for name, each in modules.items()}
+
+    def caches(self) -> set[str]:
+        return caches_in(self.source, self.first)
 
     def change(self) -> str | None:
         """Returns something that has changed since then."""
@@ -73,12 +84,12 @@ def running_again(job_file: str) -> Iterator[None]:
         used.append(run)
         return run.module
 
-    try:
-        with load.running_anew(job, run_file):
+    with noting_reads() as read, load.running_anew(job, run_file):
+        try:
             yield
-    finally:
-        for run in used:
-            run.settle(job)
+        finally:
+            for run in used:
+                run.settle(job, set(read))
 
 
 def is_assigned_to(job_file: str) -> bool:
@@ -93,7 +104,11 @@ def _next_run(path: Path, source: bytes, accelerator: Accelerator | None) -> _Ru
         return _run(path, source, accelerator)
     is_edited = last.source != source
     last.is_assigned_to |= bool(_assignment(last))
-    if last.is_assigned_to or (not is_edited and held_as(last.module, modules_of_jobs())):
+    if is_edited:
+        is_in_use = last.is_assigned_to and bool(changed_global(last.module, last.first, but=last.caches()))
+    else:
+        is_in_use = last.is_assigned_to or bool(held_as(last.module, modules_of_jobs()))
+    if is_in_use:
         if change := path.name if is_edited else last.change():
             use = "has changed the values of" if last.is_assigned_to else "holds"
             raise BadInput(
@@ -119,15 +134,30 @@ def _next_run(path: Path, source: bytes, accelerator: Accelerator | None) -> _Ru
 
 
 def _run(path: Path, source: bytes, accelerator: Accelerator | None) -> _Run:
-    with (
-        noting_reads() as read,
-        mock.patch.object(os.environ, "encodekey", wraps=os.environ.encodekey) as asked,
-        mock.patch.object(os.environ, "decodekey", wraps=os.environ.decodekey) as listed,
-    ):
+    with noting_reads() as read, _noting_keys("encodekey") as asked, _noting_keys("decodekey") as listed:
         module = load.run_file(path, source, accelerator)
+    return _Run(module, source, _stamps(read), None if listed else asked, snapshot(module))
+
+
+@contextlib.contextmanager
+def _noting_keys(converter: str) -> Iterator[set[str]]:
+    """Collects the keys that `os.environ` converts, other than in a library's import: PyTorch's lists all."""
+    keys, convert = set[str](), getattr(os.environ, converter)
+
+    def noting(key: Any) -> Any:
+        converted = convert(key)
+        codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
+        if is_users_file(next((code.co_filename for code in codes if code.co_name == "<module>"), None)):
+            keys.add(os.fsdecode(key))
+        return converted
+
+    with mock.patch.object(os.environ, converter, noting):
+        yield keys
+
+
+def _stamps(read: set[str]) -> dict[str, object]:
     own = (file for file in read if is_users_file(file) and not file.endswith(".pyc"))
-    files = {file: _stamp(file) for file in own if not file.startswith(("/proc/", "/sys/", "/dev/"))}
-    return _Run(module, source, files, None if listed.called else {call.args[0] for call in asked.call_args_list})
+    return {file: _stamp(file) for file in own if not file.startswith(("/proc/", "/sys/", "/dev/"))}
 
 
 def _assignment(run: _Run) -> str | None:
