@@ -10,7 +10,7 @@
 
 **What failed.** Waiting the whole stall limit for workers held up a drain, which `test_drains.py` caught. Copies of commits matter more than steps that can be repeated, so a machine that hands over waits 3 s.
 
-**What remains.** With machines missing, no replay is possible. The stop then ends at once and says what is not committed. It exits with 1: see [the exit code](stop_that_lost_reported_steps_exits_as_if_it_had_committed.md). A new coordinator does not know what its predecessor reported, so `test_a_stop_commits_what_an_earlier_coordinator_has_reported` is expected to fail. Asking the agents for that step has not been tried.
+**What remains.** With machines missing, no replay is possible. The stop then ends at once and says what is not committed. It exits with 1: see [the exit code](stop_that_lost_reported_steps_exits_as_if_it_had_committed.md). `test_a_stop_commits_undone_steps_although_a_machine_is_away` is expected to fail, since a stop that waited for machines could outlast a scheduler's warning.
 
 **Test.** `tests/simulation/test_stops.py`.
 

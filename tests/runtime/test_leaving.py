@@ -207,3 +207,25 @@ def test_a_stop_that_cannot_commit_a_reported_step_exits_with_1(job, lost):
             eventually(lambda: len(leader.events("leading")) == 2)
         leader.process.send_signal(signal.SIGINT)
         assert "it had reached step 29, and no step after 0 is committed" in leader.refusal(exit_code=1)
+
+
+SLOW_JOB = """
+import time, numpy as np, meshcut
+
+def batch(step):
+    time.sleep(0.05)
+    return np.int32(1)
+
+def build(mesh):
+    return meshcut.Job(mesh, lambda key: 0, batch, lambda w, x: (w + x, {}))
+"""
+
+
+def test_a_stop_commits_the_steps_that_a_dead_coordinator_has_reported(job):
+    job.write_text(SLOW_JOB)
+    with train(job.with_name("run"), "--commit-every", 10**9, mesh="x=1", job=job, steps=10**9) as run:
+        eventually(lambda: len(run.events("step")) >= 100)
+        os.kill(run.pid("coordinator_started"), signal.SIGKILL)
+        eventually(lambda: [event["step"] for event in run.events("step")].count(1) == 2)
+        run.process.terminate()
+        assert run.result(exit_code=143)["committed_step"] >= 100

@@ -94,15 +94,28 @@ def test_that_replay_does_not_queue_behind_a_later_batch_that_is_stuck():
         assert world.commits[-1:] == [last_step(world)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new coordinator knows only the commits.")
-def test_a_stop_commits_what_an_earlier_coordinator_has_reported():
+@pytest.mark.parametrize("after_s", [20, 45])
+def test_a_stop_commits_what_an_earlier_coordinator_has_reported(after_s):
+    """The command has seen those steps, and tells its coordinator."""
     with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
         reach(world, 60)
         world.machines["coordinator0"].power_off()
-        world.run(20)
-        world.coordinator_hosts[1].coordinator.feed(Stop())
+        world.run(after_s)
+        world.coordinator_hosts[1].coordinator.feed(Stop(reported=60))
         world.run(90)
         assert world.outcome(1).committed_step >= 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stop does not wait for machines.")
+def test_a_stop_commits_undone_steps_although_a_machine_is_away():
+    with Scripted(step_s=0.1, commit_every=50) as world:
+        reach(world, 60)
+        world.machines["host1"].power_off()
+        world.run(10)
+        ENDS["stop"](world)
+        world.machines["host1"].power_on()
+        run_until(world, lambda: world.outcome(0))
+        assert world.commits[-1] >= 60
 
 
 @pytest.mark.parametrize(("end", "coordinators"), [("stop", 1), ("stop", 2), ("hand-over", 2)])

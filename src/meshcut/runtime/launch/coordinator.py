@@ -145,7 +145,7 @@ def _supervise_until_outcome(
     children = [coordinator, *([agent] if agent else [])]
     if agent:
         agent.is_needed = is_alone
-    for _ in supervise(children, signals, Timing()):
+    for _ in supervise(children, signals, Timing(), lambda: reporter.furthest_step):
         if is_left.is_set():
             break
         if agent and agent.done and agent.done.error:

@@ -25,6 +25,8 @@ class Stop(Event, frozen=True):
 
     hands_over: bool = False
     """Whether a coordinator is to leave the run to its standbys. Otherwise a leader ends it on every machine."""
+    reported: int = 0
+    """The highest step that the command has seen, which an earlier coordinator may have reported."""
 
 
 class Record(Effect, frozen=True):
