@@ -204,6 +204,7 @@ DECAYS = {
 
 
 @both
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="Weights that fade with an example's age give such batches.")
 @pytest.mark.parametrize("kind", DECAYS)
 def test_a_decay_over_one_pass_goes_on_beside_a_table(change, kind):
     def batch(size):
@@ -215,7 +216,11 @@ def test_a_decay_over_one_pass_goes_on_beside_a_table(change, kind):
 
 @both
 @pytest.mark.parametrize("size", [1, 4])
-@pytest.mark.parametrize("weights", [np.linspace(1, 2, 100), np.arange(100) // 8 + 1], ids=["rising", "by class"])
+@pytest.mark.parametrize(
+    "weights",
+    [np.linspace(1, 2, 100), np.arange(100) // 8 + 1, np.arange(100) // 4 + 1, 0.99 ** np.arange(100)],
+    ids=["rising", "by class", "a class to a batch", "fading"],
+)
 def test_sorted_weights_of_examples_are_no_decay(change, weights, size):
     def batch(size):
         source = corpus(0, size)
@@ -223,19 +228,6 @@ def test_sorted_weights_of_examples_are_no_decay(change, weights, size):
 
     with pytest.raises(BadInput, match="go by the batch's number"):
         change(batch(2), 5, batch(size), 1)
-
-
-@both
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="They give the same batches as a decay.")
-def test_weights_of_classes_that_fill_one_batch_each_are_no_decay(change):
-    test_sorted_weights_of_examples_are_no_decay(change, np.arange(100) // 4 + 1, 4)
-
-
-@both
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="It gives the same batches as the sorted weights of classes.")
-def test_a_decay_in_stairs_goes_on_beside_a_table(change, monkeypatch):
-    monkeypatch.setitem(DECAYS, "stairs", lambda n, steps: np.round(np.linspace(1, 0.1, steps), 1)[n])
-    test_a_decay_over_one_pass_goes_on_beside_a_table(change, "stairs")
 
 
 def test_an_error_in_a_batch_of_the_next_pass_is_raised_when_that_is_due():

@@ -360,6 +360,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A counter in a frozen dataclass with slots crashes](counter_in_a_frozen_slots_dataclass_crashes.md)
 - [A counter in a hook's object is recorded for ever](counter_in_a_hook_is_recorded_for_ever.md)
 - [A counter in a parameter's private attribute is frozen](counter_in_a_parameters_private_attribute_is_frozen.md)
+- [A counter in `divmod` or in a context variable was refused (partly open)](counter_in_divmod_or_a_context_variable_is_refused.md)
 - [A stop signal cut a batch short, and the run trained on it](ctrl_c_commits_a_batch_that_it_cut_short.md)
 - [Ctrl-C half a second into a command crashed it](ctrl_c_during_an_import_crashes.md)
 - [Ctrl-C committed nothing while an evaluation waited for data](ctrl_c_hangs_if_a_stuck_batch_meets_an_evaluation.md)

@@ -6,8 +6,9 @@
 
 **Cause.** Such a batch runs out with the pass, as one with stored weights does.
 
-**Fix.** A leaf is admitted if its rows have one factor, which moves the same way in each of the first eight batches. Admitting any common factor would pass the sorted weights of classes, so a decay in stairs, or with a batch of one row, is still refused. Sorted weights whose classes have exactly one batch each give the same batches as a decay, and pass for one.
+**Tried and undone.** A leaf was admitted if its rows had one factor, which moved the same way in each of the first eight batches. Another independent test found that weights such as `0.995 ** age` pass for that,
+so a new batch size trained every example under another's weight. So did sorted classes that fill one batch each.
 
-**Tests.** `test_a_decay_over_one_pass_goes_on_beside_a_table` and `test_sorted_weights_of_examples_are_no_decay`. The open cases are `test_a_decay_in_stairs_goes_on_beside_a_table` and `test_weights_of_classes_that_fill_one_batch_each_are_no_decay`.
+**Open.** The refusal stays, and so does the fix that caused it, since the older bug was a wrong answer.
 
-**Cost.** About two dozen more batches for such a leaf, where a source is moved.
+**Tests.** `test_a_decay_over_one_pass_goes_on_beside_a_table` is expected to fail. `test_sorted_weights_of_examples_are_no_decay` has the cases that the attempt got wrong.

@@ -123,14 +123,12 @@ class Experiments:
         """Returns whether rows that change with the batch's number end with the pass, or begin again just then.
 
         That finds stored rows that are mixed with the source's own, as in `x * mask[rows]`. An augmentation does
-        neither, except for noise that fades out over one pass, and a decay.
+        neither, except for noise that fades out over one pass.
         """
         first, size = next(iter(made.values())), self._source.batch_size
         leaves = {leaf for leaf in first if _changing([each[leaf] for each in made.values() if leaf in each]).any()}
         length = self._source.order.length // self._source.example_size
         if not (leaves and _AT_THE_END <= (whole := length // size) < _MOST_AHEAD):
-            return False
-        if not (leaves := {leaf for leaf in leaves if not self._is_a_decay(leaf, made)}):
             return False
         if not any(map(self._ahead, range(whole + 1, whole + 1 + _AT_THE_END))):
             ends_here = all(map(self._ahead, range(whole - _AT_THE_END, whole)))
@@ -140,15 +138,6 @@ class Experiments:
             if again and again.difference(*(self._repeating(again, period // x) for x in _prime_factors(period))):
                 return True
         return False
-
-    def _is_a_decay(self, leaf: Leaf, made: dict[int, Leaves]) -> bool:
-        """Returns whether all of a leaf's rows have one factor, which falls or rises in each of the first batches."""
-        near = [leaves[leaf] for leaves in made.values() if leaf in leaves]
-        if len(near[0]) == 1 or not _differ_only_in_scale(near):
-            return False
-        first = [leaves[leaf] for leaves in map(self._made, self._calling(FIRST_BATCHES)) if leaf in leaves]
-        is_moving = len(first) == len(FIRST_BATCHES) and all(_changing(x).any() for x in itertools.pairwise(first))
-        return is_moving and _keep_direction(first) and _differ_only_in_scale([*near, *first])
 
     def _repeating(self, leaves: set[Leaf], period: int) -> set[Leaf]:
         """Returns those that come again after so many batches, and that change too often for chance to explain it."""
