@@ -18,8 +18,8 @@
 
 **Found by** an independent test of the fix. After a comment was edited in `pkg/util.py`, the whole package was imported again, so the caller's `pkg.config.RATE = 5` was lost with no word. And a registration at the top of a job's file failed the second `open`.
 
-**Fix.** `job/callers_use.py` tells whether the caller holds a module or has changed its values, and such a module is never replaced: `open` refuses. `job/reruns.py` uses the file's earlier run if running it again fails or the caller uses its module, and refuses if what the file read has changed.
+**Fix of the first.** `job/callers_use.py` tells whether the caller holds a module or has changed its values, and `open` refuses to replace such a module. The job's own module may be held, but an assignment to it is refused.
 
-**Failed attempt.** Comparing the whole environment refused a second `open` after `import torch._dynamo`, which sets a variable. Only those that the file asked for count now, or all if it listed them. What a library reads as it is imported does not count.
+**Failed attempt at the second, which is open.** The file's earlier run served if running it again failed or the caller held its module, unless something that it had read had changed. Comparing the whole environment refused a second `open` after `import torch._dynamo`. Noting only the variables that it read failed too, since importing PyTorch lists them all. And a configuration that `build` read through `functools.cache` was stale, with exit 0. Each could be patched, but what a file depends on cannot be known in full, and each gap is a wrong answer. So the registration stays a loud failure: `test_a_file_that_registers_a_class_opens_twice`.
 
-**Limits.** Where the earlier run serves, a change is missed in what only compiled code or another program read, in a folder's listing, or in a library's state. A cache that an imported module fills after `open` counts as an assignment, so a later edit is refused. In the job's own file, a global that begins empty and that its code fills does not count. If `build` fills one, or a `functools.cache`, the files that it read and the whole environment are compared too.
+**Limits.** In the job's own file, a global that begins as None or empty, and that its code fills, is taken for a cache, so a value that the caller puts there is lost. Other state that the job changes after `open` counts as an assignment. A change inside a container of over 10,000 items or a framework's object is not seen.

@@ -102,60 +102,29 @@ opened("job.py")
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", *["refused"] * 3, "5"]
 
 
-def test_a_job_module_that_the_caller_has_assigned_to_serves_the_step_and_the_batches(tmp_path):
-    job = JOB.format("import os; RATE = int(os.getenv('RATE', 1))")
-    job = job.replace("float32(RATE)", "float32(RATE) * x[0]").replace("ones(1,", "full(1, RATE,")
-    program = """
-opened("job.py")
-import job
-job.RATE = 5
-opened("job.py")
-assert sys.modules["job"] is job
-os.environ["RATE"] = "2"
-refused("job.py", "The variable RATE", "`settings`")
-"""
-    assert printed_by(tmp_path, {"job.py": job}, REFUSED + program).split() == ["1", "25", "refused"]
-
-
-def test_a_file_that_registers_a_class_opens_again_unless_its_configuration_has_changed(tmp_path):
-    top = """
-import jax, os, config
-RATE = int(open("rate.txt").read()) + config.X + int(os.getenv("RATE", 0))
-jax.tree_util.register_pytree_node(config.Box, lambda box: ((), None), lambda *_: config.Box())
-"""
-    files = {"job.py": JOB.format(top), "config.py": "X = 0\nclass Box: pass", "rate.txt": "1"}
-    program = """
-opened("job.py")
-os.environ["UNREAD"] = "1"
-opened("job.py")
-pathlib.Path("rate.txt").write_text("2")
-refused("job.py", "rate.txt has changed", "move it into a module")
-pathlib.Path("rate.txt").write_text("1")
-os.environ["RATE"] = "2"
-refused("job.py", "The variable RATE")
-del os.environ["RATE"]
-sys.modules["config"].X = 1
-refused("job.py", "config.X")
-"""
-    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1", *["refused"] * 3]
-
-
-def test_a_cache_in_a_held_job_module_neither_hides_a_change_nor_stops_an_edit(tmp_path):
-    top = """
-import functools
-SEEN = {}
-def look(n): SEEN[n] = n
-@functools.cache
-def rate(): return int(open("rate.txt").read())
-"""
+def test_a_job_module_may_be_held_and_fill_a_cache_but_not_be_assigned_to(tmp_path):
+    top = "import os; RATE = int(os.getenv('RATE', 1)); SEEN = {}\ndef look(n): SEEN[n] = n"
     program = """
 opened("job.py")
 from job import look
-pathlib.Path("rate.txt").write_text("2")
-refused("job.py", "rate.txt has changed")
 look(0)
-with open("job.py", "a") as file: file.write("# A comment.")
+os.environ["RATE"] = "2"
+opened("job.py")
+import job
+job.RATE = 5
+refused("job.py", "job.RATE", "`settings`")
+del sys.modules["job"]
 opened("job.py")
 """
-    files = {"job.py": JOB.format(top).replace("(RATE)", "(rate())"), "rate.txt": "1"}
-    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "refused", "2"]
+    assert printed_by(tmp_path, {"job.py": JOB.format(top)}, REFUSED + program).split() == ["1", "2", "refused", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each `open` runs the file again.")
+def test_a_file_that_registers_a_class_opens_twice(tmp_path):
+    top = "import jax, boxes; RATE = 1; jax.tree_util.register_pytree_node(boxes.Box, print, print)"
+    program = """
+opened("job.py")
+refused("job.py", "Duplicate")
+"""
+    files = {"job.py": JOB.format(top), "boxes.py": "class Box: pass"}
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1"]

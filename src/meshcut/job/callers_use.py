@@ -41,10 +41,14 @@ def changed_global(module: ModuleType, before: Snapshot, but: Collection[str] = 
     return None
 
 
-def caches_in(source: bytes, first: Snapshot) -> set[str]:
+def caches_in(source: bytes, first: Snapshot) -> frozenset[str]:
     """Returns the globals that begin as None or empty, and that a module's own code fills."""
     filled: set[str] = set()
-    for node in ast.walk(ast.parse(source)):
+    try:
+        tree = ast.parse(source)
+    except (SyntaxError, ValueError):  # Running it has said so.
+        return frozenset()
+    for node in ast.walk(tree):
         match node:
             case ast.Global(names=names):
                 filled.update(names)
@@ -52,7 +56,7 @@ def caches_in(source: bytes, first: Snapshot) -> set[str]:
                 filled.add(name)
             case ast.Attribute(value=ast.Name(id=name), attr="add" | "append" | "extend" | "setdefault" | "update"):
                 filled.add(name)
-    return {name for name in filled if len(first.get(name, ())) == 1 and type(first[name][0]) in _EMPTY}
+    return frozenset(name for name in filled if len(first.get(name, ())) == 1 and type(first[name][0]) in _EMPTY)
 
 
 def held_as(module: ModuleType, of_jobs: Collection[str]) -> str | None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshcut.errors import BadInput
-from meshcut.job.callers_use import Snapshot, changed_global, held_as, snapshot
+from meshcut.job.callers_use import Snapshot, caches_in, changed_global, held_as, snapshot
 from meshcut.job.frozen import file_found_for, loaded_imports_of, packages_imported_by
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.own_code import is_users_code, loaded_namespaces
@@ -30,6 +30,7 @@ class _Imported(NamedTuple):
     job_file: Path
     values: Snapshot
     """Its globals as they were before the caller could change them."""
+    caches: frozenset[str] = frozenset()
 
     @property
     def is_job(self) -> bool:
@@ -47,11 +48,6 @@ def search_path_for(job_file: str | os.PathLike[str]) -> list[str]:
     return [entry for entry in sys.path if id(entry) not in _added or _added[id(entry)][1] == folder]
 
 
-def modules_of_jobs() -> set[str]:
-    """Returns the names of the modules that jobs have imported, and their callers had not."""
-    return set(_imported)
-
-
 @contextlib.contextmanager
 def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
     """Runs a block that loads a job file, which then imports the files that it would in a fresh process."""
@@ -60,7 +56,7 @@ def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
     earlier, own = list(sys.path), search_path_for(job)
     sys.path[:] = [str(job.parent), *own]
     try:
-        _drop_displaced(job, text)
+        _drop_displaced(job)
     except BadInput:
         sys.path[:] = earlier
         raise
@@ -72,22 +68,24 @@ def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
     finally:
         for name in filter(sys.modules.__contains__, untouched):  # What the job itself does to them is no change.
             _imported[name] = _imported[name]._replace(values=snapshot(sys.modules[name]))
-        _note_imports(job, callers)
+        _note_imports(job, text, callers)
         known = set(map(id, own))
         _added.update({id(entry): (entry, job.parent) for entry in sys.path if id(entry) not in known})
         sys.path += [entry for entry in earlier if id(entry) not in known]  # An open run may yet import from there.
 
 
-def _note_imports(job: Path, callers: set[str]) -> None:
+def _note_imports(job: Path, text: bytes, callers: set[str]) -> None:
     for name, namespace in loaded_namespaces().items():
         spec, file = namespace.get("__spec__"), namespace.get("__file__")
         is_new = name not in _imported and _package(name) not in callers
         if is_new and spec and isinstance(file, str) and file.endswith(".py") and is_users_code(name, file):
             values = snapshot(sys.modules[name])
             _imported[name] = _Imported(spec, Path(file).resolve(), _checksum(Path(file)), job, values)
+            if _imported[name].is_job:
+                _imported[name] = _imported[name]._replace(caches=caches_in(text, values))
 
 
-def _drop_displaced(job: Path, text: bytes) -> None:
+def _drop_displaced(job: Path) -> None:
     """Forgets the packages of earlier jobs whose names now lead to other code, and those that import them."""
     loaded = loaded_namespaces()
     taken = {
@@ -101,17 +99,24 @@ def _drop_displaced(job: Path, text: bytes) -> None:
         dropped |= found
         rest = {name: each.file for name, each in _imported.items() if _package(name) not in dropped}
         found = {_package(name) for name, file in rest.items() if packages_imported_by(name, file) & dropped}
-    names, wanted = [name for name in loaded if _package(name) in dropped], loaded_imports_of(str(job), text)
+    names = [name for name in loaded if _package(name) in dropped]
     for name in filter(_imported.__contains__, names):
-        if not _imported[name].is_job or name in wanted:  # reruns.py keeps the module of a job that is opened again.
-            _refuse_if_in_use(name, job)
+        _refuse_if_in_use(name, job)
     for name in names:
         del sys.modules[name]
         _imported.pop(name, None)
 
 
 def _refuse_if_in_use(name: str, job: Path) -> None:
-    if changed := changed_global(sys.modules[name], _imported[name].values):
+    changed = changed_global(sys.modules[name], _imported[name].values, but=_imported[name].caches)
+    if _imported[name].is_job:  # It is run for each `open`, so holding it is no fault.
+        if changed:
+            raise BadInput(
+                f"{changed} has been changed in this process. Each `open` runs a job's file afresh, and would not see "
+                f'that.\nGive the value in `settings`. If the job should not see it, run `del sys.modules["{name}"]`.'
+            )
+        return
+    if changed:
         use = f"has changed {changed}"
     elif variable := held_as(sys.modules[name], _imported):
         use = f"holds it in `{variable}`"

@@ -19,7 +19,6 @@ from meshcut.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""
-_noted: list[set[str]] = []
 
 
 @contextlib.contextmanager
@@ -36,16 +35,6 @@ def guarding_reads() -> Iterator[None]:
         del _refusals[block]
     if refused:
         raise refused[0]
-
-
-@contextlib.contextmanager
-def noting_reads() -> Iterator[set[str]]:
-    """Collects the paths that the job's code tries to read in a block."""
-    _noted.append(paths := set[str]())
-    try:
-        yield paths
-    finally:
-        _noted.pop()
 
 
 def is_guarding() -> bool:
@@ -98,10 +87,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
 def check_read(name: Any) -> None:
     """Raises BadInput if this is the path of a stranger's file."""
     try:
-        path = os.path.join(os.getcwd(), os.fsdecode(name))
-        for paths in _noted:
-            paths.add(path)
-        found = os.stat(name)
+        found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
         if has_data and not _has_only_trusted_owners(path, found.st_uid):
             refuse_if_exposed(path)

@@ -1,13 +1,12 @@
 """Loads a job file as Python would run a script, with its folder on `sys.path`, and calls its `build` function."""
 
-import contextlib
 import importlib.util
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cache
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
 from meshcut.errors import BadInput
@@ -39,10 +38,6 @@ class JobSpec:
 last_loaded: list[tuple[JobSpec, dict[str, int]]] = []
 """The arguments with which `load_job` last succeeded, if it has."""
 
-_Runner = Callable[[Path, bytes, Accelerator | None], ModuleType]
-_runners: list[_Runner] = []
-_modules: dict[tuple[Path, bytes, Accelerator | None], ModuleType] = {}
-
 
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way."""
@@ -63,20 +58,7 @@ def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
 
 def forget_files() -> None:
     """Has `load_job` run each file again."""
-    _modules.clear()
-    _runners.clear()
-
-
-@contextlib.contextmanager
-def running_anew(path: Path, runner: _Runner) -> Iterator[None]:
-    """Forgets one file, and runs a block in which `load_job` calls `runner` in place of `run_file`."""
-    for key in [key for key in _modules if key[0] == path]:
-        del _modules[key]
-    _runners.append(runner)
-    try:
-        yield
-    finally:
-        _runners.remove(runner)
+    _build_function.cache_clear()
 
 
 def read_job_file(path: str) -> bytes:
@@ -90,16 +72,9 @@ def read_job_file(path: str) -> bytes:
         raise BadInput(f"Cannot read the job file {path}: {error.strerror}. Check its permissions.") from None
 
 
+@cache
 def _build_function(path: Path, source: bytes, accelerator: Accelerator | None) -> Callable[..., Any]:
     """Runs the file, and returns its `build`. It runs once for each text and device."""
-    if (key := (path, source, accelerator)) not in _modules:
-        _modules[key] = (_runners[-1] if _runners else run_file)(*key)
-    build: Callable[..., Any] = _modules[key].build
-    return build
-
-
-def run_file(path: Path, source: bytes, accelerator: Accelerator | None) -> ModuleType:
-    """Runs a job file, under `as_target(accelerator)`, and returns its module."""
     module_spec = importlib.util.spec_from_file_location(path.stem, path)
     if not module_spec or not module_spec.loader:
         raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")
@@ -111,9 +86,10 @@ def run_file(path: Path, source: bytes, accelerator: Accelerator | None) -> Modu
     with user_code(f"importing {path.name}"), without_garbage_collection():
         exec(compile(source, path, "exec", dont_inherit=True), vars(module))
         count_all_as_old()
-    if not callable(getattr(module, "build", None)):
+    build: Callable[..., Any] | None = getattr(module, "build", None)
+    if not callable(build):
         raise BadInput(f"{path} has no build function. Define build(mesh, **settings), returning a meshcut.Job.")
-    return module
+    return build
 
 
 def _check_settings(build: Callable[..., Any], spec: JobSpec) -> None:

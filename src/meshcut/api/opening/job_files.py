@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import os
-from collections.abc import Iterator
 from typing import Any
 
 from meshcut import runtime
@@ -15,19 +14,16 @@ from meshcut.job.child import Surroundings
 from meshcut.job.earlier_jobs import apart_from_earlier_jobs
 from meshcut.job.frozen import loaded_imports_of
 from meshcut.job.jax_settings import current_jax_settings
-from meshcut.job.load import read_job_file
-from meshcut.job.reruns import is_assigned_to, running_again
+from meshcut.job.load import forget_files, read_job_file
 from meshcut.job.target_devices import on_host
 
 
-@contextlib.contextmanager
-def running_afresh(job: Any) -> Iterator[None]:
+def running_afresh(job: Any) -> contextlib.AbstractContextManager[None]:
     """Runs a block in which a job's file is run again, since what it reads at its top may have changed."""
     if not is_file(job):
-        yield
-        return
-    with apart_from_earlier_jobs(path := os.path.abspath(job), read_job_file(path)), running_again(path):
-        yield
+        return contextlib.nullcontext()
+    forget_files()
+    return apart_from_earlier_jobs(path := os.path.abspath(job), read_job_file(path))
 
 
 def as_this_process_sees_it(training: runtime.Training) -> runtime.Training:
@@ -38,11 +34,11 @@ def as_this_process_sees_it(training: runtime.Training) -> runtime.Training:
     """
     if not (path := training.job_file):
         return training
-    if not is_assigned_to(path):
-        with contextlib.suppress(BadInput):
-            refuse_assignments(loaded_imports_of(path, read_job_file(path)), Surroundings.here())
-            return dataclasses.replace(training, jax_settings=current_jax_settings())
-    source = training.job_source
-    with on_host():
-        job = load_job(JobSpec(path, source.settings, accelerator=source.accelerator), source.mesh)
-    return dataclasses.replace(training, job=job)
+    try:
+        refuse_assignments(loaded_imports_of(path, read_job_file(path)), Surroundings.here())
+    except BadInput:
+        source = training.job_source
+        with on_host():
+            job = load_job(JobSpec(path, source.settings, accelerator=source.accelerator), source.mesh)
+        return dataclasses.replace(training, job=job)
+    return dataclasses.replace(training, jax_settings=current_jax_settings())
