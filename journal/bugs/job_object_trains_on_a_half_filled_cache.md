@@ -15,3 +15,13 @@ A later `train` or `run.step()` with the same function is not refused. The calle
 **Test.** `test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on`.
 
 **Cost.** A passing error ends the run of a job object. In 1bebcaf0 it did not, although the documents said that it would.
+
+
+All of this release's changes to the feed were timed together against 1bebcaf0. A trivial step ran on 4 workers of an idle machine of 32 cores, in three alternating runs. These are milliseconds for a step.
+
+| | 1bebcaf0 | 7532e63b |
+|---|---|---|
+| `train`, a job file | 0.50, 0.52, 0.46 | 0.57, 0.48, 0.54 |
+| `train`, a job object | 0.85, 0.76, 0.79 | 1.37, 1.10, 1.12 |
+| The same with an observer | 0.84, 0.77, 0.80 | 1.11, 1.14, 1.20 |
+| `run.step()` under `open` | 8.8, 6.7, 7.8 | 5.9, 8.1, 7.3 |

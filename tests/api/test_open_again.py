@@ -128,3 +128,16 @@ refused("job.py", "Duplicate")
 """
     files = {"job.py": JOB.format(top), "boxes.py": "class Box: pass"}
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cache that the file has filled.")
+def test_a_callers_value_in_an_empty_global_is_kept_or_refused(tmp_path):
+    top = "RATE = None\ndef choose(rate):\n    global RATE\n    RATE = rate"
+    job = JOB.format(top).replace("float32(RATE)", "float32(RATE or 1)")
+    program = """
+opened("job.py")
+import job
+job.choose(5)
+refused("job.py", "job.RATE")
+"""
+    assert printed_by(tmp_path, {"job.py": job}, REFUSED + program).split() in (["1", "5"], ["1", "refused"])
